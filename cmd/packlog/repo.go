@@ -22,6 +22,7 @@ type repoCommand struct {
 	Rename               repoRenameCommand           `cmd:"" help:"Rename a repository, or resume an interrupted rename."`
 	Protect              repoProtectCommand          `cmd:"" help:"Make refs refuse deletes and forced updates."`
 	SetDefaultBranch     repoSetDefaultBranchCommand `cmd:"" help:"Change the branch that a clone checks out."`
+	SetRule              repoSetRuleCommand          `cmd:"" help:"Require checks for refs, or let them expire."`
 	SetMissingLFSObjects repoSetMissingLFSCommand    `cmd:"" name:"set-missing-lfs-objects" help:"Reject or allow pushes whose Git LFS objects are missing."`
 	Delete               repoDeleteCommand           `cmd:"" help:"Delete a repository. It stays restorable for the retention period."`
 	Restore              repoRestoreCommand          `cmd:"" help:"Restore a deleted repository, or one ref."`

@@ -66,6 +66,10 @@ func formatDescription(description *repoadmin.Description) string {
 	addField("default branch", description.DefaultBranch)
 	addField("object format", description.ObjectFormat)
 	addField("protected refs", strings.Join(description.ProtectedRefs, " "))
+	for _, rule := range description.RefRules {
+		addField("rule", rule)
+	}
+	addField("missing LFS", description.MissingLFSObjects)
 	addField("refs", description.RefCount)
 	addField("packs", description.PackCount)
 	addField("size", humanize.IBytes(uint64(description.Size)))

@@ -125,6 +125,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if err := c.releaseExpiredDeletions(ctx, state); err != nil {
 		return err
 	}
+	if err := c.deleteExpiredRefs(ctx, state); err != nil {
+		return err
+	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
 	rewriteErr := c.rewritePacks(ctx, isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested())
 	if rewriteErr == nil && !c.policy.IsPurge() {

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -93,11 +94,9 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 			dueTimes = append(dueTimes, pin.Time.ToTime().Add(c.policy.getDeletionRetention()))
 		}
 	}
-	pruneAt, err := c.getPruneTime(ctx, state)
-	if !pruneAt.IsZero() {
-		dueTimes = append(dueTimes, pruneAt)
-	}
-	return dueTimes, err
+	pruneAt, pruneErr := c.getPruneTime(ctx, state)
+	expireAt, expiryErr := c.findNextExpiry(ctx, state)
+	return slices.DeleteFunc(append(dueTimes, pruneAt, expireAt), time.Time.IsZero), cmp.Or(pruneErr, expiryErr)
 }
 
 // replaceMarks writes a new due marker before this collection deletes any mark: an upload or

@@ -98,7 +98,7 @@ func TestInvalidMergesAreRefused(t *testing.T) {
 	main := []string{"main"}
 	for _, body := range []jsonObject{
 		{"sources": main}, {"ref": "main"}, {"ref": "main", "sources": []string{""}}, {"ref": "main", "sources": []string{"x:main"}},
-		{"ref": "main", "sources": main, "method": "rebase"}, {"ref": "main", "sources": main, "old": ""},
+		{"ref": "main", "sources": main, "method": "octopus"}, {"ref": "main", "sources": main, "old": ""},
 		{"ref": "main", "sources": main, "message": "\x00"}, {"ref": "main", "sources": slices.Repeat(main, 1001)},
 	} {
 		client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/merges", body)

@@ -40,7 +40,8 @@ type SettingsChange struct {
 	Protect       []string `json:"protect,omitempty"`
 	Unprotect     []string `json:"unprotect,omitempty"`
 	// MissingLFSObjects is "reject" or "allow" if the event sets that policy.
-	MissingLFSObjects string `json:"missing_lfs_objects,omitempty"`
+	MissingLFSObjects string              `json:"missing_lfs_objects,omitempty"`
+	RefRules          []repostate.RefRule `json:"ref_rules,omitempty"`
 	// At most one of ForkedFrom, RenamedFrom and Restored tells how a create came about.
 	ForkedFrom  reponame.Name `json:"forked_from,omitempty"`
 	RenamedFrom reponame.Name `json:"renamed_from,omitempty"`
@@ -128,6 +129,7 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 	case operation.Create != nil:
 		settings := operation.Create.Settings
 		change = SettingsChange{DefaultBranch: settings.Head, Protect: settings.Protected, Restored: operation.Create.RestoredPinID != 0}
+		change.RefRules = settings.RefRules
 		if !change.Restored && settings.RenamedFrom != "" {
 			change.RenamedFrom = settings.RenamedFrom
 		} else if !change.Restored {
@@ -135,7 +137,7 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 		}
 	case operation.GetConfigure() != nil:
 		configure := operation.GetConfigure()
-		change = SettingsChange{DefaultBranch: configure.Head, Protect: configure.Protect, Unprotect: configure.Unprotect}
+		change = SettingsChange{DefaultBranch: configure.Head, Protect: configure.Protect, Unprotect: configure.Unprotect, RefRules: configure.RefRules}
 		if configure.MissingLFSObjects != nil {
 			change.MissingLFSObjects = configure.MissingLFSObjects.String()
 		}

@@ -44,6 +44,9 @@ func (c *SettingsChange) appendSettings(text *strings.Builder) {
 	appendSetting("protect", c.Protect...)
 	appendSetting("unprotect", c.Unprotect...)
 	appendSetting("missing LFS objects", c.MissingLFSObjects)
+	for _, rule := range c.RefRules {
+		appendSetting("rule", rule.String())
+	}
 }
 
 func (u RefUpdate) describeChange() string {

@@ -171,6 +171,7 @@ func (c *Create) getEffect() Effect {
 const (
 	headSetting       = "default branch"
 	missingLFSSetting = "missing Git LFS objects"
+	refRulePrefix     = "rule "
 )
 
 // iterateAssignments yields one assignsSetting for each setting of c, which may be nil.
@@ -184,6 +185,9 @@ func (c *Configure) iterateAssignments() iter.Seq[Effect] {
 	if c != nil {
 		add(true, c.Protect...)
 		add(false, c.Unprotect...)
+		for _, rule := range c.RefRules {
+			add(rule, refRulePrefix+rule.Pattern)
+		}
 		if c.Head != "" {
 			add(c.Head, headSetting)
 		}
@@ -195,6 +199,9 @@ func (c *Configure) iterateAssignments() iter.Seq[Effect] {
 }
 
 func (s *Settings) hasSetting(assignment Effect) bool {
+	if pattern, isRule := strings.CutPrefix(assignment.name, refRulePrefix); isRule {
+		return assignment.value == s.getRefRule(pattern).String()
+	}
 	switch assignment.name {
 	case headSetting:
 		return assignment.value == s.Head

@@ -171,10 +171,12 @@ type Configure struct {
 	Unprotect []string `cbor:"3,keyasint,omitempty"`
 	// MissingLFSObjects is the new value of that setting.
 	MissingLFSObjects *MissingLFSPolicy `cbor:"4,keyasint,omitzero"`
+	// RefRules replaces the rules with the same patterns. One with only a pattern removes that rule.
+	RefRules []RefRule `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
-	return getFirstRejection(state.checkActive(), checkSettings(c.Head, c.Protect))
+	return getFirstRejection(state.checkActive(), checkSettings(c.Head, c.Protect), state.checkRefRules(c.RefRules))
 }
 
 func (c *Configure) apply(state *State, _ *Operation) {
@@ -185,6 +187,9 @@ func (c *Configure) apply(state *State, _ *Operation) {
 	}
 	if c.MissingLFSObjects != nil {
 		state.MissingLFSObjects = *c.MissingLFSObjects
+	}
+	if len(c.RefRules) > 0 {
+		state.RefRules, state.RefRulesChangedAt = state.mergeRefRules(c.RefRules), state.Time
 	}
 	kept := copyWithout(state.Protected, func(pattern string) bool { return slices.Contains(c.Unprotect, pattern) })
 	state.Protected = slices.Compact(slices.Sorted(slices.Values(append(kept, c.Protect...))))

@@ -13,10 +13,14 @@ const (
 	UpToDate
 	// Conflict means that the source was skipped.
 	Conflict
+	// Blocked means that the source was skipped because it lacks a required check.
+	Blocked
 )
 
 // String returns the status in snake case.
-func (s MergeStatus) String() string { return [...]string{"merged", "up_to_date", "conflict"}[s] }
+func (s MergeStatus) String() string {
+	return [...]string{"merged", "up_to_date", "conflict", "blocked"}[s]
+}
 
 // MergeRequestID identifies a merge request and its copies.
 type MergeRequestID [16]byte
@@ -60,4 +64,23 @@ func (s *State) checkMergesUnchanged(operation *Operation) Verdict {
 		return Verdict{Code: Superseded, ChangedSlot: s.EmptyMergeSlot, Message: "a concurrent push decided merge requests"}
 	}
 	return Verdict{}
+}
+
+func (b *MergeBatch) listMergedCommits() (commits []object.ID) {
+	for _, outcome := range b.Outcomes {
+		for _, source := range outcome.ListMergedSources() {
+			commits = append(commits, source.Commit)
+		}
+	}
+	return commits
+}
+
+// ListMergedSources returns the sources whose status is Merged.
+func (o *MergeOutcome) ListMergedSources() (merged []MergedSource) {
+	for index, source := range o.Sources {
+		if index < len(o.Results) && o.Results[index].Status == Merged {
+			merged = append(merged, source)
+		}
+	}
+	return merged
 }

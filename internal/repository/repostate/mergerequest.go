@@ -9,7 +9,6 @@ type MergeRequest struct {
 	MergeRequestHeader `cbor:"1,keyasint"`
 	Actor              string        `cbor:"2,keyasint"`
 	Sources            []MergeSource `cbor:"3,keyasint"`
-	IsSquash           bool          `cbor:"4,keyasint,omitempty"`
 	Message            string        `cbor:"5,keyasint,omitempty"`
 	// RequiresUnchangedRef makes the request obsolete once the ref moves.
 	RequiresUnchangedRef bool `cbor:"6,keyasint,omitempty"`
@@ -21,9 +20,25 @@ type MergeRequest struct {
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
 	// Decided, if not nil, replaces the other fields. Release 0.3.0 stored a first copy with Results in this way.
 	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
-	// SourceRefs is the stored form of the Ref of each source. Only Encode and DecodeMergeRequest use it.
-	SourceRefs []string `cbor:"11,keyasint,omitempty"`
+	// SourceDetails is the stored form of that part of each source. Only Encode and DecodeMergeRequest use it.
+	SourceDetails []MergeSourceDetails `cbor:"11,keyasint,omitempty"`
+	Method        MergeMethod          `cbor:"12,keyasint,omitempty"`
 }
+
+// MergeMethod selects the commits that a merge adds to its ref.
+type MergeMethod uint8
+
+// The values are stored in the bucket.
+const (
+	// ByMergeCommit adds a commit with the source as its second parent.
+	ByMergeCommit MergeMethod = iota
+	// BySquash adds that commit without the second parent.
+	BySquash
+	// ByRebase adds a copy of each commit of the source.
+	ByRebase
+	// ByFastForward adds the source's own commits.
+	ByFastForward
+)
 
 // MergeCredential is what a check for revocation needs besides the actor. It holds no secret.
 type MergeCredential struct {
@@ -43,32 +58,40 @@ type MergeRequestHeader struct {
 
 // MergeSource is a commit of the repository, and its name in commit messages.
 type MergeSource struct {
-	_      struct{} `cbor:",toarray"`
-	Label  string
-	Commit object.ID
+	_                  struct{} `cbor:",toarray"`
+	Label              string
+	Commit             object.ID
+	MergeSourceDetails `cbor:"-"`
+}
+
+// MergeSourceDetails holds the fields of a MergeSource that format version 2 lacks.
+type MergeSourceDetails struct {
 	// Ref is that of the MergedSource.
-	Ref string `cbor:"-"`
+	Ref string `cbor:"1,keyasint,omitempty"`
+	// Message and Author, an encoded signature, are those of the new commit unless they are empty.
+	Message string `cbor:"2,keyasint,omitempty"`
+	Author  string `cbor:"3,keyasint,omitempty"`
 }
 
 // Encode returns the stored form of the request.
 func (r *MergeRequest) Encode() []byte {
 	stored := *r
-	stored.SourceRefs = nil
+	stored.SourceDetails = nil
 	for _, source := range r.Sources {
-		stored.SourceRefs = append(stored.SourceRefs, source.Ref)
+		stored.SourceDetails = append(stored.SourceDetails, source.MergeSourceDetails)
 	}
 	return encodeFrame(mergeRequestMagic, &stored)
 }
 
 // DecodeMergeRequest parses the stored form of a request.
 func DecodeMergeRequest(data []byte) (*MergeRequest, error) {
-	request, err := decodeFrame(mergeRequestMagic, data, func(r *MergeRequest) bool { return len(r.SourceRefs) <= len(r.Sources) })
+	request, err := decodeFrame(mergeRequestMagic, data, func(r *MergeRequest) bool { return len(r.SourceDetails) <= len(r.Sources) })
 	if err != nil {
 		return nil, err
 	}
-	for index, refName := range request.SourceRefs {
-		request.Sources[index].Ref = refName
+	for index, details := range request.SourceDetails {
+		request.Sources[index].MergeSourceDetails = details
 	}
-	request.SourceRefs = nil
+	request.SourceDetails = nil
 	return request, nil
 }

@@ -155,11 +155,19 @@ func (p *Push) findRefChangedBy(other *Push) string {
 
 // contradicts reports whether the two operations give some setting different values.
 func (c *Configure) contradicts(other *Configure) bool {
-	return c.Head != "" && other.Head != "" && c.Head != other.Head ||
-		c.MissingLFSObjects != nil && other.MissingLFSObjects != nil && *c.MissingLFSObjects != *other.MissingLFSObjects ||
-		intersects(c.Protect, other.Unprotect) || intersects(c.Unprotect, other.Protect)
+	return c.sharesSetting(other, func(ownValue, otherValue string) bool { return ownValue != otherValue })
 }
 
-func intersects(left, right []string) bool {
-	return slices.ContainsFunc(left, func(element string) bool { return slices.Contains(right, element) })
+// sharesSetting reports whether the two operations give some setting values for which matches is true.
+func (c *Configure) sharesSetting(other *Configure, matches func(ownValue, otherValue string) bool) bool {
+	ownValues := map[string][]string{}
+	for assignment := range c.iterateAssignments() {
+		ownValues[assignment.name] = append(ownValues[assignment.name], assignment.value)
+	}
+	for assignment := range other.iterateAssignments() {
+		if slices.ContainsFunc(ownValues[assignment.name], func(ownValue string) bool { return matches(ownValue, assignment.value) }) {
+			return true
+		}
+	}
+	return false
 }

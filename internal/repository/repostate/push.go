@@ -38,6 +38,8 @@ type Push struct {
 	Options []string `cbor:"3,keyasint,omitempty"`
 	// Configure, if not nil, applies together with Updates, which may then delete the former default branch.
 	Configure *Configure `cbor:"4,keyasint,omitempty"`
+	// IsExpiry makes the push apply only under the settings by which its refs have expired.
+	IsExpiry bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -94,7 +96,11 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	}
 	for index := range p.Updates {
 		update := &p.Updates[index]
-		if verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead); !verdict.IsAccepted() {
+		verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead)
+		if verdict.IsAccepted() {
+			verdict = state.evaluateRefRules(update, operation)
+		}
+		if !verdict.IsAccepted() {
 			verdict.Ref = update.Name
 			return verdict
 		}

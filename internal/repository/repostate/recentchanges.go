@@ -61,6 +61,9 @@ func (c *Configure) getPatternSize() (size int) {
 		for _, pattern := range slices.Concat(c.Protect, c.Unprotect) {
 			size += len(pattern)
 		}
+		for _, rule := range c.RefRules {
+			size += len(rule.String())
+		}
 	}
 	return size
 }
@@ -112,9 +115,7 @@ func (o *Operation) isIndependentOf(record *Record) bool {
 	own := o.GetConfigure()
 	isRepetition := func(decision Decision) bool {
 		other := decision.Operation.GetConfigure()
-		return other != nil && decision.Verdict.IsAccepted() &&
-			(own.Head != "" && other.Head != "" || own.MissingLFSObjects != nil && other.MissingLFSObjects != nil ||
-				intersects(own.Protect, other.Protect) || intersects(own.Unprotect, other.Unprotect))
+		return other != nil && decision.Verdict.IsAccepted() && own.sharesSetting(other, func(_, _ string) bool { return true })
 	}
 	return o.CheckRecord(record).IsAccepted() && (own == nil || !slices.ContainsFunc(record.Decisions, isRepetition))
 }

@@ -134,6 +134,10 @@ type Settings struct {
 	// FormatIsUndecided leaves Format to the first push. Git LFS sets it, as its uploads precede that push.
 	FormatIsUndecided bool             `cbor:"8,keyasint,omitempty"`
 	MissingLFSObjects MissingLFSPolicy `cbor:"9,keyasint,omitempty"`
+	// RefRules is sorted by pattern.
+	RefRules []RefRule `cbor:"10,keyasint,omitempty"`
+	// RefRulesChangedAt stands for the time of an update that an earlier format did not record.
+	RefRulesChangedAt Timestamp `cbor:"11,keyasint,omitempty"`
 }
 
 // MissingLFSPolicy decides a push with a Git LFS pointer whose object the repository lacks.

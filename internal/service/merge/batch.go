@@ -3,12 +3,12 @@ package merge
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
-	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
 const (
@@ -23,24 +23,26 @@ var errTooLarge = fmt.Errorf("merged trees and files exceed the limit of %d byte
 // batch is a chain of new commits on top of a ref, one for each merged source.
 type batch struct {
 	*commitMerger
-	refName  string
+	target   *target
 	tip      object.ID
 	head     mergeHead
 	outcomes []repostate.MergeOutcome
 	// mergeSlotByCommit is that of the refHistory.
 	mergeSlotByCommit map[object.ID]uint64
+	// isRebased holds the commits of which the batch has a copy.
+	isRebased map[object.ID]bool
 }
 
-func newBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref) (*batch, error) {
-	head, err := merger.readHead(ctx, ref.ID)
-	return &batch{commitMerger: merger, refName: ref.Name, tip: ref.ID, head: head}, err
+func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {
+	b := &batch{commitMerger: merger, target: target, isRebased: map[object.ID]bool{}}
+	return b, b.moveTip(ctx, tip)
 }
 
 // buildBatch merges the first request into tip, and as many further ones as fit.
 func buildBatch(ctx context.Context, merger *commitMerger, history *refHistory, requests []*repostate.MergeRequest) (b *batch, err error) {
-	ref := history.target.ref
-	merger.prefetchSources(ctx, ref.ID, requests)
-	if b, err = newBatch(ctx, merger, ref); err != nil {
+	tip := history.target.ref.ID
+	merger.prefetchSources(ctx, tip, requests)
+	if b, err = newBatch(ctx, merger, history.target, tip); err != nil {
 		return nil, err
 	}
 	b.mergeSlotByCommit = history.mergeSlotByCommit
@@ -53,39 +55,64 @@ func buildBatch(ctx context.Context, merger *commitMerger, history *refHistory, 
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest) error {
 	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: request.Refusal}
 	for _, source := range request.Sources {
-		status, err := b.addSource(ctx, request, source)
+		merged, err := b.addSource(ctx, request, source)
 		if err != nil {
 			return fmt.Errorf("merge %s: %w", source.Commit, err)
 		}
-		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: status, Tip: b.tip})
+		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: merged.status, Tip: b.tip})
 		outcome.Sources = append(outcome.Sources, repostate.MergedSource{Commit: source.Commit, Ref: source.Ref})
 	}
 	b.outcomes = append(b.outcomes, outcome)
 	return nil
 }
 
-func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (repostate.MergeStatus, error) {
+func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
 	if b.mergeSlotByCommit[source.Commit] > request.ObservedSlot { // Merging it again could undo the revert of a squash.
-		return repostate.UpToDate, nil
+		return mergedTree{status: repostate.UpToDate}, nil
 	}
+	if missing, err := b.target.listMissingChecks(ctx, source.Commit); len(missing) > 0 || err != nil {
+		return mergedTree{status: repostate.Blocked, Conflict: Conflict{MissingChecks: missing}}, err
+	}
+	return b.applyMethod(ctx, request, source)
+}
+
+func (b *batch) applyMethod(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
 	admission.Yield(ctx)
+	commit, err := describeCommit(request, b.target.refName, source)
+	switch {
+	case err != nil:
+		return mergedTree{}, err
+	case request.Method == repostate.ByFastForward:
+		return b.fastForward(ctx, source.Commit)
+	case request.Method == repostate.ByRebase:
+		return b.rebaseSource(ctx, source.Commit, commit.Committer)
+	}
 	merged, err := b.mergeIntoHead(ctx, b.head, source.Commit)
-	if err != nil || merged.status != repostate.Merged {
-		return merged.status, err
+	switch commit.Tree = merged.tree; {
+	case err != nil || merged.status != repostate.Merged:
+	case request.Method == repostate.ByMergeCommit:
+		b.appendCommit(commit, source.Commit)
+	case merged.tree == b.head.tree:
+		merged.status = repostate.UpToDate
+	default:
+		if source.Author == "" {
+			commit.Author, err = readSquashAuthor(ctx, b.objects, source.Commit, commit.Committer)
+		}
+		b.appendCommit(commit, object.ID{})
 	}
-	if request.IsSquash && merged.tree == b.head.tree {
-		return repostate.UpToDate, nil
-	}
-	commit, err := commitbuilder.NewCommitHeaders(describeCommit(request, b.refName, source))
-	if err != nil {
-		return 0, err
-	}
-	commit.Tree, commit.Parents = merged.tree, []object.ID{b.tip}
-	unstored := revwalk.UnstoredCommit{Time: commit.GetCommitTime()}
-	if !request.IsSquash {
-		commit.Parents, unstored.SecondParent = append(commit.Parents, source.Commit), source.Commit
-	}
+	return merged, err
+}
+
+// appendCommit sets the parents of commit, and makes it the tip. secondParent may be zero.
+func (b *batch) appendCommit(commit object.Commit, secondParent object.ID) {
+	commit.Parents = slices.DeleteFunc([]object.ID{b.tip, secondParent}, object.ID.IsZero)
 	b.tip = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit))
-	b.head.addCommit(merged.tree, unstored)
-	return repostate.Merged, nil
+	b.head.addCommit(commit.Tree, revwalk.UnstoredCommit{Time: commit.GetCommitTime(), SecondParent: secondParent})
+}
+
+// moveTip makes a stored commit the tip.
+func (b *batch) moveTip(ctx context.Context, id object.ID) (err error) {
+	b.tip = id
+	b.head, err = b.readHead(ctx, id)
+	return err
 }

@@ -19,11 +19,18 @@ import (
 // maxMergeBaseCount bounds the merges of merge bases, which grow exponentially in a criss-cross history.
 const maxMergeBaseCount = 1000
 
+const (
+	unrelatedReason = "the histories are unrelated"
+	divergedReason  = "the branch has commits that the source lacks"
+)
+
 // Conflict says why a source was skipped.
 type Conflict struct {
 	Paths []string
 	// Reason is set if the conflict is not that of Paths between the ref and the source, or if Paths is incomplete.
 	Reason string
+	// MissingChecks holds the check refs that a blocked source lacks.
+	MissingChecks []string
 }
 
 // mergedTree is the result of merging a commit. tree is zero after a conflict.
@@ -76,16 +83,22 @@ func (m *commitMerger) readHead(ctx context.Context, id object.ID) (mergeHead, e
 	return mergeHead{tree: chains[0][0].Tree, chain: revwalk.CommitChain{Base: id}}, nil
 }
 
-func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.ID) (mergedTree, error) {
-	head, err := m.readHead(ctx, ours)
-	if err != nil {
-		return mergedTree{}, err
-	}
-	return m.mergeIntoHead(ctx, head, theirs)
+func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
+	return m.finishMerge(m.mergeRecursively(ctx, ours, theirs, treemerge.Input{Checkout: ours.tree}, new(maxMergeBaseCount)))
 }
 
-func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
-	merged, err := m.mergeRecursively(ctx, ours, theirs, treemerge.Input{Checkout: ours.tree}, new(maxMergeBaseCount))
+// applyChange merges the change from parent to commit into tree. isEmpty means that there is none.
+func (m *commitMerger) applyChange(ctx context.Context, commit, parent, tree object.ID) (merged mergedTree, isEmpty bool, _ error) {
+	chains, err := m.objects.ReadCommits(ctx, []object.ID{parent, commit}, 0)
+	if err != nil {
+		return merged, false, err
+	}
+	base := chains[0][0].Tree
+	merged, err = m.finishMerge(m.mergeTrees(ctx, treemerge.Input{Base: base, Ours: tree, Checkout: tree}, commit))
+	return merged, base == chains[1][0].Tree, err
+}
+
+func (m *commitMerger) finishMerge(merged mergedTree, err error) (mergedTree, error) {
 	if errors.Is(err, treemerge.ErrTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
 		merged, err = newConflict(err.Error()), nil
 	}
@@ -102,7 +115,7 @@ func (m *commitMerger) mergeRecursively(
 	case err != nil:
 		return mergedTree{}, err
 	case len(bases) == 0:
-		return newConflict("the histories are unrelated"), nil
+		return newConflict(unrelatedReason), nil
 	case bases[0] == theirs:
 		return mergedTree{status: repostate.UpToDate, tree: ours.tree}, nil
 	case *remainingBaseCount < 0:
@@ -145,7 +158,7 @@ func newConflict(reason string) mergedTree {
 
 // truncateConflict returns the conflict with its first path and those that fit remainingBytes, which it reduces.
 func (m *mergedTree) truncateConflict(remainingBytes *int) Conflict {
-	conflict := Conflict{Reason: m.Reason}
+	conflict := Conflict{Reason: m.Reason, MissingChecks: m.MissingChecks}
 	for index, path := range m.Paths {
 		if *remainingBytes -= len(path); *remainingBytes < 0 && index > 0 {
 			break

@@ -48,7 +48,7 @@ func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash b
 	}
 	mergeBranch := func(precondition commit.Precondition, instance *maintenancetest.Instance, branch string) error {
 		repo := instance.Open(testRepository)
-		results, err := instance.Node.Merger.MergeSources(t.Context(), repo, merge.Request{Precondition: precondition, Actor: "agent", Ref: mainRef, IsSquash: isSquash, Sources: []merge.Source{{Repository: repo, Revision: branch}}})
+		results, err := instance.Node.Merger.MergeSources(t.Context(), repo, merge.Request{Precondition: precondition, Actor: "agent", Ref: mainRef, Method: map[bool]repostate.MergeMethod{true: repostate.BySquash}[isSquash], Sources: []merge.Source{{Repository: repo, Revision: branch}}})
 		require.True(t, err != nil || results[0].Status == repostate.Merged)
 		return err
 	}
@@ -128,7 +128,7 @@ func TestDelayedMergeFailsAfterAMergeOnlyIfThatHadItsSource(t *testing.T) {
 			writer.Push(testRepository, "0", tip, maintenancetest.NewCommit("later", tip))
 
 			repo := stalled.Open(testRepository)
-			request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: repo, Revision: "0"}}}
+			request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Sources: []merge.Source{{Repository: repo, Revision: "0"}}}
 			request.Precondition = repo.Committer.Observe(t.Context(), commit.Precondition{})
 			time.Sleep(4 * time.Second)
 			_, err = stalled.Node.Merger.MergeSources(t.Context(), repo, request)

@@ -11,7 +11,12 @@ import (
 
 // MergeCommits returns the merged tree, or the zero ID and the conflict.
 func MergeCommits(ctx context.Context, objects *odb.Snapshot, ours, theirs object.ID) (object.ID, Conflict, error) {
-	merged, err := newCommitMerger(objects, &memoryAccount{}).mergeIntoCommit(ctx, ours, theirs)
+	merger := newCommitMerger(objects, &memoryAccount{})
+	var merged mergedTree
+	head, err := merger.readHead(ctx, ours)
+	if err == nil {
+		merged, err = merger.mergeIntoHead(ctx, head, theirs)
+	}
 	return merged.tree, merged.Conflict, err
 }
 

@@ -87,10 +87,8 @@ func (h *refHistory) addOutcomes(slot uint64, outcomes ...repostate.MergeOutcome
 	for _, outcome := range outcomes {
 		groupID := getCopyGroupID(outcome.RequestID)
 		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot})
-		for index, source := range outcome.Sources {
-			if index < len(outcome.Results) && outcome.Results[index].Status == repostate.Merged {
-				h.mergeSlotByCommit[source.Commit], h.isMergedRef[source.Ref] = max(h.mergeSlotByCommit[source.Commit], slot), true
-			}
+		for _, source := range outcome.ListMergedSources() {
+			h.mergeSlotByCommit[source.Commit], h.isMergedRef[source.Ref] = max(h.mergeSlotByCommit[source.Commit], slot), true
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -45,12 +46,16 @@ func (s *Service) chooseFirstCopy(ctx context.Context, target *target, requestID
 		return nil, err
 	}
 	first = cmp.Or(first.Decided, first)
-	first.Message, first.Credential = own.Message, own.Credential
+	first.Method, first.Message, first.Credential = own.Method, own.Message, own.Credential
 	return first, nil
 }
 
 func (s *Service) createFirstCopy(ctx context.Context, key string, request repostate.MergeRequest) error {
-	request.Message = "" // The key outlives a purge, and every copy has the message.
+	// The key outlives a purge, and every copy has the messages and authors.
+	request.Message, request.Sources = "", slices.Clone(request.Sources)
+	for index := range request.Sources {
+		request.Sources[index].Message, request.Sources[index].Author = "", ""
+	}
 	data, startedAt := request.Encode(), time.Now()
 	if err := s.store.Create(ctx, key, data); err != nil {
 		return err

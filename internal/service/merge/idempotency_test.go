@@ -24,7 +24,7 @@ const (
 
 func sendKeyedRequest(t *testing.T, instance *maintenancetest.Instance) ([]merge.Result, error) {
 	sources := []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}
-	request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Message: keyedMessage, Sources: sources, ID: 1}
+	request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Message: keyedMessage, Sources: sources, ID: 1}
 	return instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
 }
 
@@ -86,7 +86,7 @@ func TestSquashedCommitsOfAForkArePruned(t *testing.T) {
 		parent := maintenancetest.Commit{ID: source.ID}
 		commit := maintenancetest.NewCommit("only in the fork", parent)
 		instance.Push(testFork, "0", parent, commit)
-		request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}}
+		request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Sources: []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}}
 		_, err := instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
 		require.NoError(t, err)
 		require.True(t, instance.HasObject(testRepository, commit.ID))

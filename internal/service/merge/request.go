@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
@@ -18,14 +21,34 @@ import (
 )
 
 // describeCommit returns the signatures and the message of the commit that merges source.
-func describeCommit(request *repostate.MergeRequest, refName string, source repostate.MergeSource) commitbuilder.Request {
+func describeCommit(request *repostate.MergeRequest, refName string, source repostate.MergeSource) (object.Commit, error) {
 	verb := "Merge"
-	if request.IsSquash {
+	if request.Method == repostate.BySquash {
 		verb = "Squash"
 	}
 	signature := commitbuilder.NewActorSignature(request.Actor, request.CreatedAt.ToTime().UTC())
-	message := cmp.Or(request.Message, fmt.Sprintf("%s %s into %s", verb, source.Label, strings.TrimPrefix(refName, "refs/heads/")))
-	return commitbuilder.Request{Author: signature, Committer: signature, Message: message}
+	message := cmp.Or(source.Message, request.Message, fmt.Sprintf("%s %s into %s", verb, source.Label, strings.TrimPrefix(refName, "refs/heads/")))
+	commit, err := commitbuilder.NewCommitHeaders(commitbuilder.Request{Author: signature, Committer: signature, Message: message})
+	if source.Author != "" {
+		commit.Author = []byte(source.Author)
+	}
+	return commit, err
+}
+
+// readSquashAuthor returns the author of source with the time of committer, or committer if that author is not valid in a new commit.
+func readSquashAuthor(ctx context.Context, objects *odb.Snapshot, source object.ID, committer []byte) ([]byte, error) {
+	encoded := committer
+	err := objects.VisitObjects(ctx, []object.ID{source}, object.TypeCommit, func(_ int, content []byte) error {
+		commit, err := object.ParseCommit(objects.GetFormat(), content)
+		name, email, _ := object.ParseSignature(commit.Author)
+		_, _, committedAt := object.ParseSignature(committer)
+		author := object.Signature{Name: string(name), Email: string(email), Time: committedAt}
+		if signature, err := object.EncodeSignature(author); err == nil && author.Email != "" && utf8.Valid(signature) {
+			encoded = signature
+		}
+		return err
+	})
+	return encoded, err
 }
 
 // resolveSources also copies the history of the sources in other repositories into the target's, once per repository.
@@ -33,7 +56,7 @@ func resolveSources(ctx context.Context, target *target, sources []Source) ([]re
 	resolved := make([]repostate.MergeSource, len(sources))
 	sourcesByName := map[reponame.Name][]*repostate.MergeSource{}
 	for index, source := range sources {
-		resolved[index].Label = source.Revision
+		resolved[index].Label, resolved[index].Message, resolved[index].Author = source.Revision, source.Message, source.Author
 		sourcesByName[source.Repository.Name] = append(sourcesByName[source.Repository.Name], &resolved[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -92,9 +115,9 @@ func findSourceRef(ctx context.Context, repo *repository.Repository, state *repo
 	if _, err := state.Format.ParseID(revision); err == nil {
 		return "", nil
 	}
-	for _, prefix := range []string{"", "refs/", "refs/tags/", "refs/heads/"} {
-		if ref, err := repo.Log.GetRef(ctx, state, prefix+revision); err != nil || !ref.ID.IsZero() {
-			return prefix + revision, err
+	for _, name := range []string{refname.Qualify(revision), "refs/" + revision, "refs/tags/" + revision, "refs/heads/" + revision} {
+		if ref, err := repo.Log.GetRef(ctx, state, name); err != nil || !ref.ID.IsZero() {
+			return name, err
 		}
 	}
 	return "", nil

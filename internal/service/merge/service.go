@@ -19,7 +19,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -50,8 +49,11 @@ type Request struct {
 	// Ref is the full name of an existing branch.
 	Ref     string
 	Sources []Source
-	// IsSquash omits the source from the parents of each new commit.
-	IsSquash bool
+	Method  repostate.MergeMethod
+	// IsDryRun returns the results and changes no ref.
+	IsDryRun bool
+	// AuthorizeDeletion, if not nil, makes the call delete the merged branches. It must allow each source that is one.
+	AuthorizeDeletion func(refName string) error
 	// Message, if empty, names the source and the ref.
 	Message string
 	// Old, unless zero, is the value that Ref must have.
@@ -72,12 +74,15 @@ type Request struct {
 type Source struct {
 	Repository *repository.Repository
 	Revision   string
+	// Message and Author are those of the repostate.MergeSourceDetails.
+	Message, Author string
 }
 
 // Result is the answer for one source.
 type Result struct {
 	repostate.MergeResult
 	Conflict
+	IsSourceDeleted bool
 }
 
 // MergeSources returns one Result per source. After an error no ref has
@@ -108,20 +113,39 @@ func (s *Service) mergeSources(
 		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
 	}
 	if err == nil {
+		err = authorizeDeletions(own.Sources, request.AuthorizeDeletion)
+	}
+	if err == nil && request.IsDryRun {
+		return target.previewRequest(ctx, own)
+	}
+	if err == nil {
 		err = target.checkDependencies(ctx, write, own)
 	}
 	if err == nil {
 		decideEarly(ctx, target, own)
 		err = target.confirmAccess(ctx, own)
 	}
-	resolved := own
-	if err == nil && request.ID != 0 {
-		own, err = s.chooseFirstCopy(ctx, target, request.ID, own)
-	}
 	if err != nil {
 		return nil, err
 	}
-	if err := repoadmin.CheckVerdict(repo.Name, own.Refusal); err != nil {
+	return s.submitRequest(ctx, target, request, own)
+}
+
+// submitRequest waits for the decision of resolved, or of the first copy of request.
+func (s *Service) submitRequest(ctx context.Context, target *target, request Request, resolved *repostate.MergeRequest) (_ []Result, err error) {
+	own := resolved
+	if request.ID != 0 {
+		if own, err = s.chooseFirstCopy(ctx, target, request.ID, resolved); err != nil {
+			return nil, err
+		}
+		for index := range own.Sources {
+			own.Sources[index].Message, own.Sources[index].Author = request.Sources[index].Message, request.Sources[index].Author
+		}
+		if err := authorizeDeletions(own.Sources, request.AuthorizeDeletion); err != nil {
+			return nil, err
+		}
+	}
+	if err := repoadmin.CheckVerdict(target.repo.Name, own.Refusal); err != nil {
 		return nil, err
 	}
 	call := s.newQueuedCall(target, own, request.Sources)
@@ -130,19 +154,28 @@ func (s *Service) mergeSources(
 	if err != nil {
 		return nil, err
 	}
-	return describeOutcome(ctx, target, own, outcome)
+	results, err := describeOutcome(ctx, target, own, outcome)
+	if err == nil && request.AuthorizeDeletion != nil {
+		if err := target.deleteSources(ctx, own, results); err != nil {
+			return nil, markOutcomeUnknown(fmt.Errorf("the sources are merged, but their deletion failed: %w", err))
+		}
+	}
+	return results, err
 }
 
 // resolveRequest fixes the commits and the preconditions of request, or the reason for its refusal.
 func (s *Service) resolveRequest(ctx context.Context, target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
 	resolved := &repostate.MergeRequest{
-		Actor: request.Actor, IsSquash: request.IsSquash, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
+		Actor: request.Actor, Method: request.Method, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
 		Credential: &request.Credential,
 	}
 	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
 	resolved.ID = newMergeRequestID(request.ID)
-	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
-		return nil, err
+	for _, source := range append([]Source{{}}, request.Sources...) {
+		details := repostate.MergeSourceDetails{Message: source.Message}
+		if _, err := describeCommit(resolved, target.refName, repostate.MergeSource{MergeSourceDetails: details}); err != nil {
+			return nil, err
+		}
 	}
 	err := target.checkWritable(ctx, request.Old)
 	if err == nil {
@@ -160,14 +193,20 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 	objects, remainingPathBytes := target.repo.OpenObjects(target.state), treemerge.MaxPathBytes
 	for index, result := range outcome.Results {
 		results[index].MergeResult = result
+		if result.Status == repostate.Blocked {
+			results[index].MissingChecks, _ = target.listMissingChecks(ctx, request.Sources[index].Commit) // The status is the answer.
+		}
 		if result.Status != repostate.Conflict {
 			continue
 		}
 		var merged mergedTree
 		err := odb.ErrNotFound // The objects of a later repository are not read.
 		if target.state.DeletedSlot <= request.ObservedSlot {
-			err = runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) (err error) {
-				merged, err = newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
+			err = runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+				repeated, err := newBatch(ctx, newCommitMerger(objects, memory), target, result.Tip)
+				if err == nil {
+					merged, err = repeated.applyMethod(ctx, request, request.Sources[index])
+				}
 				return err
 			})
 		}

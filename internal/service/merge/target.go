@@ -139,3 +139,8 @@ func (t *target) commitRequests(
 	t.state, t.ref = state, repostate.Ref{} // A call that reads more than objects syncs first.
 	return outcomes, nil
 }
+
+func (t *target) listMissingChecks(ctx context.Context, commit object.ID) (missing []string, err error) {
+	err = t.repo.Log.ReadRefs(ctx, t.state, func(refs repostate.RefView) { missing = refs.ListMissingChecks(t.refName, commit) })
+	return missing, err
+}

@@ -17,18 +17,21 @@ const statusUnreadable = "unreadable"
 type Description struct {
 	Name reponame.Name `json:"name"`
 	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished. In a list it may be statusUnreadable.
-	Status        string        `json:"status"`
-	DefaultBranch string        `json:"default_branch"`
-	ObjectFormat  string        `json:"object_format"`
-	ProtectedRefs []string      `json:"protected_refs"`
-	RefCount      int           `json:"ref_count"`
-	PackCount     int           `json:"pack_count"`
-	Size          int64         `json:"size"`
-	Slot          uint64        `json:"slot"`
-	CreatedAt     time.Time     `json:"created_at"`
-	ForkedFrom    reponame.Name `json:"forked_from,omitempty"`
-	RenamedFrom   reponame.Name `json:"renamed_from,omitempty"`
-	RenameTarget  reponame.Name `json:"rename_target,omitempty"`
+	Status        string              `json:"status"`
+	DefaultBranch string              `json:"default_branch"`
+	ObjectFormat  string              `json:"object_format"`
+	ProtectedRefs []string            `json:"protected_refs"`
+	RefRules      []repostate.RefRule `json:"ref_rules,omitempty"`
+	// MissingLFSObjects is "allow", or empty for the default.
+	MissingLFSObjects string        `json:"missing_lfs_objects,omitempty"`
+	RefCount          int           `json:"ref_count"`
+	PackCount         int           `json:"pack_count"`
+	Size              int64         `json:"size"`
+	Slot              uint64        `json:"slot"`
+	CreatedAt         time.Time     `json:"created_at"`
+	ForkedFrom        reponame.Name `json:"forked_from,omitempty"`
+	RenamedFrom       reponame.Name `json:"renamed_from,omitempty"`
+	RenameTarget      reponame.Name `json:"rename_target,omitempty"`
 }
 
 // Describe returns the repository name. Like a list, it shows the source of a rename whose target is lost as frozen.
@@ -78,6 +81,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		DefaultBranch: refname.ShortenBranch(state.Head),
 		ObjectFormat:  state.Format.String(),
 		ProtectedRefs: append([]string{}, state.Protected...),
+		RefRules:      state.RefRules,
 		RefCount:      state.Refs.Len(),
 		PackCount:     len(state.Packs),
 		Slot:          state.Slot,
@@ -85,6 +89,9 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		ForkedFrom:    state.ForkedFrom,
 		RenamedFrom:   state.RenamedFrom,
 		RenameTarget:  state.RenameTarget,
+	}
+	if state.MissingLFSObjects == repostate.AllowMissingLFS {
+		description.MissingLFSObjects = state.MissingLFSObjects.String()
 	}
 	for _, pack := range state.Packs {
 		description.Size += pack.Size

@@ -45,6 +45,7 @@ type Changes struct {
 	Protect, Unprotect []string
 	// MissingLFSObjects is "reject", "allow" or empty.
 	MissingLFSObjects string
+	RefRules          []repostate.RefRule
 }
 
 // Configure applies changes atomically.
@@ -60,7 +61,15 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 		MissingLFSObjects: missingLFSPolicy,
 		Head:              refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
 	}
-	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
+	names := slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)
+	for _, rule := range changes.RefRules {
+		if err := checkNamesAreNotHead(name, rule.Pattern); err != nil {
+			return nil, err
+		}
+		rule.Pattern = refname.Qualify(rule.Pattern)
+		configure.RefRules, names = append(configure.RefRules, rule), append(names, rule.Pattern)
+	}
+	if err := cmp.Or(s.checkNameLengths(name, names...), CheckVerdict(name, repostate.CheckRefRules(configure.RefRules))); err != nil {
 		return nil, err
 	}
 	repo, err := s.observeRepository(ctx, name)
@@ -68,7 +77,7 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 		return nil, err
 	}
 	state := repo.state
-	isEmpty := configure.Head == "" && missingLFSPolicy == nil && len(configure.Protect)+len(configure.Unprotect) == 0
+	isEmpty := configure.Head == "" && missingLFSPolicy == nil && len(configure.Protect)+len(configure.Unprotect)+len(configure.RefRules) == 0
 	if err := CheckExistence(ctx, repo.Repository, state); err != nil || isEmpty {
 		return s.describeWrite(ctx, actor, name, state, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,24 +14,37 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
-// maxMergeMessageSize bounds what a merge repeats in the commit of each source.
-const maxMergeMessageSize = 64 << 10
+const (
+	// maxMergeMessageSize bounds what a merge repeats in the commit of each source.
+	maxMergeMessageSize = 64 << 10
+	// maxMergeTextSize bounds the messages and authors of a request, which concurrent calls load.
+	maxMergeTextSize = 256 << 10
+)
+
+var mergeMethods = map[string]repostate.MergeMethod{
+	"": repostate.ByMergeCommit, "merge": repostate.ByMergeCommit, "squash": repostate.BySquash,
+	"rebase": repostate.ByRebase, "fast_forward": repostate.ByFastForward,
+}
 
 type mergeRequest struct {
-	Ref     string   `json:"ref"`
-	Sources []string `json:"sources"`
-	Method  string   `json:"method"`
-	Message string   `json:"message"`
-	Old     *string  `json:"old"`
+	Ref           string        `json:"ref"`
+	Sources       []mergeSource `json:"sources"`
+	Method        string        `json:"method"`
+	Message       string        `json:"message"`
+	Old           *string       `json:"old"`
+	DryRun        bool          `json:"dry_run"`
+	DeleteSources bool          `json:"delete_sources"`
 }
 
 type mergeResult struct {
 	Source string `json:"source"`
 	Status string `json:"status"`
-	// ID is empty for a conflict, and the other fields are empty without one.
-	ID     string   `json:"id,omitempty"`
-	Paths  []string `json:"paths,omitzero"`
-	Reason string   `json:"reason,omitempty"`
+	// ID is empty for a skipped source, and in a dry run.
+	ID            string   `json:"id,omitempty"`
+	Paths         []string `json:"paths,omitzero"`
+	Reason        string   `json:"reason,omitempty"`
+	MissingChecks []string `json:"missing_checks,omitempty"`
+	Deleted       bool     `json:"deleted,omitempty"`
 }
 
 type mergeResponse struct {
@@ -53,9 +65,13 @@ func mergeSources(c *call) error {
 	results, err := c.Merger.MergeSources(c.ctx, c.repo, request)
 	response := mergeResponse{Ref: request.Ref}
 	for index, result := range results {
-		described := mergeResult{Source: body.Sources[index], Status: result.Status.String(), ID: result.Tip.String()}
+		described := mergeResult{
+			Source: body.Sources[index].Revision, Status: result.Status.String(), MissingChecks: result.MissingChecks, Deleted: result.IsSourceDeleted,
+		}
 		if result.Status == repostate.Conflict {
-			described.ID, described.Paths, described.Reason = "", append([]string{}, result.Paths...), result.Reason
+			described.Paths, described.Reason = append([]string{}, result.Paths...), result.Reason
+		} else if result.Status != repostate.Blocked && !body.DryRun {
+			described.ID = result.Tip.String()
 		}
 		response.Results = append(response.Results, described)
 	}
@@ -65,7 +81,7 @@ func mergeSources(c *call) error {
 func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err error) {
 	request = merge.Request{
 		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
-		IsSquash: strings.EqualFold(body.Method, "squash"), Message: strings.TrimSpace(body.Message),
+		IsDryRun: body.DryRun, Message: strings.TrimSpace(body.Message),
 		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.checkMergeCredential,
 		Credential: repostate.MergeCredential{TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix()},
 	}
@@ -75,12 +91,32 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 	if request.Old, err = body.parseOld(); err != nil {
 		return request, err
 	}
-	for index, text := range body.Sources {
-		if request.Sources[index], err = c.parseMergeSource(text); err != nil {
+	if body.DeleteSources {
+		request.AuthorizeDeletion = c.grant.AuthorizeRef
+	}
+	textSize := len(request.Message)
+	for index, source := range body.Sources {
+		if request.Sources[index], err = c.parseMergeSource(source); err != nil {
 			return request, err
 		}
+		textSize += len(request.Sources[index].Message) + len(request.Sources[index].Author)
 	}
-	return request, nil
+	request.Method, err = parseMergeMethod(body.Method, textSize)
+	return request, err
+}
+
+// parseMergeMethod also checks textSize, that of the request's messages and authors.
+func parseMergeMethod(text string, textSize int) (repostate.MergeMethod, error) {
+	method, isKnown := mergeMethods[strings.ReplaceAll(strings.ToLower(text), "-", "_")]
+	switch {
+	case !isKnown:
+		return 0, newBadRequest("invalid method %.40q: expected merge, squash, rebase or fast_forward", text)
+	case textSize > 0 && (method == repostate.ByRebase || method == repostate.ByFastForward):
+		return 0, newBadRequest("method %s keeps the messages and authors of the source's commits: omit message and author", text)
+	case textSize > maxMergeTextSize:
+		return 0, newBadRequest("messages and authors together exceed the limit of %d bytes; send fewer sources per request", maxMergeTextSize)
+	}
+	return method, nil
 }
 
 func (c *call) checkMergeCredential(ctx context.Context, actor string, credential repostate.MergeCredential) error {
@@ -97,8 +133,6 @@ func (r *mergeRequest) checkFields() error {
 		return errHeadIsNotWritable
 	case len(r.Sources) == 0 || len(r.Sources) > merge.MaxSourceCount:
 		return newBadRequest(`field "sources" has %d elements, expected 1 to %d`, len(r.Sources), merge.MaxSourceCount)
-	case !slices.Contains([]string{"", "merge", "squash"}, strings.ToLower(r.Method)):
-		return newBadRequest("invalid method %.40q: expected merge or squash", r.Method)
 	case len(r.Message) > maxMergeMessageSize:
 		return newBadRequest("message size exceeds the limit of %d bytes", maxMergeMessageSize)
 	}
@@ -116,20 +150,4 @@ func (r *mergeRequest) parseOld() (object.ID, error) {
 		}
 	}
 	return object.ID{}, newBadRequest(`field "old" is %.80q, expected the full ID of a commit`, *r.Old)
-}
-
-// parseMergeSource parses REVISION or NAMESPACE/NAME:REVISION. No ref name has a colon.
-func (c *call) parseMergeSource(text string) (merge.Source, error) {
-	source := merge.Source{Repository: c.repo, Revision: text}
-	if repositoryName, revision, hasRepository := strings.Cut(text, ":"); hasRepository {
-		name, err := c.authorizeName(repositoryName, auth.ScopeRead)
-		if err != nil {
-			return source, err
-		}
-		source = merge.Source{Repository: c.Repositories.Open(name), Revision: revision}
-	}
-	if source.Revision == "" {
-		return source, newBadRequest("source %.200q has no revision: expected a branch, a tag or a commit ID", text)
-	}
-	return source, nil
 }

@@ -84,6 +84,7 @@ paths:
                 default_branch: { type: string }
                 protect: { $ref: "#/components/schemas/RefPatterns" }
                 missing_lfs_objects: { type: string, enum: [reject, allow] }
+                ref_rules: { $ref: "#/components/schemas/RefRules" }
                 unprotect: { $ref: "#/components/schemas/RefPatterns" }
       responses:
         "200": { $ref: "#/components/responses/Repository" }
@@ -453,8 +454,18 @@ paths:
                   type: array
                   minItems: 1
                   maxItems: 1000
-                  items: { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
-                method: { type: string, enum: [merge, squash], default: merge }
+                  items:
+                    oneOf:
+                      - { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
+                      - type: object
+                        required: [revision]
+                        properties:
+                          revision: { type: string }
+                          message: { type: string }
+                          author: { $ref: "#/components/schemas/Signature" }
+                method: { type: string, enum: [merge, squash, rebase, fast_forward], default: merge }
+                dry_run: { type: boolean, description: "Return the results without their IDs, and change no ref." }
+                delete_sources: { type: boolean, description: Delete the branches that are merged or up to date. }
                 message: { type: string, description: The message of each new commit. The default names the source and the ref. }
                 old: { $ref: "#/components/schemas/ObjectID" }
       responses:
@@ -476,7 +487,9 @@ paths:
                       required: [source, status]
                       properties:
                         source: { type: string }
-                        status: { type: string, enum: [merged, up_to_date, conflict] }
+                        status: { type: string, enum: [merged, up_to_date, conflict, blocked] }
+                        missing_checks: { type: array, items: { type: string }, description: The check refs that a blocked source lacks. }
+                        deleted: { type: boolean, description: "With delete_sources: the source's branch no longer exists." }
                         id: { $ref: "#/components/schemas/ObjectID" }
                         paths: { type: array, items: { type: string }, description: The paths that conflict. }
                         reason: { type: string, description: "Set if the histories cannot be merged, for example because they are unrelated, or if paths is incomplete." }
@@ -634,6 +647,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256, ""] }
         protected_refs: { $ref: "#/components/schemas/RefPatterns" }
         missing_lfs_objects: { type: string, enum: [reject, allow] }
+        ref_rules: { $ref: "#/components/schemas/RefRules" }
         ref_count: { type: integer }
         pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
@@ -651,8 +665,23 @@ components:
         name: { type: string }
         name_base64: { $ref: "#/components/schemas/RefNameBytes" }
         id: { $ref: "#/components/schemas/ObjectID" }
+        updated_at: { type: string, format: date-time, description: Absent if a release before 0.4.0 made the last update. }
+        updated_by: { type: string }
         peeled: { $ref: "#/components/schemas/ObjectID" }
         slot: { $ref: "#/components/schemas/Slot" }
+
+    RefRules:
+      type: array
+      maxItems: 100
+      description: In a change, each rule replaces that of its pattern, and one with only a pattern removes it.
+      items:
+        type: object
+        additionalProperties: false
+        required: [pattern]
+        properties:
+          pattern: { type: string }
+          required_checks: { type: array, maxItems: 20, items: { type: string, description: "NAME in refs/checks/COMMIT/NAME." } }
+          expire_after_seconds: { type: integer, description: "The time without an update after which a ref is deleted, at least 60." }
 
     Signature:
       type: object
@@ -752,6 +781,7 @@ components:
         default_branch: { type: string }
         protect: { $ref: "#/components/schemas/RefPatterns" }
         missing_lfs_objects: { type: string, enum: [reject, allow] }
+        ref_rules: { $ref: "#/components/schemas/RefRules" }
         unprotect: { $ref: "#/components/schemas/RefPatterns" }
         forked_from: { $ref: "#/components/schemas/RepositoryName" }
         renamed_from: { $ref: "#/components/schemas/RepositoryName" }

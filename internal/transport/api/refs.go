@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -24,10 +25,17 @@ type refBody struct {
 	ID         string `json:"id"`
 	Peeled     string `json:"peeled,omitempty"`
 	Slot       uint64 `json:"slot"`
+	// UpdatedAt and UpdatedBy are empty if a release before 0.4.0 made the last update.
+	UpdatedAt time.Time `json:"updated_at,omitzero"`
+	UpdatedBy string    `json:"updated_by,omitempty"`
 }
 
 func newRefBody(ref repostate.Ref) refBody {
-	return refBody{Name: ref.Name, NameBase64: refname.EncodeIfNotUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String(), Slot: ref.Slot}
+	body := refBody{Name: ref.Name, NameBase64: refname.EncodeIfNotUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String(), Slot: ref.Slot}
+	if ref.UpdatedAt != 0 {
+		body.UpdatedAt, body.UpdatedBy = ref.UpdatedAt.ToTime(), ref.UpdatedBy
+	}
+	return body
 }
 
 type refList struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
@@ -98,10 +99,11 @@ func getRepository(c *call) error {
 
 func configureRepository(c *call) error {
 	var body struct {
-		DefaultBranch     string   `json:"default_branch"`
-		Protect           []string `json:"protect"`
-		Unprotect         []string `json:"unprotect"`
-		MissingLFSObjects string   `json:"missing_lfs_objects"`
+		DefaultBranch     string              `json:"default_branch"`
+		Protect           []string            `json:"protect"`
+		Unprotect         []string            `json:"unprotect"`
+		MissingLFSObjects string              `json:"missing_lfs_objects"`
+		RefRules          []repostate.RefRule `json:"ref_rules"`
 	}
 	if err := c.decodeBody(&body); err != nil {
 		return err

@@ -1,0 +1,95 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+const expiringName = "acme/expiring"
+
+func startWithExpiringBranches(t *testing.T, store objstore.Store, branches ...string) *maintenancetest.Instance {
+	instance := maintenancetest.StartInstance(t, store)
+	for _, branch := range branches {
+		instance.Push(expiringName, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
+	}
+	changes := repoadmin.Changes{Protect: []string{"protected"}, RefRules: []repostate.RefRule{{Pattern: "*", ExpireAfterSeconds: 24 * 60 * 60}}}
+	_, err := instance.Node.Admin.Configure(t.Context(), "operator", expiringName, changes)
+	require.NoError(t, err)
+	return instance
+}
+
+func listExpiringBranches(instance *maintenancetest.Instance) (names []string) {
+	for ref := range instance.Sync(expiringName).MustViewRefs().All() {
+		names = append(names, strings.TrimPrefix(ref.Name, "refs/heads/"))
+	}
+	return names
+}
+
+func TestSweepsExpireRefsRestorablyAndThenLeaveTheRepositoryIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		instance := startWithExpiringBranches(t, store, "main", "protected", "abandoned", "updated")
+		slot := instance.Sync(expiringName).Slot
+		sweepFor := func(hourCount int) {
+			for range hourCount {
+				time.Sleep(time.Hour)
+				require.NoError(t, instance.Sweep(t.Context(), maintenance.Policy{Grace: time.Hour, Retention: 48 * time.Hour}, time.Hour))
+			}
+		}
+		sweepFor(23)
+		require.Len(t, listExpiringBranches(instance), 4)
+		previous := maintenancetest.NewCommit("updated")
+		instance.Push(expiringName, "updated", previous, maintenancetest.NewCommit("again", previous))
+		sweepFor(2)
+		require.Equal(t, []string{"main", "protected", "updated"}, listExpiringBranches(instance))
+
+		_, err := instance.Node.Admin.RestoreRef(t.Context(), "operator", expiringName, repoadmin.RestoreRefOptions{Ref: "abandoned", Slot: slot})
+		require.NoError(t, err)
+		sweepFor(23)
+		require.Equal(t, []string{"abandoned", "main", "protected"}, listExpiringBranches(instance))
+		sweepFor(150)
+		require.Equal(t, []string{"main", "protected"}, listExpiringBranches(instance))
+		require.Empty(t, maintenancetest.ListKeys(t, store, keys.DueRoot))
+		maintenancetest.RequireIntact(t, store, expiringName)
+	})
+}
+
+func TestPausedExpiryYieldsToAnUpdateAndToARemovedRule(t *testing.T) {
+	for _, removesRule := range []bool{false, true} {
+		t.Run(fmt.Sprint(removesRule), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := objstore.NewMemory()
+				instance, collector := startWithExpiringBranches(t, store, "main", "topic"), maintenancetest.StartInstance(t, store)
+				time.Sleep(25 * time.Hour)
+				pause := collector.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindPut })
+				go func() {
+					_, _ = collector.TryCollect(t.Context(), expiringName, maintenance.Policy{Grace: time.Hour, Retention: time.Hour})
+				}()
+				time.Sleep(time.Second)
+				if removesRule {
+					_, err := instance.Node.Admin.Configure(t.Context(), "operator", expiringName, repoadmin.Changes{RefRules: []repostate.RefRule{{Pattern: "*"}}})
+					require.NoError(t, err)
+				} else {
+					original, other := maintenancetest.NewCommit("topic"), maintenancetest.NewCommit("other")
+					instance.Push(expiringName, "topic", original, other)
+					instance.Push(expiringName, "topic", other, original)
+				}
+				pause.Resume()
+				time.Sleep(time.Minute)
+				require.Equal(t, []string{"main", "topic"}, listExpiringBranches(instance))
+			})
+		})
+	}
+}

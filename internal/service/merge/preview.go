@@ -1,0 +1,63 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// decideIfUnchanged sets request.Results if no source changes the target's ref. Such a request is only a read. A push
+// that decided it would make the log reject the concurrent merges into every other ref.
+func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeRequest) {
+	// The state is newer than the request if that has copied from a fork.
+	hasMoved := t.ref.ID.IsZero() || max(t.ref.Slot, t.state.DeletedSlot) > request.ObservedSlot
+	if hasMoved || !request.Refusal.IsAccepted() {
+		return
+	}
+	results, err := t.trySources(ctx, request, true)
+	if err != nil || len(results) < len(request.Sources) { // After an error the queue decides the request.
+		return
+	}
+	for _, result := range results {
+		request.Results = append(request.Results, result.MergeResult)
+	}
+}
+
+// previewRequest returns the results that request would have as the next update of the ref.
+func (t *target) previewRequest(ctx context.Context, request *repostate.MergeRequest) ([]Result, error) {
+	if err := repoadmin.CheckVerdict(t.repo.Name, request.Refusal); err != nil {
+		return nil, err
+	}
+	results, err := t.trySources(ctx, request, false)
+	if err = cmp.Or(repoadmin.CheckVerdict(t.repo.Name, getRefusal(err)), err, t.confirmAccess(ctx, request)); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// trySources merges the sources of request and stores nothing. With stopsAtChange, it omits the first that changes the ref, and the rest.
+func (t *target) trySources(ctx context.Context, request *repostate.MergeRequest, stopsAtChange bool) (results []Result, err error) {
+	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+		trial, err := newBatch(ctx, newCommitMerger(t.repo.OpenObjects(t.state), memory), t, t.ref.ID)
+		if results = nil; err != nil {
+			return err
+		}
+		remainingPathBytes := treemerge.MaxPathBytes
+		for index, source := range request.Sources {
+			if index == 1 { // Most requests end at their first source.
+				trial.prefetchSources(ctx, t.ref.ID, []*repostate.MergeRequest{request})
+			}
+			merged, err := trial.addSource(ctx, request, source)
+			if err != nil || stopsAtChange && merged.status == repostate.Merged {
+				return err
+			}
+			result := repostate.MergeResult{Status: merged.status, Tip: trial.tip}
+			results = append(results, Result{MergeResult: result, Conflict: merged.truncateConflict(&remainingPathBytes)})
+		}
+		return nil
+	})
+	return results, err
+}
