@@ -63,9 +63,7 @@ func (w *Busy) Run(ctx context.Context, h *Harness) error {
 	run.OfferedRate = slices.Max(w.Rates)
 	addCostPerPush(run)
 	h.logf("verifying")
-	for _, f := range fixtures {
-		f.verify(ctx, run)
-	}
+	verifyFixtures(ctx, run, fixtures...)
 	return nil
 }
 

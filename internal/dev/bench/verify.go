@@ -68,18 +68,32 @@ func (f *fixture) runFetch(sample packSample, isSample bool, fetch func(io.Write
 // verify checks a finished run and adds what is wrong to it: every acknowledged push
 // must be listed, and stock git must accept the sampled packs and the agents' branches.
 func (f *fixture) verify(ctx context.Context, run *report.Run) {
+	verifyFixtures(ctx, run, f)
+}
+
+// verifyFixtures is verify for several repositories, in parallel.
+func verifyFixtures(ctx context.Context, run *report.Run, fixtures ...*fixture) {
+	const workerCount = 8
+	results := &recorder{run: run}
+	results.recordFailure(runWorkers(ctx, workerCount, len(fixtures), func(index int) error {
+		fixtures[index].verifySamples(ctx, results)
+		return nil
+	}))
+}
+
+func (f *fixture) verifySamples(ctx context.Context, results *recorder) {
 	if err := f.sampleAgentBranches(ctx); err != nil {
-		run.AddFailure(fmt.Errorf("after the run: %w", err))
+		results.recordFailure(fmt.Errorf("after the run: %w", err))
 	}
 	errs := make([]error, len(f.samples))
 	runConcurrently(len(errs), func(index int) { errs[index] = f.samples[index].verify(ctx) })
 	for index, sample := range f.samples {
 		if err := errors.Join(errs[index], sample.pack.Close()); err != nil {
-			run.AddFailure(fmt.Errorf("verify %s: %w", sample.kind.operation, err))
+			results.recordFailure(fmt.Errorf("verify %s: %w", sample.kind.operation, err))
 		}
 	}
 	for _, sample := range f.pushSamples {
-		run.AddFailure(sample.pack.Close())
+		results.recordFailure(sample.pack.Close())
 	}
 	f.samples, f.pushSamples = nil, nil
 }

@@ -19,10 +19,9 @@ func getInstanceAddress(request *http.Request) string {
 
 func TestHAProxySendsEveryRequestOfARepositoryToOneInstance(t *testing.T) {
 	t.Parallel()
-	// The load bound is disabled, since a request can still count as active after its client has the response.
 	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(20, func(response http.ResponseWriter, request *http.Request) {
 		_, _ = fmt.Fprint(response, getInstanceAddress(request))
-	}), "hash-balance-factor", "#")
+	}))
 	allInstances := map[string]bool{}
 	for index := range 40 {
 		instances := map[string]bool{}
@@ -58,14 +57,10 @@ func holdFetches(t *testing.T, instanceCount, requestCount int) []int {
 	return slices.Collect(maps.Values(activeCounts))
 }
 
-func TestHAProxyBoundsAnInstanceToTenTimesTheMeanLoad(t *testing.T) {
-	t.Parallel()
-	assert.Equal(t, 15, slices.Max(holdFetches(t, 20, 30)))
-}
-
 func TestHAProxySpreadsABusyRepositoryOverFewInstances(t *testing.T) {
 	t.Parallel()
-	assert.Len(t, holdFetches(t, 3, 31), 1)
+	assert.Len(t, holdFetches(t, 20, 31), 1)
+	assert.Len(t, holdFetches(t, 20, 63), 2)
 	assert.Len(t, holdFetches(t, 3, 400), 3)
 }
 
