@@ -7,11 +7,11 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
-	// promptRoundTrips covers the delay of Precondition.WatchWait and a cold read. A head that
-	// is read so soon counts as the one at the arrival, however long the write takes afterwards.
+	// promptRoundTrips covers the delay of Precondition.WatchWait and a cold read.
 	promptRoundTrips = 4
 	// maxUploadRoundTrips is how long after the start of the first upload the head beside it is late.
 	maxUploadRoundTrips = 16
@@ -32,6 +32,8 @@ type firstHead struct {
 	roundTrip time.Duration
 	// arrival bounds the arrival on the store's clock, as estimated before any stall.
 	arrival storeInterval
+	// arrivalTimestamp is the arrival on the clock that stamps slots.
+	arrivalTimestamp repostate.Timestamp
 
 	mutex   sync.Mutex
 	slot    uint64
@@ -46,6 +48,7 @@ func watchFirstHead(ctx context.Context, log *repolog.Log, precondition Precondi
 	h := &firstHead{
 		log: log, ctx: ctx, startedAt: now, initialFreshAt: initial.FreshAt, roundTrip: log.GetRoundTrip(),
 		arrival: estimateArrival(log.GetStoreClock(), precondition), slot: initial.Slot, readAt: now,
+		arrivalTimestamp: repostate.NewTimestamp(log.ReadWallClock().Add(-now.Sub(precondition.ArrivedAt))),
 	}
 	if isArriving && precondition.PausedAt.IsZero() {
 		h.knownSlot = initial.Slot
@@ -81,12 +84,18 @@ func (h *firstHead) advance(head uint64, isFresh bool) (slot uint64, isFinal boo
 	return h.slot, h.isFinal
 }
 
-// isLate reports whether slot may be well after the head at arrivedAt, for a write that may take maxDelay.
-func (h *firstHead) isLate(arrivedAt time.Time, maxDelay time.Duration) bool {
+// isPrompt reports whether slot was read so soon after arrivedAt that no stall lies between them.
+func (h *firstHead) isPrompt(arrivedAt time.Time, maxDelay time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isPrompt := h.readAt.Sub(arrivedAt) < min(promptRoundTrips*h.roundTrip, maxDelay)
-	return !isPrompt && time.Since(arrivedAt) >= maxDelay || !h.uploadDeadline.IsZero() && h.readAt.After(h.uploadDeadline)
+	return h.readAt.Sub(arrivedAt) < min(promptRoundTrips*h.roundTrip, maxDelay)
+}
+
+// followsUpload reports whether slot was read over maxUploadRoundTrips after the start of the first upload.
+func (h *firstHead) followsUpload() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return !h.uploadDeadline.IsZero() && h.readAt.After(h.uploadDeadline)
 }
 
 // limitSlot makes slot final, and at most maxSlot.

@@ -46,7 +46,14 @@ func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) 
 	if err != nil || len(dependencies) == 0 {
 		return err
 	}
-	order, err := w.orderSlots(ctx, headSlot)
+	if knownSlot, err = w.findKnownSlot(ctx, headSlot, getMaxDelay(operation)); err != nil {
+		return err
+	}
+	dependencies = slices.DeleteFunc(dependencies, func(dependency repostate.Dependency) bool { return dependency.ChangedSlot <= knownSlot })
+	if len(dependencies) == 0 {
+		return nil
+	}
+	order, err := w.orderSlots(ctx, knownSlot, headSlot)
 	if err != nil {
 		return err
 	}
@@ -125,7 +132,11 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 		if lastSlot = min(lastSlot, afterSlot); !w.isLate(maxWriteDelay) || lastSlot <= w.request.Precondition.head.knownSlot {
 			return repostate.Verdict{}, nil
 		}
-		order, err := w.orderSlots(ctx, afterSlot)
+		knownSlot, err := w.findKnownSlot(ctx, afterSlot, maxWriteDelay)
+		if err != nil || lastSlot <= knownSlot {
+			return repostate.Verdict{}, err
+		}
+		order, err := w.orderSlots(ctx, knownSlot, afterSlot)
 		if err != nil {
 			return repostate.Verdict{}, err
 		}
@@ -151,7 +162,8 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 
 func (w *Write) isLate(maxDelay time.Duration) bool {
 	precondition := w.request.Precondition
-	return precondition.head != nil && (!precondition.PausedAt.IsZero() || precondition.head.isLate(precondition.ArrivedAt, maxDelay))
+	return precondition.head != nil &&
+		(!precondition.PausedAt.IsZero() || time.Since(precondition.ArrivedAt) >= maxDelay || precondition.head.followsUpload())
 }
 
 func getMaxDelay(operation *repostate.Operation) time.Duration {

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -296,11 +295,15 @@ func TestWaitDoesNotMakeAWriteLate(t *testing.T) {
 
 // The rollback is between the arrival and a first head within promptRoundTrips. See journal/late-writes.md.
 func TestSlowWriteDoesNotUndoARollbackBeforeItsPromptHead(t *testing.T) {
-	push := newPush(3, 1, 0, 3)
-	write := lateWrite{operation: push, earlier: operations{push}, later: operations{newPush(3, 1, 3, 0)}, commitDelay: stallDuration}
-	var violation error
-	if result, err := write.commitWrite(t); err == nil && result.Verdict.IsAccepted() {
-		violation = errors.New("the rollback was undone")
-	}
-	knownbug.ExpectFailure(t, violation, "was undone")
+	forEachRollback(t, func(t *testing.T, operation, rollback repostate.Operation) {
+		lateWrite{operation: operation, earlier: operations{operation}, later: operations{rollback}, commitDelay: stallDuration}.requireRefused(t)
+		lateWrite{operation: operation, later: operations{operation, rollback}, commitDelay: stallDuration}.requireRefused(t)
+	})
+}
+
+func TestTimestampOfAFastClockDoesNotOverruleTheStore(t *testing.T) {
+	forEachRollback(t, func(t *testing.T, operation, rollback repostate.Operation) {
+		earlier := operations{operation, rollback}
+		lateWrite{operation: operation, earlier: earlier, earlierAge: orderMargin, commitDelay: stallDuration, writerSkew: clockSkew}.requireApplied(t)
+	})
 }

@@ -12,6 +12,8 @@ const (
 	storeTimeResolution = time.Second
 	// maxRetryDelay is how long before a request an equal write may be its first copy.
 	maxRetryDelay = 2 * time.Minute
+	// maxPromptSlotCount bounds the slots that can be written within promptRoundTrips, because each takes a round trip.
+	maxPromptSlotCount = 4 * promptRoundTrips
 )
 
 // storeInterval bounds an instant on the store's clock. Without a sample of that clock, earliest is the zero time.
@@ -29,9 +31,28 @@ type slotOrder struct {
 	lastUnorderedSlot, headSlot uint64
 }
 
-// orderSlots compares the age of each slot up to headSlot, on the store's clock, with the age
+// findKnownSlot returns the last slot that counts as known at the arrival. A request that had its first head promptly,
+// and became late only afterwards, as under overload, doubts just the slots whose writers stamped them after its arrival.
+func (w *Write) findKnownSlot(ctx context.Context, headSlot uint64, maxDelay time.Duration) (uint64, error) {
+	precondition := w.request.Precondition
+	head := precondition.head
+	if !precondition.PausedAt.IsZero() || !head.isPrompt(precondition.ArrivedAt, maxDelay) {
+		return head.knownSlot, nil
+	}
+	slot := headSlot
+	for ; slot > head.knownSlot && headSlot-slot < maxPromptSlotCount; slot-- {
+		if record, err := w.log.ReadRecord(ctx, slot); err != nil {
+			return 0, err
+		} else if record.Time <= head.arrivalTimestamp {
+			break
+		}
+	}
+	return slot, nil
+}
+
+// orderSlots compares the age of each slot after knownSlot and up to headSlot, on the store's clock, with the age
 // of the request, on the local monotonic clock. No instance's wall clock can make a slot count as earlier.
-func (w *Write) orderSlots(ctx context.Context, headSlot uint64) (*slotOrder, error) {
+func (w *Write) orderSlots(ctx context.Context, knownSlot, headSlot uint64) (*slotOrder, error) {
 	if w.order != nil && w.order.headSlot == headSlot {
 		return w.order, nil
 	}
@@ -39,7 +60,7 @@ func (w *Write) orderSlots(ctx context.Context, headSlot uint64) (*slotOrder, er
 	head := w.request.Precondition.head
 	before, after := head.arrival, estimateArrival(w.log.GetStoreClock(), w.request.Precondition)
 	precedesArrival := func(instant time.Time) bool { return !instant.After(before.earliest) && !instant.After(after.earliest) }
-	order := &slotOrder{lastEarlierSlot: head.knownSlot, lastUnorderedSlot: head.knownSlot, headSlot: headSlot}
+	order := &slotOrder{lastEarlierSlot: knownSlot, lastUnorderedSlot: knownSlot, headSlot: headSlot}
 	for listed, err := range w.log.ListSlotTimes(ctx, headSlot) {
 		if err != nil {
 			return nil, err
