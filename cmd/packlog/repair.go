@@ -39,7 +39,8 @@ Afterwards run 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
 changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
-conflicting operations won, or operations must be discarded.
+conflicting operations won, or operations must be discarded. It is also 5 if other damage remains
+after the repair, such as a lost pack.
 
 Examples:
 
@@ -112,11 +113,27 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 		}
 		report.ResetSlot = plan.ResetSlot
 	}
-	if err := c.printResult(output, report, "%s", report.formatText()); err != nil || !isAmbiguous {
+	switch err := c.printResult(output, report, "%s", report.formatText()); {
+	case err != nil:
 		return err
+	case !report.DryRun:
+		return c.checkRemainingDamage(ctx, bucket)
+	case !isAmbiguous:
+		return nil
 	}
 	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have differed where the output says \"ambiguous\"; "+
 		"name each push that was acknowledged with --prefer COMMIT, or accept the printed verdicts with --force"))
+}
+
+// checkRemainingDamage fails if `verify --quick` would, as after the loss of a live pack, which no repair of the log restores.
+func (c *repairCommand) checkRemainingDamage(ctx context.Context, bucket *node.Node) error {
+	report, err := verify.Check(ctx, c.Name, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects, Quick: true})
+	if err != nil || len(report.Problems) == 0 {
+		return err
+	}
+	problem := report.Problems[0]
+	return withExitCode(exitcode.CheckFailed, fmt.Errorf("repository %s is still damaged: %s %s: %s; run 'packlog verify %[1]s' for all problems",
+		c.Name, problem.Kind, problem.Subject, problem.Message))
 }
 
 // repairReport is the JSON output.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -52,4 +53,53 @@ func TestRepairFindsTheAcknowledgedPushAndOmitsItOnlyWithForce(t *testing.T) {
 	require.Equal(t, []uint64{2}, report.AmbiguousSlots)
 	r.remote = FormatRemote(cluster.StartServer(t).URL, cluster.Token, r.name)
 	assert.Equal(t, abandonedID, r.requireIntact().RunGit("rev-parse", "main"))
+}
+
+func TestRepairReportsALostLivePack(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name, operator := NewRepositoryName(), cluster.NewWorkspace(t)
+	pushInitialCommit(t, cluster.GetRemote(name))
+	assert.Contains(t, operator.RunPacklog("repair", name), "no gap")
+	require.NoError(t, store.Delete(t.Context(), maintenancetest.ListKeys(t, store, keys.UploadsRoot)...))
+	result := operator.TryPacklog("repair", name)
+	requireFailure(t, result, "is still damaged: pack "+keys.UploadsRoot)
+	assert.Equal(t, exitcode.CheckFailed, result.ExitCode)
+}
+
+func TestRepairDiscardsOneOfTwoHistoriesOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name, operator := NewRepositoryName(), cluster.NewWorkspace(t)
+	repository, base := reponame.Name(name), maintenancetest.NewCommit("base")
+	pushCommit := func(parent maintenancetest.Commit, message string) maintenancetest.Commit {
+		instance, commit := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit(message, parent)
+		defer instance.Stop()
+		instance.Push(repository, "main", parent, commit)
+		return commit
+	}
+	maintenancetest.StartInstance(t, store).Push(repository, "main", maintenancetest.Commit{}, base)
+	detached := pushCommit(pushCommit(base, "lost"), "detached")
+	detachedFrame, err := store.Get(t.Context(), keys.GetSlotKey(repository, 3), objstore.Range{})
+	require.NoError(t, errors.Join(err, store.Delete(t.Context(), keys.GetSlotKey(repository, 2), keys.GetSlotKey(repository, 3))))
+	require.NoError(t, store.Delete(t.Context(), append(maintenancetest.ListKeys(t, store, keys.DerivedRoot), keys.GetLatestKey(repository))...))
+	kept := pushCommit(base, "kept")
+	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(repository, 3), detachedFrame))
+
+	refusal := operator.TryPacklog("repair", name, "--force")
+	requireFailure(t, refusal, "Pass --discard")
+	assert.Equal(t, exitcode.CheckFailed, refusal.ExitCode)
+	storedKeys := maintenancetest.ListKeys(t, store, keys.LogRoot)
+	assert.Contains(t, operator.RunPacklog("repair", name, "--discard", "--dry-run"), "discarded: ")
+	assert.Equal(t, storedKeys, maintenancetest.ListKeys(t, store, keys.LogRoot))
+
+	var report struct{ Discarded []logevent.Event }
+	require.NoError(t, json.Unmarshal([]byte(operator.RunPacklog("repair", name, "--discard", "--json")), &report))
+	require.Len(t, report.Discarded, 2)
+	assert.Equal(t, detached.ID.String(), report.Discarded[1].Updates[0].New)
+	assert.NotContains(t, operator.RunPacklog("log", name, "--json"), detached.ID.String())
+	for _, arguments := range [][]string{{"repair", name}, {"gc", name, "--grace=0s", "--retention=0s"}, {"verify", name}} {
+		operator.RunPacklog(arguments...)
+	}
+	assert.Equal(t, kept.ID.String(), CloneRepository(t, cluster.GetRemote(name), "--mirror").RunGit("rev-parse", "main"))
 }

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -21,23 +22,24 @@ var ErrPlanOutdated = errors.New("the log has changed since the repair was plann
 // Execute repairs the log while instances run. It changes no stored slot. model_test.go checks the order of its steps.
 //
 // A crash before the Reset leaves placeholders, at which readers report the same damage as at
-// the gap, and copies of packs, which are collected. A crash after it leaves a repaired log.
+// the gap, and copies of packs, which are collected. A crash after it leaves a repaired log,
+// which incremental backups see after its next write or repair.
 func (p *Plan) Execute(ctx context.Context) error {
-	logs := repolog.NewClient(p.store, repolog.Options{})
+	logs := repolog.NewClient(p.store, repolog.Options{ReadWallClock: p.stored.log.ReadWallClock})
 	defer logs.Close()
 	substitutes, err := p.fillGaps(ctx)
 	if err != nil {
 		return err
 	}
 	if len(substitutes) == 0 && !p.hasInvalidCheckpoint {
-		return p.deleteCheckpoints(ctx, p.invalidKeys)
+		return errors.Join(p.markLastReset(ctx), p.deleteCheckpoints(ctx, p.invalidKeys))
 	}
 	reset := &repostate.Reset{}
 	p.isPackAbsent = map[string]bool{}
 	if reset.Substitutes, err = p.addEarlierSubstitutes(ctx, logs.Open(p.name), substitutes); err != nil {
 		return err
 	}
-	if err := p.appendReset(ctx, logs.Open(p.name), reset); err != nil {
+	if err := p.appendReset(ctx, logs, reset); err != nil {
 		return err
 	}
 	// The checkpoints hold the lost history, which a restore of a deleted repository would read.
@@ -96,8 +98,9 @@ func (p *Plan) addEarlierSubstitutes(ctx context.Context, log *repolog.Log, subs
 
 // appendReset completes reset and creates the slot after the head with it. That is the commit point: every
 // instance must read that slot before it can write. If an instance wins the slot, the repaired state follows it.
-func (p *Plan) appendReset(ctx context.Context, log *repolog.Log, reset *repostate.Reset) error {
-	for {
+func (p *Plan) appendReset(ctx context.Context, logs *repolog.Client, reset *repostate.Reset) error {
+	log, committer := logs.Open(p.name), commit.NewCommitter(logs.Open(p.name), logs.Open)
+	for lostCount := 0; ; {
 		if err := p.catchUp(ctx, log); err != nil {
 			return err
 		}
@@ -108,15 +111,47 @@ func (p *Plan) appendReset(ctx context.Context, log *repolog.Log, reset *reposta
 			continue
 		}
 		reset.State = p.state.NewCheckpoint(0)
-		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), WriterID: rand.Uint64()})
-		isStored, err := p.createSlot(ctx, record.Slot, record.Seal())
-		if err != nil {
+		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.ReadWallClock()), WriterID: rand.Uint64()})
+		frame := record.Seal()
+		switch isStored, err := p.createSlot(ctx, record.Slot, frame); {
+		case err != nil:
 			return err
-		} else if isStored {
+		case isStored:
 			p.ResetSlot, p.state = record.Slot, p.state.Apply(record)
-			return log.SettleAfterReset(ctx, record)
+			return errors.Join(p.store.Put(ctx, p.getResetCopyKey(record.Slot), objstore.NewBody(frame)),
+				maintenance.PutHeadMarker(ctx, p.store, p.name, record.GetPosition()), log.SettleAfterReset(ctx, record))
+		case lostCount == maxReservationCount:
+			return fmt.Errorf("instances wrote slot %d of %s despite %d reservations; check their clocks", record.Slot, p.name, lostCount)
 		}
+		reserveSlot(ctx, committer, record.Slot, 1<<lostCount)
+		lostCount++
 	}
+}
+
+// maxReservationCount bounds the reservations of a repair, whose lifetime doubles from 1 s to 64 s.
+const maxReservationCount = 7
+
+// reserveSlot commits a ReserveSlot on the state that the running instances have. It ignores
+// errors, because that state may be unreadable, and the Reset can win without a reservation.
+func reserveSlot(ctx context.Context, committer *commit.Committer, headSlot uint64, lifetimeSeconds uint8) {
+	operation := repostate.Operation{Actor: repairActor, ValidatedAt: headSlot, ReserveSlot: &repostate.ReserveSlot{LifetimeSeconds: lifetimeSeconds}}
+	_, _ = committer.CommitUpload(ctx, commit.Upload{Operation: operation})
+}
+
+// markLastReset stores the head marker of an earlier repair, which may have crashed after its Reset.
+func (p *Plan) markLastReset(ctx context.Context) error {
+	if p.stored.lastReset.Slot != p.stored.head {
+		return nil
+	}
+	frame, err := p.store.Get(ctx, keys.GetSlotKey(p.name, p.stored.head), objstore.Range{})
+	if err != nil {
+		return err
+	}
+	record, err := repostate.DecodeRecord(frame, p.stored.head)
+	if err != nil {
+		return err
+	}
+	return maintenance.PutHeadMarker(ctx, p.store, p.name, record.GetPosition())
 }
 
 // catchUp applies to the repaired state the slots that running instances have written on the lost one.

@@ -33,7 +33,8 @@ type fork struct {
 func (t *tail) readForks(ctx context.Context, logs *repolog.Client, source reponame.Name) error {
 	isRead := map[reponame.Name]bool{}
 	for _, operation := range t.listOperations() {
-		if operation.AddPin == nil || isRead[operation.AddPin.Holder] {
+		// A ReplacementPin has neither the ID nor the packs that its holder has stored.
+		if operation.AddPin == nil || operation.AddPin.Kind == repostate.ReplacementPin || isRead[operation.AddPin.Holder] {
 			continue
 		}
 		name := operation.AddPin.Holder

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -172,6 +174,16 @@ func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
 	for _, seed := range []uint64{1654, 7961, 14976, 34295} {
 		synctest.Test(t, func(t *testing.T) { assert.NotEqual(t, "refused", repairRandomLog(t, seed, false), "seed %d", seed) })
 	}
+}
+
+func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		if repairRandomLog(t, 28195, true) == "refused" {
+			violation = errors.New("a log with intact uploads is refused")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
 }
 
 func TestDigestsAvoidALocalMinimum(t *testing.T) {

@@ -83,6 +83,9 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if plan.copies, err = stored.readSlotCopies(ctx, store, logs.Open(name), name); err != nil {
 		return nil, err
 	}
+	if err := plan.addResetCopies(ctx); err != nil {
+		return nil, err
+	}
 	err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
 	if errors.Is(err, ErrUnrepairable) && len(plan.copies) > 0 { // A copy may name a pack that is lost too.
 		plan.UnexplainedSlots, plan.copies = slices.Collect(maps.Keys(plan.copies)), nil

@@ -175,7 +175,12 @@ func TestCopiedPackStaysPinnedForAFork(t *testing.T) {
 	})
 }
 
-func TestRepairUnderLoadFailsAndLosesNoPush(t *testing.T) {
+func TestRepairUnderLoadFailsAndLosesNoPush(t *testing.T) { repairUnderLoad(t, 0) }
+
+// The write of a Reset with very many refs takes longer than many slots of pushes.
+func TestSlowResetWinsItsSlotUnderLoad(t *testing.T) { repairUnderLoad(t, 1500*time.Millisecond) }
+
+func repairUnderLoad(t *testing.T, resetDelay time.Duration) {
 	const instanceCount, latency = 8, 20 * time.Millisecond
 	runOnFixture(t, "slot 3", func(t *testing.T, f *fixture) {
 		f.pushCommits(20)
@@ -204,7 +209,14 @@ func TestRepairUnderLoadFailsAndLosesNoPush(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		plan, err := f.planRepair()
+		operator := *f
+		operator.store = objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindCreate {
+				time.Sleep(resetDelay)
+			}
+			return send(ctx)
+		})
+		plan, err := operator.planRepair()
 		require.NoError(t, err)
 		startedAt := time.Now()
 		require.NoError(t, plan.Execute(t.Context()))

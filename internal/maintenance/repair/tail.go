@@ -113,6 +113,9 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 		if slots := t.listWindow(proposal.UploadWindow); len(slots) > 0 && !isDecided[proposal.UploadWindow.ID] {
 			c := newCandidate(proposal, slots)
 			c.isLegacy = c.Operation.Position == nil
+			if c.Operation.IsVersion1 { // That version has no preconditions.
+				c.Operation.SetObservedSlot(c.lastSlot)
+			}
 			if position := c.Operation.CutPosition(); position != nil {
 				stored, isStored := t.positions[position.Slot]
 				c.isForeign = isStored && stored != *position

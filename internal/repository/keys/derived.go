@@ -30,6 +30,9 @@ const MergeRequest DerivedKind = "merge"
 // FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message.
 const FirstMergeRequest DerivedKind = "first-merge"
 
+// ResetCopy holds the bytes of a slot that a repair appended.
+const ResetCopy DerivedKind = "reset"
+
 // A bucket of format version 2 may hold markers of these kinds. Nothing reads them, and collection deletes them.
 const obsoleteLFSClient, obsoleteLFSRejection DerivedKind = "lfs-client", "lfs-rejected"
 
@@ -51,6 +54,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
 	LogCopy:              regexp.MustCompile(`^tail$`),
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
+	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 

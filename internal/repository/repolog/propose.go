@@ -23,6 +23,9 @@ import (
 // the log, and verdicts come only from there. A crash at any point leaves the
 // slot whole or absent.
 func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, planned batch) (isWon bool, err error) {
+	if err := c.reader.waitForReservedSlot(ctx, state); err != nil || c.reader.getState().Slot > state.Slot {
+		return false, err
+	}
 	if c.client.options.Strategy != Cooperative && state.WriterID != c.writerID {
 		if err := c.reader.syncDuringAttachmentCheck(ctx); err != nil || c.reader.getState().Slot > state.Slot {
 			return false, err

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -124,4 +126,16 @@ func (r *Reader) failAfterReset() error {
 func (l *Log) SettleAfterReset(ctx context.Context, record *repostate.Record) error {
 	l.publishCheckpoint(new(repostate.State).Apply(record).NewCheckpoint(0))
 	return l.Settle(ctx)
+}
+
+// waitForReservedSlot returns once the slot after state exists, or is no longer reserved for a Reset.
+func (r *Reader) waitForReservedSlot(ctx context.Context, state *repostate.State) error {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := time.Now().Add(state.GetNextSlotDelay(r.ReadWallClock())); time.Now().Before(deadline); {
+		ctxtime.Sleep(ctx, pollInterval)
+		if fresh, err := r.ReadState(ctx, Fresh); err != nil || fresh.Slot > state.Slot {
+			return err
+		}
+	}
+	return nil
 }

@@ -47,6 +47,7 @@ type Operation struct {
 	ReserveRef      *ReserveRef      `cbor:"25,keyasint,omitempty"`
 	Reset           *Reset           `cbor:"26,keyasint,omitempty"`
 	ReplaceLayers   *ReplaceLayers   `cbor:"35,keyasint,omitempty"`
+	ReserveSlot     *ReserveSlot     `cbor:"32,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -98,6 +99,8 @@ func (o *Operation) getChange() (change, string) {
 		return o.ReplaceLayers, "replace_layers"
 	case o.Reset != nil:
 		return o.Reset, "reset"
+	case o.ReserveSlot != nil:
+		return o.ReserveSlot, "reserve_slot"
 	}
 	return nil, "unknown"
 }

@@ -96,6 +96,7 @@ func (s *State) beginSlot(slot uint64, stamp Stamp, hash SlotHash) *State {
 	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	next.Receipts = s.Receipts.clip()
+	next.SlotReservationSeconds = 0
 	next.dropExpiredReservations()
 	return &next
 }

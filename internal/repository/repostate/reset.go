@@ -1,6 +1,9 @@
 package repostate
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Reset replaces the state of a log whose stored slots no longer yield it. Only a repair writes one, alone in
 // its slot. It holds the whole state, so a reader can apply it to any earlier one. See journal/repair-by-reset.md.
@@ -12,6 +15,24 @@ type Reset struct {
 	Substitutes []Substitute `cbor:"2,keyasint,omitempty"`
 	// PackCopies holds a new key for each live pack that a collector with the lost state may delete.
 	PackCopies []PackCopy `cbor:"3,keyasint,omitempty"`
+}
+
+// ReserveSlot asks every writer to leave the next slot to a Reset, which a busy log would otherwise
+// always outrun. It is advisory: no verdict depends on it.
+type ReserveSlot struct {
+	// LifetimeSeconds counts from the time of the slot.
+	LifetimeSeconds uint8 `cbor:"1,keyasint"`
+}
+
+func (*ReserveSlot) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
+
+func (r *ReserveSlot) apply(state *State, _ *Operation) {
+	state.SlotReservationSeconds = r.LifetimeSeconds
+}
+
+// GetNextSlotDelay returns how long after now a ReserveSlot keeps the next slot. No skew of now extends its lifetime.
+func (m *Metadata) GetNextSlotDelay(now time.Time) time.Duration {
+	return max(0, time.Duration(m.SlotReservationSeconds)*time.Second-max(0, now.Sub(m.Time.ToTime())))
 }
 
 // Substitute is the record that the history of a repaired log has in place of a stored slot.

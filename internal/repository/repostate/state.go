@@ -115,6 +115,8 @@ type Metadata struct {
 	// AcceptedDigest is that of the record in Slot.
 	AcceptedDigest UploadDigest `cbor:"29,keyasint,omitzero"`
 	HeadHistory    HeadHistory  `cbor:"35,keyasint,omitzero"`
+	// SlotReservationSeconds is the lifetime of a ReserveSlot in Slot, or 0.
+	SlotReservationSeconds uint8 `cbor:"32,keyasint,omitempty"`
 }
 
 // Settings is the configuration of a repository.

@@ -1,0 +1,73 @@
+package repair_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// forceRepair accepts ambiguous verdicts, as --force does.
+func (f *fixture) forceRepair() {
+	plan, err := f.planRepair()
+	require.NoError(f.t, err)
+	require.NoError(f.t, plan.Execute(f.t.Context()))
+	maintenancetest.RequireIntact(f.t, f.store, project)
+	assert.Equal(f.t, f.commits[len(f.commits)-1].ID, f.readColdState().GetHeadID())
+}
+
+func TestRepairCanBeRepeatedAfterACrashAtEachWrite(t *testing.T) {
+	for crashIndex, hasCrashed := int64(1), true; hasCrashed; crashIndex++ {
+		hasCrashed = false
+		runOnFixture(t, fmt.Sprint("write ", crashIndex), func(t *testing.T, f *fixture) {
+			var writeCount atomic.Int64
+			f.planBranchLoss()
+			crashing := *f
+			crashing.store = objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && writeCount.Add(1) >= crashIndex {
+					return objstore.Response{}, assert.AnError
+				}
+				return send(ctx)
+			})
+			plan, err := crashing.planRepair()
+			require.NoError(t, err)
+			hasCrashed = plan.Execute(t.Context()) != nil
+			f.forceRepair()
+			head := f.readColdState().GetPosition()
+			assert.Contains(t, maintenancetest.ListKeys(t, f.store, keys.HeadsRoot), keys.GetHeadKey(project, head.Slot, [4]byte(head.Hash[:])))
+		})
+	}
+}
+
+func TestRepairRebuildsALostReset(t *testing.T) {
+	for name, repairFirstLoss := range map[string]func(*fixture){
+		"proven":       func(f *fixture) { f.pushCommits(5); f.loseSlots(3); f.forceRepair() },
+		"copied packs": func(f *fixture) { f.planBranchLoss(); f.forceRepair() },
+	} {
+		for _, laterCount := range []int{0, 2, 20} {
+			for _, hasCheckpoints := range []bool{true, false} {
+				runOnFixture(t, fmt.Sprint(name, ", ", laterCount, " later slots, checkpoints ", hasCheckpoints), func(t *testing.T, f *fixture) {
+					repairFirstLoss(f)
+					f.pushCommits(laterCount)
+					expected := f.readColdState()
+					f.Stop()
+					if f.loseSlots(expected.LastReset.Slot); !hasCheckpoints {
+						f.deleteCheckpoints()
+					}
+					f.forceRepair()
+					repaired := f.readColdState()
+					assert.Equal(t, describeRefsAndSettings(expected), describeRefsAndSettings(repaired))
+					assert.True(t, slices.Contains(repaired.LastReset.SupersededSlots, expected.LastReset.SupersededSlots[0]))
+				})
+			}
+		}
+	}
+}
