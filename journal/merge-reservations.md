@@ -21,3 +21,5 @@ which costs no request. Batches no longer shrink after a loss: the oldest reques
 
 That a fixed lifetime of 10 s suffices if renewals overlap. With uploads of 70 s or 4 minutes, in virtual time, two tests starved.
 The lifetime now adds the spread of the renewals' latencies, up to 10 minutes, and slow renewals are sent less often.
+One pause of the instance then gave every later renewal a lifetime of minutes, and pushes failed for that long after a crash.
+So a latency counts as at most 4 times the lowest one plus 20 s. A fixed limit of 40 s starved the merge with uploads of 4 minutes again.

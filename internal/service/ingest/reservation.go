@@ -20,14 +20,19 @@ const (
 // waitForReservedRefs delays the validated push while a merge has reserved one of its refs. It rejects the push as stale
 // once the merge has moved that ref, or after reservationTimeout. Without such a reservation it sends no store request.
 func (t *transaction) waitForReservedRefs(ctx context.Context) error {
-	for startedAt := time.Now(); ; {
-		refName := t.findReservedRef()
-		if refName == "" {
+	var previous repostate.Reservation
+	for startedAt, deadline := time.Now(), time.Now(); ; {
+		current := t.findReservation()
+		if current != previous {
+			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(t.repo.Log.GetState().Time.ToTime()))
+		}
+		// The expiry may come from a fast clock, so a reservation without renewals also ends on the monotonic one.
+		if current.Ref == "" || time.Now().After(deadline) {
 			return nil
 		}
 		if time.Since(startedAt) >= reservationTimeout {
 			message := fmt.Sprintf("a merge into the ref is still in progress after %s", reservationTimeout)
-			return &rejectionError{repostate.Verdict{Code: repostate.Stale, Ref: refName, Message: message}}
+			return &rejectionError{repostate.Verdict{Code: repostate.Stale, Ref: current.Ref, Message: message}}
 		}
 		t.reservation.ReleaseCount() // The merge may need this admission.
 		ctxtime.Sleep(ctx, reservationPollInterval)
@@ -42,16 +47,16 @@ func (t *transaction) waitForReservedRefs(ctx context.Context) error {
 	}
 }
 
-// findReservedRef returns a ref of the push that has an unexpired reservation in the cached state, or "".
-func (t *transaction) findReservedRef() string {
+// findReservation returns an unexpired reservation of a ref of the push in the cached state, or the zero value.
+func (t *transaction) findReservation() repostate.Reservation {
 	if t.request.Merges != nil { // Their queue orders merges.
-		return ""
+		return repostate.Reservation{}
 	}
 	for _, reservation := range t.repo.Log.NewCursor().State.Reservations {
 		isUpdated := func(update repostate.RefUpdate) bool { return update.Name == reservation.Ref }
 		if t.options.Clock.ReadTime().Before(reservation.ExpiresAt.ToTime()) && slices.ContainsFunc(t.request.Updates, isUpdated) {
-			return reservation.Ref
+			return reservation
 		}
 	}
-	return ""
+	return repostate.Reservation{}
 }

@@ -23,6 +23,10 @@ const (
 	minRenewalInterval     = 4 * time.Second
 	// maxRenewalsPerUpload limits the slots that renewals add during a slow upload, which expires after a number of slots.
 	maxRenewalsPerUpload = 8
+	// A renewal counts as at most maxLatencyRatio times the fastest one, plus maxStallLatency. After a single
+	// stall or pause, the reservation of a crashed merge therefore expires before it makes a push fail.
+	maxLatencyRatio = 4
+	maxStallLatency = 20 * time.Second
 )
 
 // startReservation keeps the ref reserved for holder from reservationDelay until stop. The push that decides holder
@@ -77,7 +81,8 @@ func (r *latencyRange) addLatency(latency time.Duration) {
 func (r *latencyRange) computeSchedule() (interval, lifetime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	interval = min(max(minRenewalInterval, r.maxLatency/maxRenewalsPerUpload), maxReservationLifetime/4)
-	lifetime = max(minReservationLifetime, 2*interval) + r.maxLatency - r.minLatency
+	maxLatency := min(r.maxLatency, maxLatencyRatio*r.minLatency+maxStallLatency)
+	interval = min(max(minRenewalInterval, maxLatency/maxRenewalsPerUpload), maxReservationLifetime/4)
+	lifetime = max(minReservationLifetime, 2*interval) + maxLatency - r.minLatency
 	return interval, min(lifetime, maxReservationLifetime)
 }

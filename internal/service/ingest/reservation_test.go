@@ -1,0 +1,37 @@
+package ingest_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+func TestReservationFromAFastClockDelaysAPushOnlyForItsLifetime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name, refName = "acme/app", "refs/heads/topic"
+		store, tip := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		instance := maintenancetest.StartInstance(t, store)
+		instance.Push(name, "main", maintenancetest.Commit{}, tip)
+		logs := repolog.NewClient(store, repolog.Options{ReadWallClock: func() time.Time { return time.Now().Add(time.Minute) }})
+		defer logs.Close()
+		reserve := repostate.Operation{ValidatedAt: 1, ReserveRef: &repostate.ReserveRef{Ref: refName, LifetimeSeconds: 10}}
+		_, err := commit.NewCommitter(logs.Open(name), logs.Open).CommitUpload(t.Context(), commit.Upload{Operation: reserve})
+		require.NoError(t, err)
+		require.Len(t, instance.Sync(name).Reservations, 1)
+
+		startedAt := time.Now()
+		result, err := instance.Node.Ingester.Push(t.Context(), instance.Open(name), ingest.Request{Updates: []repostate.RefUpdate{{Name: refName, New: tip.ID}}})
+		require.NoError(t, err)
+		require.Zero(t, result.Verdict)
+		require.InDelta(t, 10, time.Since(startedAt).Seconds(), 1)
+	})
+}
