@@ -19,12 +19,12 @@ refused under pauses of 1 to 5 s. A push also passed six nested retry loops, and
   unordered. Refusing every exact inverse fails a client that deletes the branch it has just created. So the rule looks for a copy in the last 2 minutes.
 - *One threshold of 2 s suffices.* Release 0.3.0 also stopped a lifecycle call after 1 s, and a push with a short stall and a slow body. Both conditions stay.
 - *Only clocks can bound the first head.* Seed 14 of the simulation applied a push after a later rename. The slot of a write's own verdict follows its arrival, and now caps it.
+- *A first head within 4 round trips is the head at the arrival.* A rollback in that time was then undone by a write that took over 2 s, which 0.3.0 prevented.
+  Ordering all such writes by the store's clock would refuse valid ones on an instance that is only overloaded. So a writer's timestamp selects the slots to doubt, and only in this case.
 
-**Costs of using no writer's timestamp.**
+**Cost of ordering by the store's clock.**
 
 - Slots from up to 2 s before the arrival are unordered. A stalled, deliberate repetition in that time is refused, where 0.3.0 often accepted it.
   So is a late `restore-ref` right after the change that it reverses.
-- A rollback within 4 round trips after the arrival, and before the first head, counts as observed. Release 0.3.0 caught it by its timestamp if the write then
-  took over 2 s. Treating every such write as late would close that, but would refuse valid pushes on an instance that is only overloaded.
 
 **Measured.** One run of 60 s on 6 instances, on a shared machine, with 12 pauses of 1 to 5 s: 8 of 3,453 writes failed because of a pause, 5 pushes and 3 deletions.

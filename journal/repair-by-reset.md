@@ -38,10 +38,19 @@ If there is none, an upload is lost, and `repair` says so.
 | Without digests | 366 | 34 |
 | With digests | 400 | 0 |
 
-The one known log on which the search fails (seed 14976) is rebuilt with digests. The search still chooses the order, so it is not complete.
+The search still chooses the order, so it is not complete. Digests first made it worse: they confirm pushes that change no ref, and 13 of 10,000 logs were refused.
+It now bounds each push's slot by the values that other uploads observed, moves operations without a pack before it invents a fence, and starts each restart with another move.
+Of 80,000 logs that were not used for that work, half of them with digests, it refuses one (seed 28195).
 
-## Limits
+## Winning the slot
 
-- `repair` must win one slot, and has no priority. With 8 instances that push without a pause it does so within the test's bound of 20 s, and no push fails.
-  A busy repository with very many refs was not measured.
-- If the reset's own slot is lost, its substitutes must be rebuilt from uploads again. That is untested.
+| Option | Result with 8 instances that push without a pause |
+|---|---|
+| Race for each next slot | Unbounded. A combiner knows each slot a round trip earlier, and a reset with many refs takes longer to write than several slots. |
+| A placeholder ahead of the head | Not built. Instances would answer 500 at it, and it leaves a gap if the pushes end. |
+| **After a lost race, commit an advisory `ReserveSlot`** | Its lifetime doubles from 1 s. A reset whose write takes 1.5 s wins, and no push fails. |
+
+## A lost reset
+
+A reset has no upload, and its floors and pack copies follow from no other operation, so 9 of 12 test logs that had lost one could not be repaired.
+`repair` now stores a copy of the slot for a grace period, and trusts it if the next slot or a checkpoint has its hash. All 12 are repaired.
