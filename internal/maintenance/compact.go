@@ -17,6 +17,7 @@ const maxScheduledMerges = 1024
 // ObserveResult takes the result of an operation that this instance submitted,
 // and starts the merges that fall to it in the background. It does no I/O.
 func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
+	m.observeCreation(name, result)
 	m.observeHeadUpdate(name, result)
 	packs := result.State.Packs
 	if result.Pack != nil && result.Verdict.IsAccepted() && len(packs) > 0 && packs[len(packs)-1].Key == result.Pack.Key {

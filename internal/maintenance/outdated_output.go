@@ -1,8 +1,10 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -34,4 +36,21 @@ func submitUnlessOutdated(ctx context.Context, repo *repository.Repository, uplo
 		err = errSuperseded
 	}
 	return result, err
+}
+
+// putUnlessOutdated is the same for content that holds objects of the state after slot, and that no operation commits.
+func (m *Maintainer) putUnlessOutdated(ctx context.Context, repo *repository.Repository, slot uint64, key string, content *io.SectionReader) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := m.options.Store.Put(ctx, key, objstore.NewCheckedBody(content, func() error {
+		state, err := repo.Log.ReadState(ctx, repolog.Bounded)
+		if err == nil && state.ValidationFloor > slot {
+			cancel(errSuperseded)
+		}
+		return cmp.Or(err, context.Cause(ctx))
+	}))
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }

@@ -66,8 +66,12 @@ func (m *Maintainer) observeHeadUpdate(name reponame.Name, result repolog.Result
 func (m *Maintainer) refreshSnapshot(ctx context.Context, repo *repository.Repository) error {
 	refresh := snapshotRefresh{Maintainer: m, repo: repo, state: repo.Log.NewCursor().State}
 	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
-		_, err := submitUpload(ctx, repo, operation, nil)
-		return err
+		result, err := submitUpload(ctx, repo, operation, nil)
+		hasSameKey := func(a, b *odb.TipBlocks) bool { return a.GetPackKey() == b.GetPackKey() }
+		if err != nil || slices.EqualFunc(repo.FindTipBlocks(result.Previous), repo.FindTipBlocks(result.State), hasSameKey) {
+			return err
+		}
+		return m.updateTipHint(ctx, repo)
 	}
 	return ignoreSuperseded(refresh.updateLayers(ctx))
 }

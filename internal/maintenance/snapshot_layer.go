@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,10 +8,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/layers"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -65,7 +62,7 @@ func (r *snapshotRefresh) buildLayer(ctx context.Context, plan *layers.Plan) err
 	return r.submit(ctx, plan.NewOperation(&layer))
 }
 
-// storePack sets the Key and Base of pack. Like submitUnlessOutdated, it stores nothing after a pruning or a deletion.
+// storePack sets the Key and Base of pack.
 func (r *snapshotRefresh) storePack(ctx context.Context, pack *repostate.Pack, content *io.SectionReader) error {
 	hasher := sha256.New()
 	if _, err := io.Copy(hasher, io.NewSectionReader(content, 0, content.Size())); err != nil {
@@ -73,17 +70,8 @@ func (r *snapshotRefresh) storePack(ctx context.Context, pack *repostate.Pack, c
 	}
 	pack.Base = r.repo.Log.NewCursor().State.Slot
 	pack.Key = keys.GetPackKey(r.repo.Name, pack.Base, [sha256.Size]byte(hasher.Sum(nil)))
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	err := r.options.Store.Put(ctx, pack.Key, objstore.NewCheckedBody(content, func() error {
-		state, err := r.repo.Log.ReadState(ctx, repolog.Bounded)
-		if err == nil && state.ValidationFloor > r.state.Slot {
-			cancel(errSuperseded)
-		}
-		return cmp.Or(err, context.Cause(ctx))
-	}))
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+	if err := r.putUnlessOutdated(ctx, r.repo, r.state.Slot, pack.Key, content); err != nil {
+		return err
 	}
 	r.repo.SeedCache(pack, content)
 	return nil

@@ -9,7 +9,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
@@ -26,14 +28,13 @@ func (m *Maintainer) updateTipHint(ctx context.Context, repo *repository.Reposit
 	}
 	state := repo.Log.NewCursor().State
 	header, err := tiphint.DecodeHeader(stored)
-	exists := err == nil
-	if exists && repo.MatchTipHint(state, header) != nil {
+	if err == nil && repo.IsTipHintCurrent(state, header) {
 		return nil
 	}
 	if tip := repo.FindTipBlocks(state); tip != nil {
-		return m.writeTipHint(ctx, repo, tiphint.Header{Repository: repo.Name, Slot: state.Slot, PackKey: tip.GetPackKey()}, tip)
+		return m.writeTipHint(ctx, repo, tiphint.Header{Repository: repo.Name, Slot: state.Slot}, tip)
 	}
-	if exists {
+	if len(stored) > 0 {
 		return m.options.Store.Delete(ctx, key)
 	}
 	return nil
@@ -41,15 +42,11 @@ func (m *Maintainer) updateTipHint(ctx context.Context, repo *repository.Reposit
 
 // writeTipHint may store the hint after a purge has ended, so it then reads the log and deletes
 // an outdated hint. After a crash between those steps, the due marker leads a sweep to it.
-func (m *Maintainer) writeTipHint(ctx context.Context, repo *repository.Repository, header tiphint.Header, tip *odb.TipBlocks) error {
-	extents, err := tip.ReadExtents(ctx)
+func (m *Maintainer) writeTipHint(ctx context.Context, repo *repository.Repository, header tiphint.Header, tips []*odb.TipBlocks) error {
+	hint, err := buildTipHint(ctx, &header, tips)
 	if errors.Is(err, odb.ErrPackMissing) {
 		return nil // Whoever deleted the pack updates the hint.
 	} else if err != nil {
-		return err
-	}
-	hint, err := tiphint.Encode(header, extents)
-	if err != nil {
 		return err
 	}
 	markerKey, err := m.putGuardMarker(ctx, repo)
@@ -61,11 +58,41 @@ func (m *Maintainer) writeTipHint(ctx context.Context, repo *repository.Reposito
 		return fmt.Errorf("store tip hint: %w", err)
 	}
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	if err == nil && repo.MatchTipHint(state, header) == nil {
+	if err == nil && !repo.IsTipHintCurrent(state, header) {
 		err = m.options.Store.Delete(ctx, key)
 	}
 	if err != nil {
 		return err
 	}
 	return m.options.Store.Delete(ctx, markerKey)
+}
+
+// buildTipHint also sets the ranges of header.
+func buildTipHint(ctx context.Context, header *tiphint.Header, tips []*odb.TipBlocks) ([]byte, error) {
+	var content []byte
+	for _, tip := range tips {
+		extents, err := tip.ReadExtents(ctx)
+		if err != nil {
+			return nil, err
+		}
+		content = header.AddRanges(content, tip.GetPackKey(), extents)
+	}
+	return tiphint.Encode(*header, content)
+}
+
+// observeCreation copies the small pack of a push that has created a repository into the hint.
+// That upload leads a sweep to the repository, which replaces or deletes the hint.
+func (m *Maintainer) observeCreation(name reponame.Name, result repolog.Result) {
+	if result.Previous.Exists() || result.Pack == nil || result.Pack.Size > readahead.MaxSmallPackBytes || !result.Verdict.IsAccepted() {
+		return
+	}
+	key := keys.GetHintKey(name, keys.TipHint)
+	m.startBackgroundJob(key, "storing the tip hint failed", name, 0, func(ctx context.Context) error {
+		repo, header := m.options.OpenRepository(name), tiphint.Header{Repository: name, Slot: result.Slot}
+		hint, err := buildTipHint(ctx, &header, repo.FindTipBlocks(result.State))
+		if err != nil {
+			return classifyReadError(ctx, repo, result.State, result.State.Packs, err)
+		}
+		return m.putUnlessOutdated(ctx, repo, result.Slot, key, objstore.NewBody(hint))
+	})
 }

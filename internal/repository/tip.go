@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,11 +39,14 @@ type tipLoad struct {
 }
 
 // FindTipBlocks returns what the tip hint of state should hold, or nil if there should be none.
-func (r *Repository) FindTipBlocks(state *repostate.State) *odb.TipBlocks {
-	for _, pack := range state.Packs {
-		tip := r.objects.OpenTipBlocks(pack)
-		if tip != nil && !pack.Condemned && !state.IsInherited(pack) {
-			return tip
+func (r *Repository) FindTipBlocks(state *repostate.State) []*odb.TipBlocks {
+	if layers := listUsableLayerPacks(state); len(layers) > 0 {
+		slices.Reverse(layers)
+		return r.objects.OpenTipBlocks(layers...)
+	}
+	for index, pack := range state.Packs {
+		if (index == 0 && pack.Slot == state.CreatedSlot || odb.IsOptimized(pack)) && !pack.Condemned && !state.IsInherited(pack) {
+			return r.objects.OpenTipBlocks(pack)
 		}
 	}
 	return nil
@@ -90,7 +94,7 @@ func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
 // AwaitTip returns when reads of state would no longer repeat those of StartTipLoad.
 func (r *Repository) AwaitTip(ctx context.Context, state *repostate.State) {
 	done := r.tip.done.Load()
-	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil || len(state.HeadHistory.Layers) > 0 {
+	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil {
 		return
 	}
 	select {
@@ -127,16 +131,23 @@ func (r *Repository) loadTip(ctx context.Context) {
 		return
 	}
 	state, err := r.Log.ReadState(ctx, repolog.Loaded)
-	if tip := r.MatchTipHint(state, header); err == nil && tip != nil {
-		tip.CacheExtents(ctx, append(header.ListExtents(start, 0), header.ListExtents(remainder, tipHintSplitOffset)...))
+	if err != nil || !r.isTipHintUsable(state, header) {
+		return
+	}
+	for _, tip := range r.FindTipBlocks(state) {
+		tip.CacheExtents(ctx, append(header.ListExtents(tip.GetPackKey(), start, 0), header.ListExtents(tip.GetPackKey(), remainder, tipHintSplitOffset)...))
 	}
 }
 
-// MatchTipHint returns the blocks of state that the hint with header holds, or nil if it is outdated.
-func (r *Repository) MatchTipHint(state *repostate.State, header tiphint.Header) *odb.TipBlocks {
-	tip := r.FindTipBlocks(state)
-	if tip == nil || header.Repository != r.Name || header.Slot < state.ValidationFloor || header.PackKey != tip.GetPackKey() {
-		return nil
+func (r *Repository) isTipHintUsable(state *repostate.State, header tiphint.Header) bool {
+	return header.Repository == r.Name && header.Slot >= state.ValidationFloor
+}
+
+// IsTipHintCurrent reports whether the hint with header holds the blocks that FindTipBlocks returns for state.
+func (r *Repository) IsTipHintCurrent(state *repostate.State, header tiphint.Header) bool {
+	var packKeys []string
+	for _, tip := range r.FindTipBlocks(state) {
+		packKeys = append(packKeys, tip.GetPackKey())
 	}
-	return tip
+	return r.isTipHintUsable(state, header) && header.HoldsExactly(packKeys)
 }

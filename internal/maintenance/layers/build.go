@@ -2,6 +2,7 @@ package layers
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -18,6 +20,8 @@ const (
 	MaxObjectBytes = 4 << 20
 	// memoryPerMember covers a member, its path and its entry in the set of selected IDs.
 	memoryPerMember = 400
+	// maxStrideCount bounds LayerSections.EntryCounts, which every checkpoint holds.
+	maxStrideCount = 4096
 )
 
 // ErrTooLarge reports a layer that would exceed Options.MaxBytes.
@@ -119,19 +123,31 @@ func countPackMembers(members []member, maxPackBytes int64) int {
 }
 
 func buildPack(ctx context.Context, members []member, staged *pack.Spool, options repack.Options) (*repack.Result, error) {
-	sections := repostate.LayerSections{BlobOffset: pack.HeaderSize, TreeOffset: pack.HeaderSize}
 	output, err := repack.BuildPlainPack(ctx, listIDs(members), options, func(writer *pack.Writer, index int) error {
-		next := &members[index]
-		if next.section < sectionBlobs {
-			sections.BlobOffset += next.length
-		}
-		if next.section < sectionTrees {
-			sections.TreeOffset += next.length
-		}
-		return writer.CopyEntries(io.LimitReader(io.NewSectionReader(staged, next.offset, next.length), next.length), 1) // The limit sizes the copy buffer.
+		entry := io.NewSectionReader(staged, members[index].offset, members[index].length)
+		return writer.CopyEntries(io.LimitReader(entry, entry.Size()), 1) // The limit sizes the copy buffer.
 	})
 	if err == nil {
-		output.Pack.Sections = sections
+		output.Pack.Sections = describeSections(members, output.Pack.Size)
 	}
 	return output, err
+}
+
+func describeSections(members []member, packSize int64) *repostate.LayerSections {
+	stride := (packSize/maxStrideCount/blockcache.BlockSize + 1) * blockcache.BlockSize
+	sections := &repostate.LayerSections{BlobOffset: pack.HeaderSize, TreeOffset: pack.HeaderSize, Stride: stride}
+	counts, offset := make([]uint64, packSize/stride+1), int64(pack.HeaderSize)
+	for _, next := range members {
+		counts[offset/stride]++
+		if offset += next.length; next.section < sectionBlobs {
+			sections.BlobOffset = offset
+		}
+		if next.section < sectionTrees {
+			sections.TreeOffset = offset
+		}
+	}
+	for _, count := range counts[:offset/stride+1] {
+		sections.EntryCounts = binary.AppendUvarint(sections.EntryCounts, count)
+	}
+	return sections
 }

@@ -30,9 +30,22 @@ func (i Info) IsAbsent() bool { return i.Type == 0 }
 // Lookup returns one Info for each of ids. The whole batch costs the round
 // trips of a single lookup.
 func (s *Snapshot) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {
+	return s.lookUpInfos(ctx, ids, false)
+}
+
+// LookupForReading is Lookup that may load the objects' entries in the same round trip.
+func (s *Snapshot) LookupForReading(ctx context.Context, ids []object.ID) ([]Info, error) {
+	return s.lookUpInfos(ctx, ids, true)
+}
+
+func (s *Snapshot) lookUpInfos(ctx context.Context, ids []object.ID, isForReading bool) ([]Info, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]Info, error) {
 		infos := make([]Info, len(ids))
-		return infos, reader.Locator.VisitLocations(ctx, ids, func(_ *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+		visitLocations := reader.Locator.VisitLocations
+		if isForReading {
+			visitLocations = reader.Locator.VisitForReading
+		}
+		return infos, visitLocations(ctx, ids, func(_ *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
 			infos[index] = NewInfo(reader.Packs, at, row)
 			return nil
 		})

@@ -6,45 +6,30 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/readahead"
-	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// The limits are measured in journal/tip-hint.md.
-const (
-	// maxTipBytes is what two requests transfer in a fraction of a round trip.
-	maxTipBytes = 2 * blockcache.ChunkSize
-	// minPackToTipRatio bounds the bytes that a copy of the blocks adds to an idle repository.
-	minPackToTipRatio = 10
-)
-
-// TipBlocks is the blocks of an optimized pack that a push on top of the default branch most likely
-// reads: the index of the prefix, and its end, which holds the trees and the smaller files.
+// TipBlocks is the blocks of one pack that a push on top of the default branch reads first.
 type TipBlocks struct {
 	reader *blockcache.Reader
 	file   *blockcache.File
 	spans  []blockcache.Span
 }
 
-// OpenTipBlocks returns nil unless listed has a prefix with its own lookup table, and is large enough. It does no I/O.
-func (c *Cache) OpenTipBlocks(listed *repostate.Pack) *TipBlocks {
-	if !storedpack.HasPrefixLookup(listed.Summary) {
-		return nil
+// OpenTipBlocks returns the blocks of those of packs that are worth a copy, up to readahead.MaxTipBytes. It does no I/O.
+func (c *Cache) OpenTipBlocks(packs ...*repostate.Pack) (selected []*TipBlocks) {
+	reader, remainingBytes := c.blocks.NewReader(nil), int64(readahead.MaxTipBytes)
+	for _, listed := range packs {
+		stored, err := packreader.OpenStoredPack(reader, listed)
+		if err != nil {
+			continue // The next read of the pack reports it.
+		}
+		spans := readahead.ListTipSpans(listed, stored)
+		if byteCount := readahead.SumLengths(spans); byteCount > 0 && byteCount <= remainingBytes {
+			selected, remainingBytes = append(selected, &TipBlocks{reader, stored.File, spans}), remainingBytes-byteCount
+		}
 	}
-	reader := c.blocks.NewReader(nil)
-	stored, err := packreader.OpenStoredPack(reader, listed)
-	if err != nil {
-		return nil // The next read of the pack reports it.
-	}
-	stored.PrefersPrefix.Store(true)
-	spans := readahead.ListFirstSpans(stored, readahead.ScopeTree)
-	indexBytes := readahead.SumLengths(stored.File.AlignSpans(spans[1:]))
-	entryBytes := min(maxTipBytes, listed.Size/minPackToTipRatio) - indexBytes
-	if entryBytes < indexBytes { // That would not hold the trees.
-		return nil
-	}
-	spans[0] = spans[0].Slice(max(spans[0].Length-entryBytes, 0), entryBytes)
-	return &TipBlocks{reader, stored.File, stored.File.AlignSpans(spans)}
+	return selected
 }
 
 // GetPackKey returns the key of the pack.

@@ -25,16 +25,6 @@ type Layer struct {
 	IsUnproven bool `cbor:"6,keyasint,omitempty"`
 }
 
-// LayerSections divides the git pack of a layer. The objects of former values of the default branch
-// precede BlobOffset. The blobs of the layer's commit follow, and from TreeOffset on its trees and the commit.
-type LayerSections struct {
-	BlobOffset int64 `cbor:"1,keyasint"`
-	TreeOffset int64 `cbor:"2,keyasint"`
-}
-
-// IsLayer reports whether the pack belongs to a Layer.
-func (p *Pack) IsLayer() bool { return p.Sections.TreeOffset > 0 }
-
 // IsClaim reports whether the layer has not been built.
 func (l Layer) IsClaim() bool { return len(l.Packs) == 0 }
 

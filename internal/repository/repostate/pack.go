@@ -29,7 +29,7 @@ type Pack struct {
 	// Contents is set if the pack replaced others. It spans the AddedAt of the packs that first held its objects.
 	Contents SequenceRange `cbor:"10,keyasint,omitzero"`
 	// Sections is set only in the packs of a Layer.
-	Sections LayerSections `cbor:"15,keyasint,omitzero"`
+	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }
 
 // IsLFSPrefix reports whether Key is a prefix of Git LFS objects.

@@ -1,6 +1,6 @@
-// Package tiphint encodes the tip hint: a copy, under a fixed key, of the blocks of an optimized pack
-// that a push on top of the default branch reads. A cold instance requests it before it knows the pack's
-// key. The log's checksums verify each block, so the hint proves nothing. See journal/tip-hint.md.
+// Package tiphint encodes the tip hint: a copy, under a fixed key, of the blocks of stored packs
+// that a push on top of the default branch reads. A cold instance requests it before it knows the packs'
+// keys. The log's checksums verify each block, so the hint proves nothing. See journal/tip-hint.md.
 package tiphint
 
 import (
@@ -16,10 +16,10 @@ import (
 )
 
 // HeaderSize is the length of the padded header, which the blocks follow.
-const HeaderSize = 2 << 10
+const HeaderSize = 4 << 10
 
 // signature is the magic number and the version.
-const signature = "PLTH\x01"
+const signature = "PLTH\x02"
 
 // ErrMalformed reports bytes that Encode did not write.
 var ErrMalformed = errors.New("tip hint is malformed")
@@ -27,19 +27,41 @@ var ErrMalformed = errors.New("tip hint is malformed")
 // Header describes the blocks of a hint.
 type Header struct {
 	Repository reponame.Name `cbor:"1,keyasint"`
-	// Slot is a slot after which the pack was live and not condemned.
-	Slot    uint64 `cbor:"2,keyasint"`
-	PackKey string `cbor:"3,keyasint"`
-	// Ranges holds the offset in the pack and the length of each extent, in stored order.
-	Ranges [][2]int64 `cbor:"4,keyasint"`
+	// Slot is a slot after which the state listed the packs.
+	Slot uint64 `cbor:"2,keyasint"`
+	// Ranges describes each extent, in stored order.
+	Ranges []Range `cbor:"3,keyasint"`
 }
 
-// Encode returns the hint of extents, and sets the Ranges of its header.
-func Encode(header Header, extents []blockcache.Extent) ([]byte, error) {
-	parts := [][]byte{make([]byte, HeaderSize)}
+// Range is a part of one pack.
+type Range struct {
+	_ struct{} `cbor:",toarray"`
+	// KeyChecksum is the CRC-32C of the pack's key.
+	KeyChecksum    uint32
+	Offset, Length int64
+}
+
+// AddRanges appends the ranges of extents of the pack with packKey, and appends their bytes to content.
+func (h *Header) AddRanges(content []byte, packKey string, extents []blockcache.Extent) []byte {
 	for _, extent := range extents {
-		header.Ranges, parts = append(header.Ranges, [2]int64{extent.Offset, int64(len(extent.Data))}), append(parts, extent.Data)
+		h.Ranges = append(h.Ranges, Range{KeyChecksum: blockcache.ComputeChecksum([]byte(packKey)), Offset: extent.Offset, Length: int64(len(extent.Data))})
+		content = append(content, extent.Data...)
 	}
+	return content
+}
+
+func (r Range) isInPack(packKey string) bool {
+	return r.KeyChecksum == blockcache.ComputeChecksum([]byte(packKey))
+}
+
+// HoldsExactly reports whether the hint holds parts of the packs with packKeys, in that order, and of no other.
+func (h *Header) HoldsExactly(packKeys []string) bool {
+	firstRanges := slices.CompactFunc(slices.Clone(h.Ranges), func(a, b Range) bool { return a.KeyChecksum == b.KeyChecksum })
+	return slices.EqualFunc(firstRanges, packKeys, Range.isInPack)
+}
+
+// Encode returns the hint with header and the content of its ranges.
+func Encode(header Header, content []byte) ([]byte, error) {
 	item, err := cbor.Marshal(header)
 	if err != nil {
 		return nil, err
@@ -48,8 +70,7 @@ func Encode(header Header, extents []blockcache.Extent) ([]byte, error) {
 	if len(encoded) > HeaderSize {
 		return nil, errors.New("the header of the tip hint exceeds HeaderSize")
 	}
-	copy(parts[0], encoded)
-	return slices.Concat(parts...), nil
+	return slices.Concat(encoded, make([]byte, HeaderSize-len(encoded)), content), nil
 }
 
 // DecodeHeader parses the start of a hint.
@@ -65,14 +86,14 @@ func DecodeHeader(data []byte) (header Header, err error) {
 	return header, nil
 }
 
-// ListExtents returns the parts of the pack that data holds, which is the hint's bytes from offset on.
-func (h *Header) ListExtents(data []byte, offset int64) (extents []blockcache.Extent) {
+// ListExtents returns the parts of the pack with packKey that data holds, which is the hint's bytes from offset on.
+func (h *Header) ListExtents(packKey string, data []byte, offset int64) (extents []blockcache.Extent) {
 	start := HeaderSize - offset // The start of the next extent in data.
 	for _, packRange := range h.Ranges {
-		if first, end := max(start, 0), min(start+packRange[1], int64(len(data))); first < end {
-			extents = append(extents, blockcache.Extent{Offset: packRange[0] + first - start, Data: data[first:end]})
+		if first, end := max(start, 0), min(start+packRange.Length, int64(len(data))); first < end && packRange.isInPack(packKey) {
+			extents = append(extents, blockcache.Extent{Offset: packRange.Offset + first - start, Data: data[first:end]})
 		}
-		start += packRange[1]
+		start += packRange.Length
 	}
 	return extents
 }

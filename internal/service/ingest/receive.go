@@ -139,7 +139,7 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 			return err
 		}
 		t.basis.objects.ReadAheadBases(ctx, parents)
-		if infos, err = t.basis.objects.Lookup(ctx, slices.Concat(ids, parents)); err != nil {
+		if infos, err = t.basis.objects.LookupForReading(ctx, slices.Concat(ids, parents)); err != nil {
 			return err
 		}
 		infos = infos[:len(ids)]

@@ -58,3 +58,13 @@ func (x *Index) ReadRow(access *blockcache.Access, at packlist.Location, row *st
 	}
 	return stored.ReadRow(access, position, row)
 }
+
+// requireRowAndEntry loads the entry at position of a layer in the round trip that its row needs, if any.
+func (x *Index) requireRowAndEntry(access *blockcache.Access, stored *storedpack.Pack, position uint32) error {
+	sections, row := x.Packs.Ordered[stored.File.Tag].Sections, stored.GetRowsSpan(position, 1)
+	if sections == nil || row.IsLoaded() {
+		return nil
+	}
+	start, end := sections.FindEntryRange(position)
+	return access.Require(row, stored.GetPackSpan().Slice(start, end-start))
+}

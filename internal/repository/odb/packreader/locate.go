@@ -35,7 +35,12 @@ func (l *Locator) LocateInPack(access *blockcache.Access, ordinal int, id *objec
 	if err != nil {
 		return packlist.NoLocation, err
 	}
-	position, isFound, err := stored.FindObject(access, id, row)
+	position, isFound, err := stored.FindPosition(access, storedpack.GetKey(id), stored.ObjectCount, func(position uint32) (bool, error) {
+		if err := l.index.requireRowAndEntry(access, stored, position); err != nil {
+			return false, err
+		}
+		return stored.HasIDAt(access, position, id, row)
+	})
 	return l.index.Packs.JoinLocation(ordinal, position, isFound), err
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
+// maxEarlyEntryCount bounds the entries that a batch loads before it knows their sizes.
+const maxEarlyEntryCount = 1024
+
 // locationVisitor receives, as an item of a batch, the lowest location and the row of the ID at index.
 type locationVisitor func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error
 
@@ -23,6 +26,8 @@ type batchSearch struct {
 	limits []packlist.Location
 	// comparesRows makes the search of the tables compare whole IDs.
 	comparesRows bool
+	// loadsEntries makes the read of a row in a layer load its entry too.
+	loadsEntries bool
 	// keys ranks the searched IDs by key.
 	keys []RankedIndex
 	// candidates has for each ID the lowest match so far, or its limit.
@@ -35,9 +40,20 @@ func (l *Locator) VisitLocations(ctx context.Context, ids []object.ID, visit loc
 	return l.visitLocationsBelow(ctx, ids, slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids)), visit)
 }
 
+// VisitForReading is VisitLocations for a caller that will read the objects.
+func (l *Locator) VisitForReading(ctx context.Context, ids []object.ID, visit locationVisitor) error {
+	s := batchSearch{locator: l, ids: ids, limits: slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids)), loadsEntries: len(ids) <= maxEarlyEntryCount}
+	return s.runPasses(ctx, visit)
+}
+
 // visitLocationsBelow calls visit for each of ids that has a location below its member of limits.
 func (l *Locator) visitLocationsBelow(ctx context.Context, ids []object.ID, limits []packlist.Location, visit locationVisitor) error {
-	s := batchSearch{locator: l, ids: ids, limits: limits, keys: RankKeys(ids), candidates: slices.Clone(limits)}
+	s := batchSearch{locator: l, ids: ids, limits: limits}
+	return s.runPasses(ctx, visit)
+}
+
+func (s *batchSearch) runPasses(ctx context.Context, visit locationVisitor) error {
+	s.keys, s.candidates = RankKeys(s.ids), slices.Clone(s.limits)
 	// The second pass is for the few IDs whose first candidate is another object with the same key.
 	for ; len(s.keys) > 0; s.comparesRows = true {
 		if err := s.findCandidates(ctx); err != nil {
@@ -87,7 +103,14 @@ func (s *batchSearch) VisitCandidates(ctx context.Context, visit locationVisitor
 	defer func() { slices.Sort(s.keys) }()
 	return s.locator.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
 		index, at := order[item].GetIndex(), order[item].GetRank()
-		if err := s.locator.index.ReadRow(access, at, &s.row); err != nil {
+		stored, position, err := s.locator.index.OpenLocation(at)
+		if err == nil && s.loadsEntries {
+			err = s.locator.index.requireRowAndEntry(access, stored, position)
+		}
+		if err == nil {
+			err = stored.ReadRow(access, position, &s.row)
+		}
+		if err != nil {
 			return err
 		}
 		if s.row.HasID(&s.ids[index]) {

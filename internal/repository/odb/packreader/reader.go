@@ -57,7 +57,7 @@ func (r *Reader) PrependPack(first *storedpack.Pack) *Reader {
 func (r *Reader) Prefetch(ctx context.Context, ids []object.ID) error {
 	locations := make(map[object.ID]packlist.Location, len(ids))
 	defer r.prefetched.Store(&locations)
-	return r.Locator.VisitLocations(ctx, ids, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+	return r.Locator.VisitForReading(ctx, ids, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
 		locations[ids[index]] = at
 		if row.Length > MaxBufferedEntryBytes {
 			return nil
@@ -70,7 +70,7 @@ func (r *Reader) Prefetch(ctx context.Context, ids []object.ID) error {
 func (r *Reader) LoadAll(ctx context.Context, ids []object.ID, expectedType object.Type) ([]packlist.Location, error) {
 	return requireLocations(ctx, ids, func(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
 		locations := slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids))
-		return locations, r.Locator.VisitLocations(ctx, ids, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+		return locations, r.Locator.VisitForReading(ctx, ids, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
 			locations[index] = at
 			if err := checkType(row, expectedType); err != nil {
 				return err

@@ -1,6 +1,9 @@
 package readahead
 
 import (
+	"math"
+	"slices"
+
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -8,8 +11,10 @@ import (
 
 // The limits trade bytes for round trips: see journal/snapshot.md.
 const (
-	// maxLayerIndexBytes covers the rows and lookup tables of 800,000 objects.
-	maxLayerIndexBytes = 32 << 20
+	// maxSmallLayerBytes is the size up to which every request reads the current objects of a layer.
+	maxSmallLayerBytes = 512 << 10
+	// maxLayerIndexBytes covers the lookup tables of 2 million objects.
+	maxLayerIndexBytes = 16 << 20
 	// maxLayerTreeBytes covers the trees of a million files.
 	maxLayerTreeBytes = 32 << 20
 )
@@ -17,30 +22,38 @@ const (
 // LayerPack is an opened pack of a repostate.Layer.
 type LayerPack struct {
 	*storedpack.Pack
-	repostate.LayerSections
+	*repostate.LayerSections
+}
+
+// getCurrentSpan returns the entries of the layer's commit.
+func (p LayerPack) getCurrentSpan() blockcache.Span {
+	return p.GetPackSpan().Slice(p.BlobOffset, p.PackSize)
 }
 
 // ListLayerSpans returns what to load on the first use of the snapshot. A push knows all the IDs that it needs, so
-// the index lets it read them in one more round trip. Other requests find them one directory level at a time.
-func ListLayerSpans(packs []LayerPack, expected Scope) []blockcache.Span {
-	var tables, indexes, trees, contents []blockcache.Span
+// the lookup tables let it read them in one round trip. Other requests find them one directory level at a time.
+func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
+	var tables, trees, contents []blockcache.Span
 	for _, layer := range packs {
-		entries := layer.GetPackSpan()
-		tables, indexes = append(tables, layer.GetLookupSpan()), append(indexes, layer.GetTrailerSpan())
-		trees, contents = append(trees, entries.Slice(layer.TreeOffset, entries.Length)), append(contents, entries.Slice(layer.BlobOffset, entries.Length))
+		if current := layer.getCurrentSpan(); current.Length <= maxSmallLayerBytes {
+			spans = append(spans, current, layer.GetTrailerSpan())
+			continue
+		}
+		firstTree := layer.CountEntriesBefore(layer.TreeOffset)
+		tables, contents = append(tables, layer.GetLookupSpan()), append(contents, layer.GetFileSpan().Slice(layer.BlobOffset, math.MaxInt64))
+		trees = append(trees, layer.GetPackSpan().Slice(layer.TreeOffset, layer.PackSize), layer.GetRowsSpan(firstTree, layer.ObjectCount-firstTree))
 	}
-	if SumLengths(indexes) > maxLayerIndexBytes {
-		indexes = tables
+	if SumLengths(tables) <= maxLayerIndexBytes {
+		spans = append(spans, tables...)
 	}
 	switch {
-	case SumLengths(indexes) > maxLayerIndexBytes:
-		return nil
+	case expected == ScopeTree && !slices.ContainsFunc(tables, func(table blockcache.Span) bool { return !table.IsLoaded() }):
 	case SumLengths(contents) <= maxWholePrefixBytes:
-		return append(indexes, contents...)
+		return append(spans, contents...)
 	case expected > ScopeTree && SumLengths(trees) <= maxLayerTreeBytes:
-		return append(indexes, trees...)
+		return append(spans, trees...)
 	}
-	return indexes
+	return spans
 }
 
 // ListPreferredSpans returns what to load of a preferred pack that is neither a layer nor the largest pack.
