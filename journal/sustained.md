@@ -150,3 +150,9 @@ Merges write each push about twice more. With S3's prefix rates enforced, the ru
 
 `burst-clones` did not suffer. On a shared machine its push p99 was 1,157 (at R = 80 ms), 567, 588 and 607 ms, against 699 and 651 at 439b6ef, and
 593 and 612 without the directory per expiry. These runs include other changes to clones and commits.
+
+## Pacing sustained itself
+
+Pacing started at 400 uploads in the last 16 slots. Paced slots are twice as far apart, so after one peak half that rate kept the count above 400.
+At 400 pushes a second, 1 of 16 seeds of `commitload` had such a peak, and a p99 of 6.7 R from the upload against 5.0-5.2 R.
+The threshold now grows with the share of paced slots in the window. That seed takes 5.5 R.

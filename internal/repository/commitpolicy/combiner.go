@@ -1,6 +1,9 @@
 package commitpolicy
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // combiner is the role of an instance that writes the uploads of all instances into
 // slots. Its listings and writes overlap. It never writes an empty slot.
@@ -85,7 +88,9 @@ func (c *combiner) chooseWrite(s *step) *Action {
 		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
 	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
+	s.pacedWrites <<= 1
 	if mark.SlotInterval > 0 {
+		s.pacedWrites |= 1
 		c.lister.nextListingAt = c.nextWriteAt.Add(-s.tuning.PacedListingLead.multiply(s.Latency.List))
 	}
 	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
@@ -121,12 +126,19 @@ func (s *step) getSlotInterval() time.Duration {
 	if s.Log.Mark.SlotInterval > 0 && (!s.Log.IsOwn || s.Log.Mark.IsTakeover) && s.isWithin(WindowLength*tuning.MinSlotInterval, s.Log.WrittenAt) {
 		uploadCount = s.countWindowUploads()
 	}
-	if uploadCount < tuning.MinPacedUploadCount {
+	if uploadCount < s.getPacingThreshold() {
 		return 0
 	}
 	load := min(1, RoundTrips(uploadCount)/RoundTrips(tuning.MaxPacedUploadCount))
 	interval := s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval))
 	return min(interval, tuning.SlotIntervalLimit).Truncate(time.Millisecond)
+}
+
+// getPacingThreshold scales MinPacedUploadCount by the time that paced slots have added to the
+// window. With a fixed count, one peak would start pacing, and half the rate would sustain it.
+func (s *step) getPacingThreshold() int {
+	pacedShare := RoundTrips(bits.OnesCount64(s.pacedWrites>>1%(1<<WindowLength))) / WindowLength // The interval after the newest slot has not passed.
+	return int(RoundTrips(s.tuning.MinPacedUploadCount) * (1 + pacedShare*(s.tuning.MinSlotInterval-1)))
 }
 
 // getLastShardedSlot returns the value for the next slot. It is 0 once the windows of sharded uploads have closed.

@@ -12,6 +12,8 @@ type Cooperative struct {
 	role     role
 	inFlight actionSet
 	prober   prober
+	// pacedWrites has one bit for each batch that the instance has proposed, the newest lowest. It is set if that was paced.
+	pacedWrites uint64
 }
 
 // role is the state of a Cooperative that is valid only while it has that role.
