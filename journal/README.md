@@ -81,6 +81,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [lfs](lfs.md) | Register each Git LFS object in the log | A batch of 100 needs one sync; forks copy nothing |
 | [response-timing](response-timing.md) | Send the header after the body, and before storing | No silent resend of an applied push |
 | [balancer-retries](balancer-retries.md) | A failed health check aborts and retries requests | Slowest push under faults: 32 s to 2.2 s |
+| [affinity](affinity.md) | HAProxy hashes by repository, with one key per 32 active requests | Main job: 4.9 to 0.14 GB read |
 
 ## Maintenance
 
