@@ -19,6 +19,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // callSiteSet collects the calls of RunBatch in which a read was deferred, as "file:line".
@@ -76,12 +79,33 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 		f := newDeferringFixture(seed)
 		f.AddRandomPacks()
 		checkRepository(f)
+		checkPathIndex(newDeferringFixture(seed))
 	}
 	checkJoinedLookup(newDeferringFixture(0))
 	for _, site := range listBatchCallSites(t) {
 		_, wasDeferred := deferred.sites.Load(site)
 		assert.True(t, wasDeferred, "no check repeated the batch at %s", site)
 	}
+}
+
+// checkPathIndex requires the same answers with and without forced deferrals.
+func checkPathIndex(f *odbtest.Fixture) {
+	root := f.AddRootCommit(30, 10)
+	base, tip := f.AddCompactedPack(root), root
+	for range trailer.MinPathIndexCommits {
+		tip = f.AddEdit(tip, 2)
+	}
+	listStops := func() []packlist.Location {
+		f.SetPacks(base)
+		f.AddPack(f.ListReachable([]object.ID{tip}, root), &trailer.GraphInput{Objects: f.OpenColdSnapshot(), IsMerge: true})
+		search, err := pathindex.SearchPath(f.Context, f.OpenColdSnapshot().GetReader(), "d1/d2")
+		require.NoError(f.T, err)
+		return search.ListLikelyStops(len(f.Commits))
+	}
+	actual := listStops()
+	f.OnForcedDeferral = nil
+	require.Greater(f.T, len(actual), 1)
+	require.Equal(f.T, listStops(), actual)
 }
 
 // checkJoinedLookup needs lookup tables that are large enough to be joined.

@@ -74,7 +74,7 @@ func (w *Walker) listPage(
 			return ids, HistoryPosition{Tip: entry.id, Offset: end - index}, nil
 		}
 	}
-	return ids, HistoryPosition{Tip: start.Tip, Offset: end}, nil
+	return ids, HistoryPosition{Tip: order.entries[0].id, Offset: end}, nil
 }
 
 // findHistoryOrder returns at least count commits of the history of start.Tip, or all of them.
@@ -112,12 +112,18 @@ func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, simpl
 	}}
 	for arrivalCount, hasListedRoot := 0, false; queue.Len() > 0 && len(order.entries) < count; {
 		commit := queue.popCommit()
+		// Until a root is listed, each listed commit descends from a queued one. So the only queued one reaches none of them.
+		isRestart := queue.Len() == 0 && !hasListedRoot
+		if isRestart { // No offset counts from a skipped commit, so positions do not depend on the packs.
+			if commit, err = simplifier.skipHiddenCommits(ctx, commit); err != nil {
+				return order, err
+			}
+		}
 		parents, isHidden, err := simplifier.selectParents(ctx, w, commit)
 		if err != nil {
 			return order, err
 		}
-		// Until a root is listed, each listed commit descends from a queued one. So the only queued one reaches none of them.
-		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: queue.Len() == 0 && !hasListedRoot, isHidden: isHidden})
+		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: isRestart, isHidden: isHidden})
 		hasListedRoot = hasListedRoot || len(commit.parents) == 0
 		for _, parent := range parents {
 			if arrivalNumbers.get(parent) != 0 {

@@ -25,13 +25,24 @@ type PathFilter struct {
 // ListPathHistory is ListHistory with the simplification of "git log -- PATH": a commit in which the path equals
 // that of a parent is not listed, and the walk follows only that parent. A short page need not be the last.
 func (w *Walker) ListPathHistory(ctx context.Context, start HistoryPosition, filter PathFilter, count int) ([]object.ID, HistoryPosition, error) {
-	return w.listPage(ctx, start, &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}}, count, pathScanCount)
+	simplifier := &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}, index: indexedHistory{graph: &w.graph, path: filter.Path}}
+	return w.listPage(ctx, start, simplifier, count, pathScanCount)
 }
 
 // historySimplifier applies a PathFilter. The zero value keeps every commit and parent.
 type historySimplifier struct {
 	PathFilter
 	equalParents map[*Commit]int
+	index        indexedHistory
+}
+
+// skipHiddenCommits returns commit or, if that is hidden, a first-parent ancestor that the walk would reach without listing any commit.
+func (s *historySimplifier) skipHiddenCommits(ctx context.Context, commit *Commit) (*Commit, error) {
+	if s.Path == "" {
+		return commit, nil
+	}
+	entry, err := s.index.lookUpCommit(ctx, commit)
+	return entry.stop, err
 }
 
 func (s *historySimplifier) selectParents(ctx context.Context, w *Walker, commit *Commit) (parents []*Commit, isHidden bool, err error) {
@@ -52,9 +63,20 @@ func (s *historySimplifier) selectParents(ctx context.Context, w *Walker, commit
 func (s *historySimplifier) compareChain(ctx context.Context, w *Walker, commit *Commit) error {
 	var chain []*Commit
 	var rootTrees [][]object.ID
-	for ; len(chain) < maxComparedChainLength; commit = commit.parents[0] {
+	for range maxComparedChainLength {
 		if _, isCompared := s.equalParents[commit]; isCompared {
 			break
+		}
+		entry, err := s.index.lookUpCommit(ctx, commit)
+		if err != nil {
+			return err
+		}
+		if entry.isIndexed {
+			if s.equalParents[commit] = entry.equalParent; entry.stop == commit {
+				entry.stop = commit.parents[0]
+			}
+			commit = entry.stop
+			continue
 		}
 		trees := make([]object.ID, 1+max(len(commit.parents), 1))
 		trees[0] = commit.Tree
@@ -67,6 +89,7 @@ func (s *historySimplifier) compareChain(ctx context.Context, w *Walker, commit 
 		if chain, rootTrees = append(chain, commit), append(rootTrees, trees); len(commit.parents) == 0 {
 			break
 		}
+		commit = commit.parents[0]
 	}
 	if len(chain) == 0 {
 		return nil

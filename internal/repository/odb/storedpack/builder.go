@@ -136,7 +136,7 @@ func (b *Builder) WriteTrailer(output io.Writer, graph *Graph) (summary []byte, 
 		if err != nil {
 			return nil, 0, err
 		}
-		sections = slices.Concat([][]byte{graph.ForwardEntries, encodeForwardTable(graph.ForwardDeltas)}, sections, graphSections)
+		sections = slices.Concat([][]byte{graph.PathIndex, graph.ForwardEntries, encodeForwardTable(graph.ForwardDeltas)}, sections, graphSections)
 	}
 	sections = append(sections, b.lookup)
 	for _, encoded := range sections {
@@ -204,7 +204,8 @@ func (b *Builder) encodeGraph(graph *Graph) (sections [][]byte, err error) {
 		ExternalCount: int64(len(graph.Externals)),
 		BitmapCount:   int64(len(bitmapRecords)), BitmapBytes: int64(len(bitmaps)),
 		ForwardCount: int64(len(graph.ForwardDeltas)), ForwardBytes: int64(len(graph.ForwardEntries)),
-		IsMerge: graph.IsMerge,
+		PathIndexBytes: int64(len(graph.PathIndex)),
+		IsMerge:        graph.IsMerge,
 	}
 	return [][]byte{commitTable, commits, externals, bitmapTable, bitmaps, b.encodePrefixLookup(graph)}, nil
 }

@@ -47,6 +47,8 @@ type Graph struct {
 	ForwardDeltas []ForwardDelta
 	// ForwardEntries is the concatenated entries of ForwardDeltas.
 	ForwardEntries []byte
+	// PathIndex is a result of pathindex.Build.
+	PathIndex []byte
 }
 
 func (c *Commit) encode() []byte {

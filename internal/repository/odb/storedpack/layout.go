@@ -7,7 +7,7 @@ func (s section) getEnd() int64 { return s.offset + s.length }
 
 // layout lists the sections of a trailer in stored order.
 type layout struct {
-	forwardEntries, forwardTable                                                      section
+	pathIndex, forwardEntries, forwardTable                                           section
 	rows, commitTable, commits, externals, bitmapTable, bitmaps, prefixLookup, lookup section
 }
 
@@ -18,6 +18,7 @@ func (s *Summary) getLayout() (sections layout) {
 		return section{offset - length, length}
 	}
 	if graph := s.Graph; graph != nil {
+		sections.pathIndex = appendSection(graph.PathIndexBytes)
 		sections.forwardEntries = appendSection(graph.ForwardBytes)
 		sections.forwardTable = appendSection(graph.ForwardCount * ForwardRecordSize)
 	}

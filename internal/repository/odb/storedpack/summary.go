@@ -22,7 +22,8 @@ const (
 	flagMerge        = 1 << 3
 	flagPrefixLookup = 1 << 4
 	flagForward      = 1 << 5
-	knownFlags       = flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup | flagForward
+	flagPathIndex    = 1 << 7
+	knownFlags       = flagPathIndex | flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup | flagForward
 
 	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
 	MaxFilteredObjects = 256
@@ -63,6 +64,8 @@ type GraphSummary struct {
 	HeadKey         uint32
 	// ForwardCount and ForwardBytes are the number of forward deltas and the length of their entries.
 	ForwardCount, ForwardBytes int64
+	// PathIndexBytes is the length of the changed-path index.
+	PathIndexBytes int64
 }
 
 func (g *GraphSummary) listFields() []*int64 {
@@ -84,6 +87,9 @@ func IsOptimized(encoded []byte) bool {
 
 // HasPrefixLookup returns GraphSummary.HasPrefixLookup of an encoded summary.
 func HasPrefixLookup(encoded []byte) bool { return hasFlag(encoded, flagPrefixLookup) }
+
+// HasPathIndex reports whether an encoded summary has a changed-path index.
+func HasPathIndex(encoded []byte) bool { return hasFlag(encoded, flagPathIndex) }
 
 // GetFilter returns the filter of an encoded summary without parsing the rest.
 func GetFilter(encoded []byte, objectCount uint32) (filter []byte, isFound bool) {
@@ -129,6 +135,10 @@ func (s *Summary) Encode() []byte {
 			encoded[1] |= flagForward
 			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(s.Graph.ForwardCount)), uint64(s.Graph.ForwardBytes))
 		}
+		if s.Graph.PathIndexBytes > 0 {
+			encoded[1] |= flagPathIndex
+			encoded = binary.AppendUvarint(encoded, uint64(s.Graph.PathIndexBytes))
+		}
 	}
 	if s.Filter != nil {
 		encoded[1] |= flagFilter
@@ -158,6 +168,9 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 		}
 		if hasFlag(encoded, flagForward) {
 			summary.Graph.ForwardCount, summary.Graph.ForwardBytes = input.readInteger(maxFileSize), input.readInteger(maxFileSize)
+		}
+		if HasPathIndex(encoded) {
+			summary.Graph.PathIndexBytes = input.readInteger(math.MaxUint32)
 		}
 	}
 	summary.Checksums.TableOffset = summary.getLayout().lookup.getEnd()

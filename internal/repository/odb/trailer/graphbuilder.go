@@ -79,6 +79,9 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addChanges(ctx, commits, input); err != nil {
 		return err
 	}
+	if err := b.addPathIndex(ctx, commits, input); err != nil {
+		return err
+	}
 	if err := b.addBitmaps(ctx, input.Tips); err != nil || len(input.Tips) == 0 {
 		return err
 	}

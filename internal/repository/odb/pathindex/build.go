@@ -1,0 +1,84 @@
+package pathindex
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+)
+
+// The limits bound the time and memory of Build. The commits beyond them are not indexed.
+const (
+	commitsPerGroup      = 512
+	concurrentGroupCount = 4
+	maxChangesPerGroup   = 16 * MaxPathsPerCommit
+	maxChangesPerObject  = 16
+	maxPathCount         = 1 << 20
+)
+
+// Commit is an input of Build.
+type Commit struct {
+	Position uint32
+	// FirstParent is a storedpack.Reference.
+	FirstParent uint32
+	Tree        object.ID
+	// ParentTrees has one or two members.
+	ParentTrees []object.ID
+}
+
+// Build returns the index of commits, which are in the first pack of reader, in ascending order. It is nil if it would cover none.
+func Build(ctx context.Context, reader *packreader.Reader, commits []Commit) ([]byte, error) {
+	objectCount := reader.Packs.Starts[1]
+	output, remainingCount := encoder{postings: map[pathKey]postingList{}}, maxChangesPerObject*int(objectCount)
+	for batch := range slices.Chunk(commits, concurrentGroupCount*commitsPerGroup) {
+		var group errgroup.Group
+		comparisons := make([]comparison, len(batch))
+		for first := 0; first < len(batch); first += commitsPerGroup {
+			end := min(first+commitsPerGroup, len(batch))
+			group.Go(panicguard.Wrap(func() error { return compareCommits(ctx, reader, batch[first:end], comparisons[first:end]) }))
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		for index, commit := range batch {
+			var parentEnd uint32
+			if commit.FirstParent < objectCount {
+				parentEnd = commit.FirstParent + 1
+			}
+			if remainingCount -= len(comparisons[index].changes); len(comparisons[index].pending) == 0 {
+				output.addCommit(commit.Position, parentEnd, comparisons[index].changes)
+			}
+		}
+		if remainingCount < 0 || len(output.postings) > min(maxPathCount, 2*int(objectCount)) {
+			break
+		}
+	}
+	return output.encodeSection(), nil
+}
+
+// compareCommits sets comparisons. That of a commit which cannot be indexed keeps pending directories.
+func compareCommits(ctx context.Context, reader *packreader.Reader, commits []Commit, comparisons []comparison) error {
+	for index, commit := range commits {
+		root := changedDirectory{own: commit.Tree, firstParent: commit.ParentTrees[0], secondParent: commit.ParentTrees[len(commit.ParentTrees)-1]}
+		comparisons[index] = comparison{reader: reader, isMerge: len(commit.ParentTrees) > 1, pending: []changedDirectory{root}}
+	}
+	changeCount := 0
+	return reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) error {
+		if changeCount > maxChangesPerGroup {
+			return nil
+		}
+		current := &comparisons[index]
+		changeCount -= len(current.changes)
+		err := current.comparePending(access)
+		if changeCount += len(current.changes); errors.Is(err, errNotIndexable) {
+			return nil
+		}
+		return err
+	})
+}
