@@ -26,8 +26,12 @@ type anchor struct {
 	rarity int32
 }
 
-func newMatcher(c *comparison, symbolCount int) *matcher {
+func (c *comparison) resetSteps() {
 	c.remainingSteps = baseStepCount + stepsPerLine*(c.before.getLineCount()+c.after.getLineCount())
+}
+
+func newMatcher(c *comparison, symbolCount int) *matcher {
+	c.resetSteps()
 	return &matcher{
 		comparison: c, oldLines: newLineIndex(c.before, symbolCount), newLines: newLineIndex(c.after, symbolCount),
 	}

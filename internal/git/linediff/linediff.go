@@ -95,18 +95,28 @@ type comparison struct {
 	remainingSteps int
 }
 
-func compareTexts(before, after []byte) *comparison {
+func newComparison(before, after []byte) (_ *comparison, symbolCount int) {
 	symbolByLine := map[string]rune{}
 	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
-	newMatcher(c, len(symbolByLine)).markChanges()
+	return c, len(symbolByLine)
+}
+
+func compareTexts(before, after []byte) *comparison {
+	c, symbolCount := newComparison(before, after)
+	newMatcher(c, symbolCount).markChanges()
 	c.alignGroups(c.before, c.after)
 	c.alignGroups(c.after, c.before)
+	c.collectHunks()
+	return c
+}
+
+func (c *comparison) collectHunks() {
 	for removed, added := getFirstGroup(c.before), getFirstGroup(c.after); ; {
 		if !removed.isEmpty() || !added.isEmpty() {
 			c.hunks = append(c.hunks, hunk{removed.span, added.span})
 		}
 		if removed.isLast() {
-			return c
+			return
 		}
 		removed, added = removed.getNext(), added.getNext()
 	}

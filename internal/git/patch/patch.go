@@ -1,4 +1,4 @@
-// Package patch writes changes of files in the format of "git diff --binary", which "git apply" reads.
+// Package patch writes changes of files in the format of "git diff --binary", and applies them as "git apply" does.
 package patch
 
 import (
@@ -43,25 +43,26 @@ func (w *Writer) WriteChange(path string, before, after Version) error {
 	case before == after:
 		return nil
 	case before.Mode == 0 || after.Mode == 0 || before.Mode == after.Mode || before.Mode.IsRegularFile() && after.Mode.IsRegularFile():
-		return w.writeSection(path, before, after)
+		return w.WriteRename(path, path, before, after)
 	}
 	// A patch cannot change the type of a path, so it deletes the path and adds it again.
-	if err := w.writeSection(path, before, Version{}); err != nil {
+	if err := w.WriteRename(path, path, before, Version{}); err != nil {
 		return err
 	}
-	return w.writeSection(path, Version{}, after)
+	return w.WriteRename(path, path, Version{}, after)
 }
 
-func (w *Writer) writeSection(path string, before, after Version) error {
-	section := w.formatHeader(path, before, after)
+// WriteRename writes the change of a file that keeps its type. The paths may be equal.
+func (w *Writer) WriteRename(oldPath, path string, before, after Version) error {
+	section := w.formatHeader(oldPath, path, before, after)
 	if before.hasSameContent(after) {
 		_, err := w.Output.Write(section)
 		return err
 	}
-	oldText, isText, err := w.readText(before)
+	oldText, isText, err := w.ReadText(before)
 	var newText []byte
 	if isText {
-		newText, isText, err = w.readText(after)
+		newText, isText, err = w.ReadText(after)
 	}
 	switch {
 	case err != nil:
@@ -69,15 +70,15 @@ func (w *Writer) writeSection(path string, before, after Version) error {
 	case !isText:
 		return w.writeBinary(section, before.ID, after.ID)
 	case len(oldText)+len(newText) > 0:
-		section = fmt.Appendf(section, "--- %s\n+++ %s\n", formatFileName("a/"+path, before), formatFileName("b/"+path, after))
+		section = fmt.Appendf(section, "--- %s\n+++ %s\n", formatFileName("a/"+oldPath, before), formatFileName("b/"+path, after))
 		section = linediff.AppendUnified(section, oldText, newText)
 	}
 	_, err = w.Output.Write(section)
 	return err
 }
 
-func (w *Writer) formatHeader(path string, before, after Version) []byte {
-	header := fmt.Appendf(nil, "diff --git %s %s\n", quotePath("a/"+path), quotePath("b/"+path))
+func (w *Writer) formatHeader(oldPath, path string, before, after Version) []byte {
+	header := fmt.Appendf(nil, "diff --git %s %s\n", quotePath("a/"+oldPath), quotePath("b/"+path))
 	commonMode := ""
 	switch {
 	case before.Mode == 0:
@@ -89,13 +90,17 @@ func (w *Writer) formatHeader(path string, before, after Version) []byte {
 	default:
 		commonMode = fmt.Sprintf(" %06o", after.Mode)
 	}
+	if oldPath != path {
+		header = fmt.Appendf(header, "rename from %s\nrename to %s\n", quotePath(oldPath), quotePath(path))
+	}
 	if before.hasSameContent(after) {
 		return header
 	}
 	return fmt.Appendf(header, "index %s..%s%s\n", w.Format.FormatID(before.ID), w.Format.FormatID(after.ID), commonMode)
 }
 
-func (w *Writer) readText(version Version) (text []byte, isText bool, err error) {
+// ReadText returns the lines by which a patch shows version.
+func (w *Writer) ReadText(version Version) (text []byte, isText bool, err error) {
 	switch version.Mode {
 	case 0:
 		return nil, true, nil

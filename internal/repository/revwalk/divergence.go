@@ -43,3 +43,21 @@ func sortParentsFirst(commits []*Commit, tip *Commit) (sorted []*Commit) {
 	slices.Reverse(sorted)
 	return sorted
 }
+
+// ListRangeHistory returns the commits of "git log EXCLUDED..TIP", in the order of ListHistory.
+func (w *Walker) ListRangeHistory(ctx context.Context, tip, excluded object.ID) ([]object.ID, error) {
+	commits, err := w.listRange(ctx, commitRange{included: []object.ID{tip}, excluded: []object.ID{excluded}, isExact: true})
+	if len(commits) == 0 {
+		return nil, err
+	}
+	simplifier := &historySimplifier{members: make(map[*Commit]bool, len(commits))}
+	for _, commit := range commits {
+		simplifier.members[commit] = true
+	}
+	order, err := w.computeHistoryOrder(ctx, tip, simplifier, len(commits))
+	ids := make([]object.ID, len(order.entries))
+	for index, entry := range order.entries {
+		ids[index] = entry.id
+	}
+	return ids, err
+}

@@ -2,6 +2,7 @@ package revwalk
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -32,6 +33,8 @@ func (w *Walker) ListPathHistory(ctx context.Context, start HistoryPosition, fil
 // historySimplifier applies a PathFilter. The zero value keeps every commit and parent.
 type historySimplifier struct {
 	PathFilter
+	// members, if not nil, holds the only commits that a walk without a Path visits.
+	members      map[*Commit]bool
 	equalParents map[*Commit]int
 	index        indexedHistory
 }
@@ -46,6 +49,9 @@ func (s *historySimplifier) skipHiddenCommits(ctx context.Context, commit *Commi
 }
 
 func (s *historySimplifier) selectParents(ctx context.Context, w *Walker, commit *Commit) (parents []*Commit, isHidden bool, err error) {
+	if s.members != nil {
+		return slices.DeleteFunc(slices.Clone(commit.parents), func(parent *Commit) bool { return !s.members[parent] }), false, nil
+	}
 	if s.Path == "" {
 		return commit.parents, false, nil
 	}

@@ -42,7 +42,7 @@ type Archive struct {
 // stores under prefix. It applies no .gitattributes rule, and omits the paths
 // that git refuses to check out.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
-	changes, err := r.listFilesWithinBudget(ctx, directory.ID)
+	changes, err := r.listAllChanges(ctx, object.ID{}, directory.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	compressor, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // Only an invalid level fails.
 	archive := tar.NewWriter(compressor)
 	for first := 0; first < len(a.entries); {
-		end := a.findBatchEnd(first)
+		end := first + countBatch(a.sizes[first:])
 		if err := a.writeBatch(ctx, archive, a.entries[first:end]); err != nil {
 			return fmt.Errorf("archive %q to %q: %w", a.entries[first].Path, a.entries[end-1].Path, err)
 		}
@@ -79,12 +79,13 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
 }
 
-func (a *Archive) findBatchEnd(first int) int {
-	end, size := first+1, a.sizes[first]
-	for ; end < len(a.sizes) && size+a.sizes[end] <= maxPrefetchSize; end++ {
-		size += a.sizes[end]
+// countBatch returns how many of the files with sizes, at least one, are loaded together.
+func countBatch(sizes []int64) int {
+	count, totalSize := 1, sizes[0]
+	for ; count < len(sizes) && totalSize+sizes[count] <= maxPrefetchSize; count++ {
+		totalSize += sizes[count]
 	}
-	return end
+	return count
 }
 
 // writeBatch streams a file that is a batch by itself, which may be large.

@@ -15,16 +15,34 @@ import (
 type HistoryQuery struct {
 	Start revwalk.HistoryPosition
 	// Path, if not empty, selects the commits that "git log -- PATH" lists.
-	Path  string
-	Limit int
+	Path string
+	// Excluded, unless zero, is a commit whose history is omitted. Path must then be empty.
+	Excluded object.ID
+	Limit    int
 }
 
 // ListHistory returns one page, and the Start of the next one or zero. With a
 // Path, a short or empty page need not be the last.
 func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []object.ID, next revwalk.HistoryPosition, err error) {
+	ctx = r.withCommitBudget(ctx)
+	if !query.Excluded.IsZero() {
+		ids, err = revwalk.NewWalker(r.objects).ListRangeHistory(ctx, query.Start.Tip, query.Excluded)
+		if ids = ids[min(query.Start.Offset, len(ids)):]; len(ids) > query.Limit {
+			ids, next = ids[:query.Limit], revwalk.HistoryPosition{Tip: query.Start.Tip, Offset: query.Start.Offset + query.Limit}
+		}
+		return ids, next, err
+	}
+	if names := SplitPath(query.Path); len(names) > 0 {
+		return revwalk.NewWalker(r.objects).ListPathHistory(ctx, query.Start, r.newPathFilter(names), query.Limit)
+	}
+	return revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
+}
+
+// withCommitBudget makes the walks of the result reserve the memory of their commits.
+func (r *Reader) withCommitBudget(ctx context.Context) context.Context {
 	reservedBytes := int64(revwalk.MemoryPerCommit * revwalk.MaxUnchargedCommitCount)
 	maxRequestBytes := admission.ClampMemory(ctx, math.MaxInt64)
-	ctx = revwalk.WithGrowthCheck(ctx, func(commitCount int) error {
+	return revwalk.WithGrowthCheck(ctx, func(commitCount int) error {
 		requiredBytes := revwalk.MemoryPerCommit * int64(commitCount)
 		if requiredBytes <= reservedBytes {
 			return nil
@@ -32,14 +50,12 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []obj
 		reservedBytes = max(requiredBytes, min(2*requiredBytes, maxRequestBytes))
 		return r.reserveIfLarge(reservedBytes)
 	})
-	if names := SplitPath(query.Path); len(names) > 0 {
-		filter := revwalk.PathFilter{Path: strings.Join(names, "/")}
-		filter.FindEqualParents = func(ctx context.Context, roots [][]object.ID) ([]int, error) {
-			return r.findEqualParents(ctx, roots, names)
-		}
-		return revwalk.NewWalker(r.objects).ListPathHistory(ctx, query.Start, filter, query.Limit)
-	}
-	return revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
+}
+
+func (r *Reader) newPathFilter(names []string) revwalk.PathFilter {
+	return revwalk.PathFilter{Path: strings.Join(names, "/"), FindEqualParents: func(ctx context.Context, roots [][]object.ID) ([]int, error) {
+		return r.findEqualParents(ctx, roots, names)
+	}}
 }
 
 // VisitCommits calls visit, which must not retain its argument, for each of ids in order.

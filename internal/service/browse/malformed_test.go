@@ -123,7 +123,11 @@ func TestChangesOfMalformedTrees(t *testing.T) {
 		for index, newTree := range h.trees[1:] {
 			files := h.listFiles(h.trees[index], "")
 			listPage := func(after string) ([]revwalk.Change, error) {
-				return reader.ListChanges(t.Context(), h.trees[index], newTree, after, 1)
+				changes, err := reader.ListChanges(t.Context(), browse.Comparison{OldTree: h.trees[index], NewTree: newTree}, after, 1)
+				if len(changes) == 0 {
+					return nil, err
+				}
+				return []revwalk.Change{changes[0].Change}, err
 			}
 			for _, change := range collectPages(t, func(change revwalk.Change) string { return change.Path }, listPage) {
 				require.Equal(t, files[change.Path], change.OldID, change.Path)

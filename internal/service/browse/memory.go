@@ -16,7 +16,7 @@ const (
 	memoryPerCommitByte = 6
 	// memoryPerPath covers a path of an archive as a change, as an entry and in a lookup.
 	memoryPerPath = 512
-	// initialPathLimit is the first limit of listFilesWithinBudget.
+	// initialPathLimit is the first limit of listAllChanges.
 	initialPathLimit = 4096
 	// maxUnreservedMemory is covered by the estimate for any read.
 	maxUnreservedMemory = 256 << 10
@@ -51,14 +51,14 @@ func (r *Reader) reserveForComparisons(ctx context.Context, blobs []object.ID) e
 	return r.reserveIfLarge(admission.ClampMemory(ctx, byteCount))
 }
 
-// listFilesWithinBudget returns all files below tree. Only the walk reveals their number,
+// listAllChanges returns every change between two trees. Only the walk reveals their number,
 // so it starts again with a larger reservation, and holds no list while it waits for that.
-func (r *Reader) listFilesWithinBudget(ctx context.Context, tree object.ID) ([]revwalk.Change, error) {
+func (r *Reader) listAllChanges(ctx context.Context, oldTree, newTree object.ID) ([]revwalk.Change, error) {
 	for limit := initialPathLimit; ; limit = min(4*limit, maxPathCount) {
 		if err := r.reserveIfLarge(admission.ClampMemory(ctx, int64(limit)*memoryPerPath)); err != nil {
 			return nil, err
 		}
-		changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, tree, limit)
+		changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, oldTree, newTree, limit)
 		if limit == maxPathCount || !errors.Is(err, revwalk.ErrTooManyChanges) {
 			return changes, err
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/patch"
@@ -27,38 +29,59 @@ func (r *Reader) FindMergeBase(ctx context.Context, first, second object.ID) (*C
 	return r.readCommit(ctx, ids[0])
 }
 
-// WritePatch writes the changes from oldTree to newTree as a patch.
-func (r *Reader) WritePatch(ctx context.Context, output io.Writer, oldTree, newTree object.ID) error {
-	writer := patch.Writer{
+func (r *Reader) newPatchWriter(ctx context.Context, output io.Writer) *patch.Writer {
+	return &patch.Writer{
 		Output: output, Format: r.objects.GetFormat(),
 		OpenBlob: func(id object.ID) (int64, io.ReadCloser, error) { return r.OpenBlob(ctx, id) },
 	}
+}
+
+// WritePatch writes the changes of comparison as a patch.
+func (r *Reader) WritePatch(ctx context.Context, output io.Writer, comparison Comparison) error {
+	writer, listSize := r.newPatchWriter(ctx, output), patchPageSize
+	if comparison.DetectsRenames { // Each list would repeat the detection.
+		listSize = math.MaxInt
+	}
 	for lastPath := ""; ; {
-		changes, err := r.ListChanges(ctx, oldTree, newTree, lastPath, patchPageSize)
+		changes, err := r.ListChanges(ctx, comparison, lastPath, listSize)
 		if err != nil {
 			return err
 		}
-		blobs := listBlobs(changes)
-		if err := r.reserveForComparisons(ctx, blobs); err != nil {
-			return err
-		}
-		if err := r.objects.Prefetch(ctx, blobs); err != nil {
-			return err
-		}
-		for _, change := range changes {
-			before, after := patch.Version{Mode: change.OldMode, ID: change.OldID}, patch.Version{Mode: change.NewMode, ID: change.NewID}
-			if err := writer.WriteChange(change.Path, before, after); err != nil {
+		for page := range slices.Chunk(changes, patchPageSize) {
+			if err := r.writeChanges(ctx, writer, page); err != nil {
 				return err
 			}
-			lastPath = change.Path
 		}
-		if len(changes) < patchPageSize {
+		if len(changes) < listSize {
 			return nil
 		}
+		lastPath = changes[len(changes)-1].Path
 	}
 }
 
-func listBlobs(changes []revwalk.Change) (ids []object.ID) {
+func (r *Reader) writeChanges(ctx context.Context, writer *patch.Writer, changes []Change) error {
+	err := r.prefetchBlobs(ctx, changes)
+	for index := 0; err == nil && index < len(changes); index++ {
+		change := changes[index]
+		before, after := patch.Version{Mode: change.OldMode, ID: change.OldID}, patch.Version{Mode: change.NewMode, ID: change.NewID}
+		if change.OldPath != "" {
+			err = writer.WriteRename(change.OldPath, change.Path, before, after)
+		} else {
+			err = writer.WriteChange(change.Path, before, after)
+		}
+	}
+	return err
+}
+
+func (r *Reader) prefetchBlobs(ctx context.Context, changes []Change) error {
+	blobs := listBlobs(changes)
+	if err := r.reserveForComparisons(ctx, blobs); err != nil {
+		return err
+	}
+	return r.objects.Prefetch(ctx, blobs)
+}
+
+func listBlobs(changes []Change) (ids []object.ID) {
 	for _, change := range changes {
 		if change.OldMode.GetType() == object.TypeBlob {
 			ids = append(ids, change.OldID)

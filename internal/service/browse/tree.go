@@ -29,21 +29,29 @@ func SplitPath(text string) []string {
 
 // FindEntry returns the entry of the given type at entryPath in commit. The empty path is the root.
 func (r *Reader) FindEntry(ctx context.Context, commit *Commit, entryPath string, expectedType object.Type) (Entry, error) {
-	names := SplitPath(entryPath)
-	entry := Entry{Mode: object.ModeTree, ID: commit.Tree}
-	for _, name := range names {
-		if err := r.descendEntries(ctx, []*Entry{&entry}, name); err != nil {
-			return Entry{}, err
-		}
-	}
-	entry.Path = strings.Join(names, "/")
+	entry, err := r.findPath(ctx, commit.Tree, entryPath)
 	switch {
+	case err != nil:
+		return Entry{}, err
 	case entry.Mode == 0:
 		return Entry{}, fmt.Errorf("path %.200q %w in commit %s", entry.Path, ErrNotFound, commit.ID)
 	case entry.Mode.GetType() != expectedType:
 		return Entry{}, fmt.Errorf("%w: path %.200q is a %s, expected a %s", ErrWrongType, entry.Path, entry.Mode.GetType(), expectedType)
 	}
 	return entry, nil
+}
+
+// findPath returns the entry at entryPath in tree, which may be zero. An absent entry has only its Path.
+func (r *Reader) findPath(ctx context.Context, tree object.ID, entryPath string) (entry Entry, err error) {
+	if !tree.IsZero() {
+		entry = Entry{Mode: object.ModeTree, ID: tree}
+	}
+	names := SplitPath(entryPath)
+	for index := 0; err == nil && index < len(names) && entry.Mode != 0; index++ {
+		err = r.descendEntries(ctx, []*Entry{&entry}, names[index])
+	}
+	entry.Path = strings.Join(names, "/")
+	return entry, err
 }
 
 // descendEntries replaces each of entries with its child called name, in one batch
@@ -94,7 +102,7 @@ func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after strin
 
 // ListFiles is ListDirectory for everything below directory except directories, sorted by path.
 func (r *Reader) ListFiles(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
-	changes, err := r.ListChanges(ctx, object.ID{}, directory.ID, strings.TrimPrefix(after, directory.Path+"/"), count)
+	changes, err := revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, object.ID{}, directory.ID, strings.TrimPrefix(after, directory.Path+"/"), count)
 	return listNewEntries(directory, changes), err
 }
 
@@ -104,11 +112,6 @@ func listNewEntries(directory Entry, changes []revwalk.Change) []Entry {
 		entries[index] = Entry{Path: prefix + change.Path, Mode: change.NewMode, ID: change.NewID}
 	}
 	return entries
-}
-
-// ListChanges returns up to count changed paths greater than after, sorted. The zero ID stands for the empty tree.
-func (r *Reader) ListChanges(ctx context.Context, oldTree, newTree object.ID, after string, count int) ([]revwalk.Change, error) {
-	return revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after, count)
 }
 
 // GetBlobSizes returns the size of each of entries, and 0 for one that is not a blob.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"time"
@@ -73,13 +74,21 @@ func listCommits(c *call) error {
 		return err
 	}
 	query := browse.HistoryQuery{Start: revwalk.HistoryPosition{Tip: tip.ID, Offset: int(page.Offset)}, Path: c.query.Get("path"), Limit: page.limit}
+	if excluded := cmp.Or(page.From, c.query.Get("exclude")); excluded != "" {
+		if len(browse.SplitPath(query.Path)) > 0 {
+			return newBadRequest(`query parameters "path" and "exclude" cannot be combined`)
+		}
+		if query.Excluded, err = reader.ResolveCommitID(c.ctx, excluded); err != nil {
+			return err
+		}
+	}
 	ids, next, err := reader.ListHistory(c.ctx, query)
 	if err != nil {
 		return err
 	}
 	var link pageLink
 	if !next.Tip.IsZero() {
-		link = cursor{To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
+		link = cursor{From: query.Excluded.String(), To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
 	}
 	return c.writePage(link, func(w *jsonWriter) error {
 		w.openContainer("commits", '[')

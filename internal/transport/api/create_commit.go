@@ -33,6 +33,7 @@ type commitRequest struct {
 	Author      signatureBody  `json:"author"`
 	Committer   *signatureBody `json:"committer"`
 	Changes     []fileChange   `json:"changes"`
+	Patch       *string        `json:"patch"`
 	PushOptions []string       `json:"push_options"`
 }
 
@@ -181,6 +182,15 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, files *f
 		if !slices.Contains(request.Parents, parent.ID) {
 			request.Parents, request.BaseTree = append(request.Parents, parent.ID), cmp.Or(request.BaseTree, parent.Tree)
 		}
+	}
+	if body.Patch != nil {
+		reader := c.newReader(state, objects)
+		reader.ReserveMemory = c.reserveTreeMemory
+		patched, err := reader.ApplyPatch(c.ctx, request.BaseTree, *body.Patch)
+		if err != nil {
+			return nil, err
+		}
+		request.Changes = append(request.Changes, patched...)
 	}
 	return commitbuilder.Build(c.ctx, objects, request)
 }

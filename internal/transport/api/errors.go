@@ -59,6 +59,9 @@ func describeError(err error) (int, errorBody) {
 		verdict := rejection.Verdict
 		return cmp.Or(statusByVerdict[verdict.Code], http.StatusConflict), errorBody{verdict.Code.String(), err.Error(), verdict.Ref}
 	}
+	if errors.Is(err, browse.ErrPatchConflict) {
+		return http.StatusConflict, errorBody{Code: "stale", Message: err.Error()}
+	}
 	if errors.Is(err, commit.ErrChangedAgain) {
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: commit.ErrChangedAgain.Error() + "; this copy was not applied"}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -57,6 +58,10 @@ func (c *call) readFeedState(ctx context.Context) (*repostate.State, error) {
 	return c.repo.RedirectIfMoved(ctx, state)
 }
 
+func (c *call) getEventFilter() logevent.Filter {
+	return logevent.Filter{Actor: c.query.Get("actor"), RefPattern: refname.Qualify(c.query.Get("ref"))}
+}
+
 func listEvents(c *call) error {
 	request, err := c.parsePageRequest()
 	if err != nil {
@@ -67,7 +72,7 @@ func listEvents(c *call) error {
 		return err
 	}
 	page, err := c.readEventPage(c.ctx, after, state, request.limit)
-	return c.writeResult(http.StatusOK, page, err)
+	return c.writeResult(http.StatusOK, c.getEventFilter().SelectEvents(page), err)
 }
 
 // streamEvents sends server-sent events until the client disconnects, its
@@ -180,7 +185,7 @@ func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) 
 // encodeNextPage returns the page without its events, which take several times the memory of message.
 func (s *eventStream) encodeNextPage(ctx context.Context, state *repostate.State) (message []byte, _ logevent.Page, _ error) {
 	page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
-	for _, event := range page.Events {
+	for _, event := range s.getEventFilter().SelectEvents(page).Events {
 		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
 	}
 	page.Events = nil

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -67,4 +68,28 @@ func (w *jsonWriter) addID(name string, id object.ID) {
 func addString[Text string | []byte](w *jsonWriter, name string, text Text) {
 	w.startValue(name)
 	w.data, _ = jsontext.AppendQuote(w.data, text) // The error reports that invalid UTF-8 was replaced.
+}
+
+func (w *jsonWriter) addNumber(name string, number int) {
+	w.startValue(name)
+	w.data = strconv.AppendInt(w.data, int64(number), 10)
+}
+
+// addFlag adds nothing for false.
+func (w *jsonWriter) addFlag(name string, isSet bool) {
+	if isSet {
+		w.startValue(name)
+		w.data = append(w.data, "true"...)
+	}
+}
+
+// addObjects adds an array with one object for each of items.
+func addObjects[Item any](w *jsonWriter, name string, items []Item, addMembers func(index int, item Item)) {
+	w.openContainer(name, '[')
+	for index, item := range items {
+		w.openContainer("", '{')
+		addMembers(index, item)
+		w.closeContainer('}')
+	}
+	w.closeContainer(']')
 }

@@ -268,6 +268,7 @@ paths:
       description: With a path, one page examines 1,000 commits, so only a missing next_cursor ends the list.
       parameters:
         - $ref: "#/components/parameters/revision"
+        - { name: exclude, in: query, description: "Omit the history of this revision. Not with path.", schema: { $ref: "#/components/schemas/Revision" } }
         - { name: path, in: query, description: "Only the commits that git log -- PATH lists.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -310,6 +311,7 @@ paths:
                 author: { $ref: "#/components/schemas/Signature" }
                 committer: { $ref: "#/components/schemas/Signature" }
                 changes: { type: array, items: { $ref: "#/components/schemas/FileChange" } }
+                patch: { type: string, description: "The output of git diff, without binary files." }
                 push_options: { $ref: "#/components/schemas/PushOptions" }
       responses:
         "201":
@@ -401,6 +403,9 @@ paths:
         - &from { name: from, in: query, description: "The default is the first parent of to, or the empty tree. With merge_base it is HEAD.", schema: { $ref: "#/components/schemas/Revision" } }
         - &to { name: to, in: query, schema: { $ref: "#/components/schemas/Revision" } }
         - &mergeBase { name: merge_base, in: query, description: "Compare to with the merge base of both, as git diff FROM...TO does.", schema: { type: boolean } }
+        - &path { name: path, in: query, description: Only this file or directory., schema: { type: string } }
+        - &renames { name: renames, in: query, description: "Detect renames, as git diff --find-renames does.", schema: { type: boolean } }
+        - { name: line_counts, in: query, description: Add the counts of git diff --numstat., schema: { type: boolean } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -425,12 +430,102 @@ paths:
     get:
       operationId: getDiff
       summary: Download the difference of two commits as a patch for git apply
-      parameters: [*from, *to, *mergeBase]
+      parameters: [*from, *to, *mergeBase, *path, *renames]
       responses:
         "200":
-          description: The format of git diff --binary --no-renames.
+          description: The format of git diff --binary.
           headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
           content: { text/x-diff: { schema: { type: string, format: binary } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/grep:
+    parameters: *repository
+    get:
+      operationId: searchFiles
+      summary: Find the lines of text files that match a pattern
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - { name: pattern, in: query, required: true, description: A regular expression in RE2 syntax., schema: { type: string, maxLength: 1000 } }
+        - { name: fixed, in: query, description: The pattern is plain text., schema: { type: boolean } }
+        - { name: ignore_case, in: query, schema: { type: boolean } }
+        - *path
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Ordered by path and line.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commit, matches, skipped]
+                properties:
+                  commit: { $ref: "#/components/schemas/ObjectID" }
+                  matches:
+                    type: array
+                    description: A short page need not be the last.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [path, line, text]
+                      properties:
+                        path: { type: string }
+                        path_base64: { $ref: "#/components/schemas/PathBytes" }
+                        line: { type: integer }
+                        text: { type: string }
+                        truncated: { type: boolean, description: "The line exceeds 1,000 bytes." }
+                  skipped:
+                    type: array
+                    description: Files above 16 MiB.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [path]
+                      properties:
+                        path: { type: string }
+                        path_base64: { $ref: "#/components/schemas/PathBytes" }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/blame:
+    parameters: *repository
+    get:
+      operationId: blameFile
+      summary: Find the commit that added each line of a file
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - { name: path, in: query, required: true, schema: { type: string } }
+        - { name: first_line, in: query, schema: { type: integer, minimum: 1 } }
+        - { name: last_line, in: query, schema: { type: integer, minimum: 1 } }
+      responses:
+        "200":
+          description: Ordered by path and line.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commit, ranges, commits]
+                properties:
+                  commit: { $ref: "#/components/schemas/ObjectID" }
+                  ranges:
+                    type: array
+                    description: The path and original_line are those in the commit.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [line, line_count, commit, path, original_line]
+                      properties:
+                        path: { type: string }
+                        path_base64: { $ref: "#/components/schemas/PathBytes" }
+                        line: { type: integer }
+                        line_count: { type: integer }
+                        commit: { $ref: "#/components/schemas/ObjectID" }
+                        original_line: { type: integer }
+                  commits: { type: array, items: { $ref: "#/components/schemas/Commit" } }
         "304": { $ref: "#/components/responses/NotModified" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -519,6 +614,8 @@ paths:
       summary: Read the event feed
       parameters:
         - $ref: "#/components/parameters/after"
+        - &actor { name: actor, in: query, description: Only the events of this subject., schema: { type: string } }
+        - &eventRef { name: ref, in: query, description: Only the events that update a ref that matches this pattern., schema: { type: string } }
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
@@ -544,6 +641,8 @@ paths:
       description: The stream ends when the token expires or the instance stops. Resume it on any instance.
       parameters:
         - $ref: "#/components/parameters/after"
+        - *actor
+        - *eventRef
         - { name: Last-Event-ID, in: header, description: Overrides after., schema: { type: string } }
       responses:
         "200":
@@ -744,7 +843,12 @@ components:
       properties:
         path: { type: string }
         path_base64: { $ref: "#/components/schemas/PathBytes" }
-        status: { type: string, enum: [added, deleted, modified] }
+        status: { type: string, enum: [added, deleted, modified, renamed] }
+        old_path: { type: string }
+        old_path_base64: { $ref: "#/components/schemas/PathBytes" }
+        added_lines: { type: integer }
+        deleted_lines: { type: integer }
+        binary: { type: boolean, description: "With line_counts: the file has none." }
         old: { $ref: "#/components/schemas/ChangedObject" }
         new: { $ref: "#/components/schemas/ChangedObject" }
 

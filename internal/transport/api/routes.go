@@ -34,21 +34,25 @@ var routes = []route{
 	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},
 	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withRenameRecovery(withAdmission(updateRefs)), ""},
 	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef, ""},
-	{http.MethodGet, repositoryPath + "/commits", auth.ScopeRead, withAdmission(listCommits), "revision path limit cursor"},
+	{http.MethodGet, repositoryPath + "/commits", auth.ScopeRead, withAdmission(listCommits), "revision exclude path limit cursor"},
 	{http.MethodPost, repositoryPath + "/commits", auth.ScopeWrite, withRenameRecovery(withAdmission(createCommit)), ""},
 	{http.MethodGet, repositoryPath + "/commits/{revision...}", auth.ScopeRead, getCommit, ""},
 	{http.MethodGet, repositoryPath + "/tree", auth.ScopeRead, withAdmission(listTree), "revision path recursive limit cursor"},
 	{http.MethodGet, repositoryPath + "/raw", auth.ScopeRead, withAdmission(getRawFile), "revision path"},
-	{http.MethodGet, repositoryPath + "/changes", auth.ScopeRead, withAdmission(listChanges), "from to merge_base limit cursor"},
-	{http.MethodGet, repositoryPath + "/diff", auth.ScopeRead, withAdmission(getDiff), "from to merge_base"},
+	{http.MethodGet, repositoryPath + "/changes", auth.ScopeRead, withAdmission(listChanges), "from to merge_base path renames line_counts limit cursor"},
+	{http.MethodGet, repositoryPath + "/diff", auth.ScopeRead, withAdmission(getDiff), "from to merge_base path renames"},
+	{http.MethodGet, repositoryPath + "/grep", auth.ScopeRead, withAdmission(searchFiles), "pattern fixed ignore_case revision path limit cursor"},
+	{http.MethodGet, repositoryPath + "/blame", auth.ScopeRead, withAdmission(blameFile), "revision path first_line last_line"},
 	{http.MethodPost, repositoryPath + "/merges", auth.ScopeWrite, withRenameRecovery(mergeSources), ""},
 	{http.MethodGet, repositoryPath + "/archive", auth.ScopeRead, withAdmission(getArchive), "revision path prefix"},
-	{http.MethodGet, repositoryPath + "/events", auth.ScopeRead, listEvents, "after limit"},
-	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents, "after"},
+	{http.MethodGet, repositoryPath + "/events", auth.ScopeRead, listEvents, "after actor ref limit"},
+	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents, "after actor ref"},
 }
 
 // parametersWithEmptyValue holds those for which "" is the root, the start of a list, or a flag without "=".
-var parametersWithEmptyValue = []string{"path", "prefix", "cursor", "after", "recursive", "merge_base"}
+var parametersWithEmptyValue = []string{
+	"path", "prefix", "cursor", "after", "recursive", "merge_base", "renames", "line_counts", "fixed", "ignore_case",
+}
 
 // checkParameters refuses unknown, repeated and empty query parameters. Ignoring one,
 // such as "ref" in place of "revision", would answer for the wrong commit.

@@ -10,11 +10,13 @@ import (
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
-// addPath also adds the exact bytes of a path that is not valid UTF-8.
-func (w *jsonWriter) addPath(path string) {
-	addString(w, "path", path)
+func (w *jsonWriter) addPath(path string) { w.addNamedPath("path", path) }
+
+// addNamedPath also adds the exact bytes of a path that is not valid UTF-8.
+func (w *jsonWriter) addNamedPath(name, path string) {
+	addString(w, name, path)
 	if !utf8.ValidString(path) {
-		addString(w, "path_base64", base64.StdEncoding.EncodeToString([]byte(path)))
+		addString(w, name+"_base64", base64.StdEncoding.EncodeToString([]byte(path)))
 	}
 }
 

@@ -1,0 +1,25 @@
+package logevent
+
+import (
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/refname"
+)
+
+// Filter selects events. An empty field selects all.
+type Filter struct {
+	Actor string
+	// RefPattern must match one of the refs that the event updates.
+	RefPattern string
+}
+
+// SelectEvents returns page with only the events that f selects. It does not modify those of page.
+func (f Filter) SelectEvents(page Page) Page {
+	if f != (Filter{}) {
+		matchesRef := func(update RefUpdate) bool { return refname.Match(f.RefPattern, update.Ref) }
+		page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event FeedEvent) bool {
+			return f.Actor != "" && event.Actor != f.Actor || f.RefPattern != "" && !slices.ContainsFunc(event.Updates, matchesRef)
+		})
+	}
+	return page
+}

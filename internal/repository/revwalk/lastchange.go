@@ -1,0 +1,32 @@
+package revwalk
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// ChangeFinder finds the commits that changed one path. Its calls share their reads.
+type ChangeFinder struct {
+	walker     *Walker
+	simplifier *historySimplifier
+}
+
+// NewChangeFinder returns the ChangeFinder of filter.Path.
+func (w *Walker) NewChangeFinder(filter PathFilter) *ChangeFinder {
+	return &ChangeFinder{w, &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}}}
+}
+
+// FindLastChange returns the first commit of "git log ID -- PATH". The path must exist in id.
+func (f *ChangeFinder) FindLastChange(ctx context.Context, id object.ID) (*Commit, error) {
+	for commit := f.walker.graph.getOrAddNode(id); ; {
+		if err := f.walker.graph.readNode(ctx, commit); err != nil {
+			return nil, err
+		}
+		parents, isHidden, err := f.simplifier.selectParents(ctx, f.walker, commit)
+		if !isHidden || len(parents) == 0 {
+			return commit, err
+		}
+		commit = parents[0]
+	}
+}

@@ -1,0 +1,127 @@
+package browse
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/linediff"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/patch"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// Comparison selects the changes between two trees. The zero ID stands for the empty tree.
+type Comparison struct {
+	OldTree, NewTree object.ID
+	// Path, if not empty, is the only file or directory that is compared.
+	Path           string
+	DetectsRenames bool
+}
+
+// Change is a changed file. OldPath is empty unless it was renamed.
+type Change struct {
+	revwalk.Change
+	OldPath string
+}
+
+// ListChanges returns up to count changes whose paths are greater than after, sorted.
+func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) ([]Change, error) {
+	oldEntry, oldErr := r.findPath(ctx, comparison.OldTree, comparison.Path)
+	newEntry, newErr := r.findPath(ctx, comparison.NewTree, comparison.Path)
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return nil, err
+	}
+	oldFile, oldTree := splitByType(oldEntry)
+	newFile, newTree := splitByType(newEntry)
+	prefix := strings.TrimPrefix(newEntry.Path+"/", "/")
+	var changes []revwalk.Change
+	var err error
+	if comparison.DetectsRenames {
+		changes, err = r.listAllChanges(ctx, oldTree, newTree)
+	} else {
+		changes, err = revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after[min(len(prefix), len(after)):], count)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index := range changes {
+		changes[index].Path = prefix + changes[index].Path
+	}
+	if oldFile != newFile {
+		changes = slices.Insert(changes, 0, revwalk.Change{
+			Path: newEntry.Path, OldMode: oldFile.Mode, OldID: oldFile.ID, NewMode: newFile.Mode, NewID: newFile.ID,
+		})
+	}
+	listed := wrapChanges(changes)
+	if comparison.DetectsRenames {
+		listed, err = r.pairRenames(ctx, changes)
+	}
+	listed = slices.DeleteFunc(listed, func(change Change) bool { return change.Path <= after })
+	return listed[:min(count, len(listed))], err
+}
+
+func splitByType(entry Entry) (file Entry, tree object.ID) {
+	if entry.Mode == object.ModeTree || entry.Mode == 0 {
+		return Entry{}, entry.ID
+	}
+	return entry, object.ID{}
+}
+
+func wrapChanges(changes []revwalk.Change) []Change {
+	wrapped := make([]Change, len(changes))
+	for index, change := range changes {
+		wrapped[index].Change = change
+	}
+	return wrapped
+}
+
+// LineCounts is one line of "git diff --numstat".
+type LineCounts struct {
+	AddedCount, DeletedCount int
+	// IsText is false if a side is binary or too large to compare.
+	IsText bool
+}
+
+// CountChangedLines returns the LineCounts of each of changes.
+func (r *Reader) CountChangedLines(ctx context.Context, changes []Change) ([]LineCounts, error) {
+	if err := r.prefetchBlobs(ctx, changes); err != nil {
+		return nil, err
+	}
+	counts := make([]LineCounts, len(changes))
+	texts := r.newPatchWriter(ctx, nil)
+	for index, change := range changes {
+		admission.Yield(ctx)
+		before, isOldText, oldErr := texts.ReadText(patch.Version{Mode: change.OldMode, ID: change.OldID})
+		after, isNewText, newErr := texts.ReadText(patch.Version{Mode: change.NewMode, ID: change.NewID})
+		if err := cmp.Or(oldErr, newErr, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if counts[index].IsText = isOldText && isNewText; !counts[index].IsText {
+			continue
+		}
+		for _, edit := range linediff.ListEdits(before, after) {
+			counts[index].AddedCount += edit.NewCount
+			counts[index].DeletedCount += edit.OldCount
+		}
+	}
+	return counts, nil
+}
+
+// readText returns no content for a blob that cannot be compared by line.
+func (r *Reader) readText(ctx context.Context, id object.ID) (content []byte, isText bool, err error) {
+	if err := r.reserveForComparisons(ctx, []object.ID{id}); err != nil {
+		return nil, false, err
+	}
+	if content, isText, err = r.newPatchWriter(ctx, nil).ReadText(patch.Version{Mode: object.ModeFile, ID: id}); !isText {
+		content = nil
+	}
+	return content, isText, err
+}
+
+func countLines(content []byte) int {
+	return bytes.Count(bytes.TrimSuffix(content, []byte("\n")), []byte("\n")) + 1
+}

@@ -1,0 +1,53 @@
+package browse
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/renames"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+)
+
+// pairRenames replaces a deleted and an added file by one change where "git diff --find-renames" does.
+func (r *Reader) pairRenames(ctx context.Context, changes []revwalk.Change) ([]Change, error) {
+	var candidates renames.Changes
+	directories, indexes := directoryTable{"": renames.NewRoot()}, map[*renames.File]int{}
+	for index, change := range changes {
+		if change.OldMode != 0 && change.NewMode != 0 {
+			continue
+		}
+		directory, name := path.Split(change.Path)
+		file := &renames.File{Directory: directories.getDirectory(directory), Name: name, Mode: change.NewMode, ID: change.NewID}
+		if indexes[file] = index; change.OldMode == 0 {
+			candidates.Added = append(candidates.Added, file)
+		} else {
+			file.Mode, file.ID = change.OldMode, change.OldID
+			candidates.Deleted = append(candidates.Deleted, file)
+		}
+	}
+	detected, err := renames.DetectRenames(ctx, commitbuilder.NewStage(r.objects), candidates)
+	if err != nil {
+		return nil, err
+	}
+	paired := wrapChanges(changes)
+	for _, rename := range detected.Files {
+		source, destination := &paired[indexes[rename.Source]], &paired[indexes[rename.Destination]]
+		destination.OldPath, destination.OldMode, destination.OldID = source.Path, source.OldMode, source.OldID
+		*source = Change{}
+	}
+	return slices.DeleteFunc(paired, func(change Change) bool { return change == Change{} }), nil
+}
+
+// directoryTable holds the directories by their paths, which end in a slash unless they are empty.
+type directoryTable map[string]*renames.Directory
+
+func (t directoryTable) getDirectory(prefix string) *renames.Directory {
+	if t[prefix] == nil {
+		parent, name := path.Split(strings.TrimSuffix(prefix, "/"))
+		t[prefix] = t.getDirectory(parent).NewChild(name)
+	}
+	return t[prefix]
+}

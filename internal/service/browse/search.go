@@ -1,0 +1,131 @@
+package browse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/grep"
+	"github.com/veltrane/packlog/internal/git/linediff"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+const (
+	// A page of a search ends with the file in which it reaches maxSearchedBytes or maxSearchTime.
+	maxSearchedBytes = 512 << 20
+	maxSearchTime    = 10 * time.Second
+	// searchListSize is the number of files that a search lists at once.
+	searchListSize = 4096
+	// maxMatchTextSize is the length to which the line of a Match is cut.
+	maxMatchTextSize = 1000
+)
+
+var errPageIsFull = errors.New("the page is full")
+
+// SearchPosition is the point after the file AfterPath, and after the first LineCount lines of the next file that is searched.
+type SearchPosition struct {
+	AfterPath string
+	LineCount int
+}
+
+// SearchQuery selects one page of the lines that "git grep -I" finds in Tree at or below Path.
+type SearchQuery struct {
+	Tree    object.ID
+	Path    string
+	Matcher *grep.Matcher
+	Start   SearchPosition
+	Limit   int
+}
+
+// Match is a matching line.
+type Match struct {
+	Path, Text  string
+	LineNumber  int
+	IsTruncated bool
+}
+
+// SearchPage may be short or empty although Next, the start of the next page, is not zero.
+type SearchPage struct {
+	Matches []Match
+	// OversizedPaths names the files that exceed linediff.MaxTextSize, and were not searched.
+	OversizedPaths []string
+	Next           SearchPosition
+}
+
+// search is one call of SearchFiles.
+type search struct {
+	*Reader
+	query          SearchQuery
+	page           SearchPage
+	remainingBytes int
+	deadline       time.Time
+}
+
+// SearchFiles returns one page of matches, sorted by path and line.
+func (r *Reader) SearchFiles(ctx context.Context, query SearchQuery) (SearchPage, error) {
+	s := search{Reader: r, query: query, page: SearchPage{Next: query.Start}, remainingBytes: maxSearchedBytes, deadline: time.Now().Add(maxSearchTime)}
+	for after := query.Start.AfterPath; ; {
+		changes, err := r.ListChanges(ctx, Comparison{NewTree: query.Tree, Path: query.Path}, after, searchListSize)
+		if err == nil {
+			err = s.searchList(ctx, changes)
+		}
+		if errors.Is(err, errPageIsFull) {
+			return s.page, nil
+		} else if err != nil || len(changes) < searchListSize {
+			s.page.Next = SearchPosition{}
+			return s.page, err
+		}
+		after = changes[len(changes)-1].Path
+	}
+}
+
+func (s *search) searchList(ctx context.Context, changes []Change) error {
+	var files []Entry
+	for _, change := range changes {
+		if change.NewMode.IsRegularFile() {
+			files = append(files, Entry{Path: change.Path, Mode: change.NewMode, ID: change.NewID})
+		}
+	}
+	sizes, err := s.GetBlobSizes(ctx, files)
+	var count int
+	for ; err == nil && len(files) > 0; files, sizes = files[count:], sizes[count:] {
+		if count = countBatch(sizes); sizes[0] > linediff.MaxTextSize {
+			s.page.OversizedPaths = append(s.page.OversizedPaths, files[0].Path)
+			err = s.finishFile(files[0].Path)
+		} else if err = s.reserveIfLarge(2*slices.Max(sizes[:count]) + memoryPerPath*int64(len(changes))); err == nil {
+			err = s.objects.VisitInOrder(ctx, listBlobIDs(files[:count]), object.TypeBlob, func(index int, content []byte) error {
+				return s.searchFile(ctx, files[index].Path, content)
+			})
+		}
+	}
+	return err
+}
+
+func (s *search) searchFile(ctx context.Context, path string, content []byte) error {
+	admission.Yield(ctx)
+	if s.remainingBytes -= len(content); linediff.IsBinary(content) {
+		return s.finishFile(path)
+	}
+	for number, line := range s.query.Matcher.FindLines(ctx, content) {
+		if number <= s.page.Next.LineCount {
+			continue
+		} else if len(s.page.Matches) == s.query.Limit {
+			return errPageIsFull
+		}
+		text := line[:min(len(line), maxMatchTextSize)]
+		s.page.Matches = append(s.page.Matches, Match{Path: path, Text: string(text), LineNumber: number, IsTruncated: len(text) < len(line)})
+		s.page.Next.LineCount = number
+	}
+	return cmp.Or(ctx.Err(), s.finishFile(path))
+}
+
+func (s *search) finishFile(path string) error {
+	s.page.Next = SearchPosition{AfterPath: path}
+	if s.remainingBytes <= 0 || len(s.page.OversizedPaths) == s.query.Limit || time.Now().After(s.deadline) {
+		return errPageIsFull
+	}
+	return nil
+}
