@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/rand"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,8 +83,13 @@ func TestWritersOfOneKeyDoNotQueueForItsWriteLimit(t *testing.T) {
 	t.Parallel()
 	cluster := StartCluster(t, devcluster.Options{Faults: faultproxy.Faults{MinKeyWriteInterval: time.Second}})
 	options := getEmptyStoreOptions(cluster)
+	var storedCount atomic.Int64
+	options.Observe = func(observation objstore.Observation) {
+		if observation.Kind == objstore.KindPut && observation.Err == nil {
+			storedCount.Add(1)
+		}
+	}
 	var writers errgroup.Group
-	startedAt := time.Now()
 	for range 30 {
 		store, err := s3store.Open(t.Context(), options)
 		require.NoError(t, err)
@@ -92,5 +98,5 @@ func TestWritersOfOneKeyDoNotQueueForItsWriteLimit(t *testing.T) {
 		})
 	}
 	require.NoError(t, writers.Wait())
-	require.Less(t, time.Since(startedAt), 10*time.Second)
+	require.Less(t, storedCount.Load(), int64(10), "each stored copy blocks the key for a second")
 }
