@@ -1,17 +1,19 @@
-// Package growstack spares a new goroutine the repeated doubling of its stack,
-// each of which walks all its frames. See journal/server-cpu.md.
+// Package growstack spares a new goroutine the repeated doubling of its stack, each of which walks
+// all its frames. Call its functions while the stack has few frames. See journal/server-cpu.md.
 package growstack
 
-// frameSize leads to a stack of 16 KiB, which holds a store request.
-const frameSize = 8 << 10
+// Grow enlarges the calling goroutine's stack to 32 KiB, which holds a store request with all its wrappers.
+func Grow() { reserveFrame[[16 << 10]byte](nil) }
 
-// Grow enlarges the calling goroutine's stack in one step. Call it while the stack has few frames.
-func Grow() { readFromFrame(0) }
+// GrowForHandler enlarges it to 16 KiB, since an idle connection keeps its stack.
+func GrowForHandler() { reserveFrame[[8 << 10]byte](nil) }
 
-// readFromFrame takes index so that the compiler cannot remove the frame.
+// reserveFrame has room for the argument of use, but never touches that memory if use is nil.
 //
 //go:noinline
-func readFromFrame(index int) byte {
-	var frame [frameSize]byte
-	return frame[index]
+func reserveFrame[Frame any](use func(Frame)) {
+	if use != nil {
+		var frame Frame
+		use(frame)
+	}
 }

@@ -33,7 +33,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 
 // ServeAfterPause is ServeHTTP for a request that may have waited unread since pausedAt, unless that is zero.
 func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Request, pausedAt time.Time) {
-	growstack.Grow()
+	growstack.GrowForHandler()
 	if request.ProtoMajor == 2 { // net/http keeps the request while the end of its response waits for flow control.
 		defer func(original *http.Request) { original.Header = nil }(request)
 	}
