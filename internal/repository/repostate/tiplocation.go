@@ -26,11 +26,12 @@ func (p *Pack) getContents() SequenceRange {
 // getContentRange returns the Pack.Contents of the pack of operation, which s has not applied yet.
 func (s *State) getContentRange(operation *Operation) (union SequenceRange) {
 	var isInput func(*Pack) bool
+	remainingCount := len(s.Packs)
 	switch {
 	case s.isLegacy():
 		return union
 	case operation.Replace != nil:
-		isInput = newKeyMatcher(operation.Replace.Inputs)
+		isInput, remainingCount = newKeyMatcher(operation.Replace.Inputs), len(operation.Replace.Inputs)
 	case operation.Condemn != nil:
 		isInput = newKeyMatcher(operation.Condemn.Inputs)
 	case operation.Retire != nil:
@@ -41,6 +42,9 @@ func (s *State) getContentRange(operation *Operation) (union SequenceRange) {
 	for _, pack := range s.Packs {
 		if contents := pack.getContents(); isInput(pack) {
 			union.First, union.Last = min(cmp.Or(union.First, contents.First), contents.First), max(union.Last, contents.Last)
+			if remainingCount--; remainingCount == 0 { // The inputs of a merge are usually among the oldest of many packs.
+				break
+			}
 		}
 	}
 	return union
