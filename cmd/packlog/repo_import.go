@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/repoimport"
@@ -126,7 +127,7 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 	}
 	if c.Repack {
 		progress.printLine("optimizing for clones")
-		err = bucket.Maintainer.Compact(ctx, c.Name)
+		err = bucket.Maintainer.Optimize(ctx, c.Name, maintenance.Observer{OnProgress: func(_ reponame.Name, message string) { progress.printLine(message) }})
 	} else if result.UpdatedRefCount > 0 {
 		err = bucket.Maintainer.RequestFirstRepack(ctx, c.Name)
 	}

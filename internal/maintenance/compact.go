@@ -64,7 +64,8 @@ func (m *Maintainer) startBackgroundJob(key, failureMessage string, name reponam
 }
 
 func (m *Maintainer) runMerge(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
-	if err := m.mergePacks(ctx, repo, group); err != nil || !group.optimize {
+	run := &collection{Maintainer: m, repository: repo}
+	if err := run.replaceGroup(ctx, group); err != nil || !group.optimize {
 		return err
 	}
 	return m.updateTipHint(ctx, repo)

@@ -19,7 +19,9 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 	for {
 		err := c.pruneObjects(ctx)
 		if err == nil && shouldSettle {
-			err = c.settlePacks(ctx)
+			if err = c.settlePacks(ctx); !c.policy.Exhaustive {
+				err = ignoreSuperseded(err)
+			}
 		}
 		if err == nil {
 			isRewritten, err = true, c.checkInheritedPacks(ctx, c.getState())

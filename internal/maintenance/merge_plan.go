@@ -18,11 +18,12 @@ const (
 	sizeClassCount = 8
 	// smallestClassSize is the exclusive upper bound of size class 0.
 	smallestClassSize = repository.SmallPackSize
-	// minRepackSize is the smallest unoptimized size that starts a full repack.
+	// minRepackSize is the smallest unoptimized size that starts a repack.
 	minRepackSize = 256 << 10
-	// repackSizeDivisor starts a full repack when the unoptimized size reaches
-	// the optimized size divided by it.
-	repackSizeDivisor = 2
+	// repackSizeRatio is the largest ratio between a segment that a repack rewrites and its other inputs.
+	repackSizeRatio = 2
+	// backlogDivisor divides the limits of a segment to give those of the unoptimized packs.
+	backlogDivisor = 12
 
 	// A group that is still live after minTakeoverSlots, plus one slot for
 	// every so many input bytes, passes to another instance.
@@ -36,6 +37,8 @@ type mergeGroup struct {
 	packs []*repostate.Pack
 	// optimize selects delta search, a commit graph and bitmaps instead of copying entries.
 	optimize bool
+	// isSplit means that the only pack is oversized, and that several segments replace it.
+	isSplit bool
 	// isTemporary means that a later merge is expected to replace the output, which is stored under uploads/.
 	isTemporary bool
 }
@@ -83,8 +86,12 @@ func listMergeablePacks(state *repostate.State) []*repostate.Pack {
 // group that became complete. Neither a later slot's packs nor the removal of a
 // whole group changes another group, so all later states agree on it.
 func partitionPacks(packs []*repostate.Pack, maxSize jobSize) []mergeGroup {
-	optimized, _ := splitPacks(packs, odb.IsOptimized)
-	partition := partition{optimized: optimized, maxSize: maxSize}
+	partition := partition{maxSize: maxSize}
+	oversized, packs := splitPacks(packs, maxSize.isOversized)
+	if len(oversized) > 0 {
+		partition.groups, partition.hasRepack = []mergeGroup{newSplit(oversized[0])}, true
+	}
+	partition.optimized, _ = splitPacks(packs, odb.IsOptimized)
 	for index, pack := range packs {
 		if !odb.IsOptimized(pack) {
 			class := getSizeClass(pack.Size)
@@ -99,6 +106,10 @@ func partitionPacks(packs []*repostate.Pack, maxSize jobSize) []mergeGroup {
 	return partition.groups
 }
 
+func newSplit(pack *repostate.Pack) mergeGroup {
+	return mergeGroup{packs: []*repostate.Pack{pack}, optimize: true, isSplit: true}
+}
+
 type partition struct {
 	maxSize   jobSize
 	optimized []*repostate.Pack
@@ -108,33 +119,35 @@ type partition struct {
 	hasRepack bool
 }
 
-// completeRepack groups the optimized packs with all pending ones, once those are large enough.
+// completeRepack groups the oldest pending packs with the small segments, once they
+// reach half the size of all segments, or the limit of the backlog.
 func (p *partition) completeRepack(slot uint64) {
 	if p.hasRepack || len(p.optimized) > 0 && slot < p.optimized[len(p.optimized)-1].Slot {
 		return
 	}
 	packs := slices.Concat(p.pending[:]...)
-	if sumSizes(packs) < max(minRepackSize, sumSizes(p.optimized)/repackSizeDivisor) {
+	isBacklogFull := !measureJob(packs).isWithin(p.maxSize.getMaxBacklog())
+	if size := sumSizes(packs); size < minRepackSize || !isBacklogFull && size < sumSizes(p.optimized)/repackSizeRatio {
 		return
 	}
-	if packs = append(packs, p.optimized...); measureJob(packs).isWithin(p.maxSize) {
-		slices.SortFunc(packs, compareAges)
-		p.groups, p.hasRepack = append(p.groups, mergeGroup{packs: packs, optimize: true}), true
-		clear(p.pending[:])
+	slices.SortFunc(packs, compareAges)
+	group := splitBySize(packs, p.maxSize)[0]
+	isInput := newPackMatcher(group.packs)
+	for class := range p.pending {
+		p.pending[class] = slices.DeleteFunc(p.pending[class], isInput)
 	}
+	group.packs = addSmallSegments(group.packs, p.optimized, p.maxSize, func(segmentSize, inputSize int64) bool {
+		return segmentSize/repackSizeRatio <= inputSize
+	})
+	p.groups, p.hasRepack = append(p.groups, group), true
 }
 
-// completeMerges groups each size class that has mergeFanIn packs. Packs that
-// are too large to merge within the memory and disk limits stay as they are.
+// completeMerges groups each size class that has mergeFanIn packs. Packs that together exceed a segment wait for a repack.
 func (p *partition) completeMerges() {
 	for class, packs := range p.pending {
-		if len(packs) < mergeFanIn {
-			continue
+		if len(packs) >= mergeFanIn && measureJob(packs).isWithin(p.maxSize) {
+			p.groups, p.pending[class] = append(p.groups, mergeGroup{packs: packs, isTemporary: true}), nil
 		}
-		if measureJob(packs).isWithin(p.maxSize) {
-			p.groups = append(p.groups, mergeGroup{packs: packs, isTemporary: true})
-		}
-		p.pending[class] = nil
 	}
 }
 

@@ -1,58 +1,78 @@
 package maintenance_test
 
 import (
-	"errors"
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
-	"github.com/veltrane/packlog/internal/node"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
-// The repack of one pack, such as that of an import, cannot be split.
-func TestSweepsLeavePackThatExceedsTheSpoolToTheCommand(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		store, content := objstore.NewMemory(), make([]byte, 1<<20)
+func TestSweepsOptimizePackThatExceedsTheSpool(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		content := make([]byte, 1<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-		command, tip := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit(string(content))
-		importedKey := command.Push("acme/app", "main", maintenancetest.Commit{}, tip).Pack.Key
-		instance, err := node.New(store, node.Options{Maintenance: maintenance.Options{Budget: admission.NewBudget(admission.BudgetOptions{
-			Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 1 << 20}},
-		})}})
-		require.NoError(t, err)
-		defer instance.Close()
+		c.Push(project, "main", baseCommit, maintenancetest.NewCommit(string(content), baseCommit))
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 1 << 20}}})
+		maintainer := maintenance.New(maintenance.Options{Store: c.Recorder, OpenRepository: c.Open, Budget: budget})
+		defer maintainer.Close()
 
 		for range 3 {
-			next := maintenancetest.NewCommit(tip.ID.String(), tip)
-			command.Push("acme/app", "main", tip, next)
-			for range 3 {
-				time.Sleep(2 * maintenance.DefaultGrace)
-				require.NoError(t, instance.Maintainer.Sweep(t.Context(), maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}, time.Minute))
-			}
-			tip = next
+			time.Sleep(2 * maintenance.DefaultGrace)
+			require.NoError(t, maintainer.Sweep(t.Context(), defaultPolicy, time.Minute))
 		}
 
-		packs := command.Sync("acme/app").Packs
-		require.Equal(t, importedKey, packs[0].Key)
-		require.Len(t, packs, 2)
-		if !odb.IsOptimized(packs[0]) {
-			violation = errors.New("no sweep has optimized the pack")
+		for _, pack := range c.Sync(project).Packs {
+			assert.True(t, odb.IsSegment(pack))
 		}
-		require.Empty(t, maintenancetest.ListKeys(t, store, keys.DueRoot))
-		maintenancetest.RequireIntact(t, store, "acme/app")
-		command.RequireCollect("acme/app", maintenance.Policy{Exhaustive: true})
-		require.True(t, odb.IsOptimized(command.Sync("acme/app").Packs[0]))
+		c.assertSettled(project)
 	})
-	t.Run("sweeps optimize it", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "no sweep has optimized") })
+}
+
+func TestSplitResumesAfterEveryStep(t *testing.T) {
+	const commitCount, objectsPerCommit = 8, 3
+	var tip maintenancetest.Commit
+	history := []maintenancetest.Commit{baseCommit}
+	for index := range commitCount - 1 {
+		tip = maintenancetest.NewCommit(fmt.Sprint("version ", index), history[index])
+		history = append(history, tip)
+	}
+	optimize := func(ctx context.Context, c *cluster, instance *maintenancetest.Instance) error {
+		return newSmallMaintainer(c.t, instance).Optimize(ctx, project, maintenance.Observer{})
+	}
+	for _, crashes := range []bool{false, true} {
+		t.Run(fmt.Sprint("crashes=", crashes), interleaving{
+			prepare: func(c *cluster) {
+				for index, commit := range history[1:] {
+					c.Push(project, "main", history[index], commit)
+				}
+				require.NoError(c.t, c.Compact(c.t.Context(), project))
+				require.Len(c.t, c.Sync(project).Packs, 1)
+			},
+			runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) { _ = optimize(ctx, c, paused) },
+			crashes:   crashes,
+			runMeanwhile: func(c *cluster) {
+				c.Push(project, "main", tip, maintenancetest.NewCommit("next", tip))
+				require.NoError(c.t, optimize(c.t.Context(), c, c.startInstance()))
+			},
+			check: func(t *testing.T, c *cluster) {
+				storedCount := 0
+				for _, pack := range c.Sync(project).Packs {
+					assert.True(t, odb.IsSegment(pack))
+					assert.LessOrEqual(t, int(pack.ObjectCount), 7)
+					storedCount += int(pack.ObjectCount)
+				}
+				assert.Equal(t, (commitCount+1)*objectsPerCommit, storedCount)
+				assert.Equal(t, storedCount, maintenancetest.RequireIntact(t, c.store, project).ReachableObjectCount)
+			},
+		}.runAtEveryPause)
+	}
 }

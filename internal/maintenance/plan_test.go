@@ -82,7 +82,7 @@ func TestMergesStayWithinObjectLimit(t *testing.T) {
 		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1}
 	}
 	assert.Len(t, partitionPacks(packs, jobSize{800, unlimitedBytes}), 1)
-	assert.Empty(t, partitionPacks(packs, jobSize{799, unlimitedBytes}))
+	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true}}, partitionPacks(packs, jobSize{799, unlimitedBytes}))
 }
 
 func TestPlanSettlement(t *testing.T) {
@@ -102,9 +102,9 @@ func TestPlanSettlement(t *testing.T) {
 		"lone upload":              {packs: packs{base, upload}, expected: []mergeGroup{{packs: packs{upload}, optimize: true}}},
 		"small packs always merge": {packs: packs{base, middle, small, upload}, expected: []mergeGroup{{packs: packs{upload, small, middle}, optimize: true}}},
 		"unoptimized pack":         {packs: packs{base, merged}, expected: []mergeGroup{{packs: packs{merged}, optimize: true}}},
-		"merge all":                {packs: packs{base, small}, mergeAll: true, expected: []mergeGroup{{packs: packs{small, base}, optimize: true}}},
+		"merge all":                {packs: packs{base, small}, mergeAll: true, expected: []mergeGroup{{packs: packs{base, small}, optimize: true}}},
 		"merge all of one":         {packs: packs{base}, mergeAll: true},
-		"above the object limit":   {packs: packs{imported, upload}, expected: []mergeGroup{{packs: packs{imported}}, {packs: packs{upload}, optimize: true}}},
+		"above the object limit":   {packs: packs{imported, upload}, expected: []mergeGroup{newSplit(imported), {packs: packs{upload}, optimize: true}}},
 	} {
 		assert.ElementsMatch(t, test.expected, planSettlement(test.packs, test.mergeAll, jobSize{1000, unlimitedBytes}), name)
 	}

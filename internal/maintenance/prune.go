@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -117,12 +116,12 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, plan.unreadablePacks); err != nil {
 		return err
 	}
-	lastBatch, err := c.stageKeptObjects(ctx, state, plan.keptObjects)
+	staged, lastSegment, err := c.stageSegments(ctx, state, plan)
 	if err != nil {
 		return err
 	}
 	condemn := &repostate.Condemn{Inputs: listKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
-	result, err := c.submitObjects(ctx, state, lastBatch, repostate.Operation{Condemn: condemn})
+	result, err := c.submitObjects(ctx, addPacksToView(state, staged...), lastSegment, repostate.Operation{Condemn: condemn})
 	if err != nil {
 		return err
 	}
@@ -130,7 +129,7 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	condemned, _ := splitPacks(result.GetStateAfterOperation().Packs, isCondemned)
 	if len(condemned) > 0 {
 		_, closed := splitPacks(state.Packs, newPackMatcher(plan.inputs))
-		if result.Pack != nil {
+		if closed = append(closed, staged...); result.Pack != nil {
 			closed = append(closed, result.Pack)
 		}
 		err = c.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks})
@@ -140,22 +139,6 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 		return errSuperseded
 	}
 	return err
-}
-
-// stageKeptObjects commits packs of keptIDs until the rest fit one pack, and returns those.
-// Each is a Condemn without inputs, which adds copies of live objects. A later plan does not copy them again.
-func (c *collection) stageKeptObjects(ctx context.Context, state *repostate.State, keptIDs []object.ID) ([]object.ID, error) {
-	for {
-		batchSize, err := c.chooseBatchSize(ctx, state, keptIDs)
-		if err != nil || batchSize == len(keptIDs) {
-			return keptIDs, err
-		}
-		c.reportProgress("copying %d of %d remaining objects to keep", batchSize, len(keptIDs))
-		if _, err := c.submitObjects(ctx, state, keptIDs[:batchSize], repostate.Operation{Condemn: &repostate.Condemn{}}); err != nil {
-			return nil, err
-		}
-		keptIDs = keptIDs[batchSize:]
-	}
 }
 
 // retireCondemnedPacks copies what is still needed out of the condemned packs of
@@ -191,21 +174,16 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	if err != nil {
 		return nil, err
 	}
-	refValues := slices.Clone(roots)
-	for _, pack := range rootPacks {
-		ids, err := listPackObjects(ctx, objects, pack)
-		if err != nil {
-			return nil, err
-		}
-		roots = append(roots, ids...)
-	}
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)
 		if err := reachable.AddHistory(ctx, roots); err != nil {
 			return err
 		}
-		withoutIntactCopy, err := c.findObjectsWithoutIntactCopy(ctx, state, packSurvey{objects, reachable}, unchecked, refValues)
+		if err := (packSurvey{objects, reachable}).addClosures(ctx, rootPacks); err != nil {
+			return err
+		}
+		withoutIntactCopy, err := c.findObjectsWithoutIntactCopy(ctx, state, packSurvey{objects, reachable}, unchecked, roots)
 		if err != nil {
 			return err
 		}

@@ -34,14 +34,7 @@ func (u uncheckedObjects) selectReachable(ctx context.Context, survey packSurvey
 			return nil, err
 		}
 	}
-	return intersectSets(selected, survey.reachable), nil
-}
-
-func intersectSets(left, right *reach.Set) *reach.Set {
-	intersection, difference := left.Clone(), left.Clone()
-	difference.Subtract(right)
-	intersection.Subtract(difference)
-	return intersection
+	return selected.Intersect(survey.reachable), nil
 }
 
 // findObjectsWithoutIntactCopy returns the objects of unchecked that refValues reach and that no intact, uncondemned pack of state holds.
@@ -70,12 +63,12 @@ func (c *collection) findObjectsWithoutIntactCopy(
 	// If every copy of an object is damaged, the deletion of its refs must let the pruning end.
 	history := reach.NewSet(survey.objects)
 	err = history.AddHistory(ctx, refValues)
-	return intersectSets(remaining, history), err
+	return remaining.Intersect(history), err
 }
 
 // subtractIfIntact removes members, the objects of pack, from needed, unless the stored pack cannot be read whole.
 func (c *collection) subtractIfIntact(ctx context.Context, state *repostate.State, pack *repostate.Pack, needed, members *reach.Set) {
-	if intersectSets(needed, members).Len() > 0 && c.checkStoredPack(ctx, state, pack) == nil {
+	if needed.Intersect(members).Len() > 0 && c.checkStoredPack(ctx, state, pack) == nil {
 		needed.Subtract(members)
 	}
 }

@@ -10,10 +10,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// prunePlan replaces inputs, the packs that hold unreachable objects, with one pack of keptObjects.
+// prunePlan replaces inputs, the packs that hold unreachable objects, with segments of keptObjects.
 type prunePlan struct {
-	inputs            []*repostate.Pack
-	keptObjects       []object.ID
+	inputs []*repostate.Pack
+	// keptObjects is a set of objects.
+	keptObjects       *reach.Set
+	objects           *odb.Snapshot
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
 	// unreadablePacks holds the inputs whose objects are unknown.
@@ -34,7 +36,7 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 	if err != nil {
 		return prunePlan{}, err
 	}
-	plan := prunePlan{prunedThroughSlot: prunedThroughSlot, unreadablePacks: unreadablePacks}
+	plan := prunePlan{objects: objects, prunedThroughSlot: prunedThroughSlot, unreadablePacks: unreadablePacks}
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)
 		err := reachable.AddHistory(ctx, roots)
@@ -60,18 +62,25 @@ type packSurvey struct {
 // readObjects returns the objects in packs, and the unreachable ones among them.
 func (s packSurvey) readObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *reach.Set, err error) {
 	all = reach.NewSet(s.objects)
-	for _, pack := range packs {
-		ids, err := listPackObjects(ctx, s.objects, pack)
-		if err != nil {
-			return nil, nil, err
-		}
-		if err := all.Add(ctx, ids...); err != nil {
-			return nil, nil, err
-		}
+	if err := all.AddPacks(ctx, packs...); err != nil {
+		return nil, nil, err
 	}
 	unreachable = all.Clone()
 	unreachable.Subtract(s.reachable)
 	return all, unreachable, nil
+}
+
+// addClosures adds to s.reachable the objects of packs, and all that those refer to.
+func (s packSurvey) addClosures(ctx context.Context, packs []*repostate.Pack) error {
+	_, unreachable, err := s.readObjects(ctx, packs...)
+	if err != nil {
+		return err
+	}
+	ids, err := unreachable.ListIDs(ctx)
+	if err != nil {
+		return err
+	}
+	return s.reachable.AddHistory(ctx, ids)
 }
 
 func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.State, survey packSurvey, mustDropInherited bool) ([]*repostate.Pack, error) {
@@ -138,9 +147,7 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 	kept.Subtract(pruned)
 	remaining.Subtract(survey.reachable)
 	p.inheritedObjectCount = remaining.Len()
-	if p.prunedObjects, err = pruned.ListIDs(ctx); err != nil {
-		return err
-	}
-	p.keptObjects, err = kept.ListIDs(ctx)
+	p.keptObjects = kept
+	p.prunedObjects, err = pruned.ListIDs(ctx)
 	return err
 }

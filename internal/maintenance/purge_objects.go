@@ -56,11 +56,6 @@ func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *reposta
 	return ids, err
 }
 
-func (r syncedRepository) listObjectsOfPacks(ctx context.Context, packs []*repostate.Pack) (objectIDs, error) {
-	lists, err := mapConcurrently(ctx, indexReadConcurrency, packs, r.listStoredObjectIDs)
-	return newObjectIDs(slices.Concat(lists...)), err
-}
-
 // listReadableObjectIDs is listStoredObjectIDs, but a lost or damaged pack has no objects. It must not keep the other packs in the bucket.
 // It then records that the repository of slot had unknown objects.
 func (m *Maintainer) listReadableObjectIDs(ctx context.Context, pack protectedPack, slot uint64) ([]object.ID, error) {

@@ -8,10 +8,15 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
+	// The limits of a segment are measured in journal/segments.md.
+	maxSegmentObjectCount = 1 << 20
+	maxSegmentSize        = 384 << 20
+
 	smallJobConcurrency = 4
 	maxSmallMergeSize   = 16 << 20
 	maxSmallRepackSize  = 4 << 20
@@ -112,7 +117,25 @@ func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*r
 	return build()
 }
 
-// getMaxJobSize returns the largest input of a merge within the memory limit and the spool's size.
+// getMaxJobSize returns the largest input of a merge or of a segment. A low memory limit or a small spool lowers it.
 func (m *Maintainer) getMaxJobSize() jobSize {
-	return jobSize{m.queues.largeRepacks.maxObjectCount, admission.GetMaxAmount(m.backgroundContext, admission.Disk) / diskSpacePerByte}
+	return jobSize{
+		objectCount: min(maxSegmentObjectCount, m.queues.largeRepacks.maxObjectCount),
+		byteCount:   min(maxSegmentSize, admission.GetMaxAmount(m.backgroundContext, admission.Disk)/diskSpacePerByte),
+	}
+}
+
+// isOversized reports whether pack must be split into segments of at most s. A segment never is, so every split ends.
+func (s jobSize) isOversized(pack *repostate.Pack) bool {
+	return !odb.IsSegment(pack) && !(jobSize{}).addPack(pack).isWithin(s)
+}
+
+// isFull reports whether pack is optimized and exceeds half of s. Only a pruning rewrites a full segment.
+func (s jobSize) isFull(pack *repostate.Pack) bool {
+	return odb.IsOptimized(pack) && !(jobSize{}).addPack(pack).addPack(pack).isWithin(s)
+}
+
+// getMaxBacklog returns the size of the unoptimized packs above which a repack starts, however large the repository is.
+func (s jobSize) getMaxBacklog() jobSize {
+	return jobSize{s.objectCount / backlogDivisor, s.byteCount / backlogDivisor}
 }

@@ -3,9 +3,11 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -27,25 +29,51 @@ func (c *collection) settlePacks(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return fmt.Errorf("the repack was %w in each of %d attempts; run it again", errSuperseded, maxStepAttempts)
 }
 
 func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) error {
-	for _, pack := range packs {
-		if isUnsettled(pack) && pack.Size > c.getMaxJobSize().byteCount {
-			c.options.Logger.WarnContext(ctx, "a pack is too large to repack within --spool-size; run 'packlog gc' on the repository", "repository", c.repository.Name, "pack_bytes", pack.Size)
-		}
-	}
 	for _, group := range planSettlement(packs, c.policy.Exhaustive, c.getMaxJobSize()) {
 		c.reportProgress("merging %d packs with %d objects", len(group.packs), sumObjectCounts(group.packs))
 		if !c.policy.DryRun {
-			if err := c.mergePacks(ctx, c.repository, group); err != nil {
+			if err := c.replaceGroup(ctx, group); err != nil {
 				return err
 			}
 		}
 		c.report.MergedPackCount += len(group.packs)
 	}
 	return nil
+}
+
+// replaceGroup returns errSuperseded if a pack of group stops being live first.
+func (c *collection) replaceGroup(ctx context.Context, group mergeGroup) error {
+	if !group.isSplit {
+		return c.mergePacks(ctx, c.repository, group)
+	}
+	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	}
+	if !areLive(group.packs, listMergeablePacks(state)) {
+		return errSuperseded
+	}
+	return c.rewriteAsSegments(ctx, state, group.packs)
+}
+
+// Optimize rewrites as segments all packs that the repository has stored before the call. It prunes and deletes nothing.
+func (m *Maintainer) Optimize(ctx context.Context, name reponame.Name, observer Observer) error {
+	repo, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return err
+	}
+	run := &collection{Maintainer: m, repository: repo.Repository, observer: observer, report: &Report{}, initialState: repo.state}
+	if err := ignoreSuperseded(run.resumePruning(ctx, repo.state)); err != nil {
+		return err
+	}
+	if err := run.settlePacks(ctx); err != nil {
+		return err
+	}
+	return m.updateTipHint(ctx, repo.Repository)
 }
 
 // RequestFirstRepack makes the next sweep optimize a repository that has no optimized pack, even if it is not quiet.

@@ -17,39 +17,49 @@ const (
 	minSettledSize = 4 << 20
 )
 
-// planSettlement returns the merges that leave packs optimized, outside
-// uploads/, and in a geometric progression of sizes. With mergeAll, they leave
-// as few packs as maxSize allows. A pack that does not fit the spool stays as it is.
-func planSettlement(packs []*repostate.Pack, mergeAll bool, maxSize jobSize) []mergeGroup {
-	packs, _ = splitPacks(packs, func(pack *repostate.Pack) bool { return pack.Size <= maxSize.byteCount })
-	inputs, settled := splitPacks(packs, isUnsettled)
-	slices.SortStableFunc(settled, func(left, right *repostate.Pack) int { return cmp.Compare(left.Size, right.Size) })
-	for _, pack := range settled {
-		isLargeEnough := pack.Size >= max(minSettledSize, settledSizeRatio*sumSizes(inputs))
-		if isLargeEnough && !mergeAll || !measureJob(inputs).addPack(pack).isWithin(maxSize) {
-			break
-		}
-		inputs = append(inputs, pack)
+// planSettlement returns the merges that leave packs optimized and outside uploads/, and those that are not full
+// segments in a geometric progression of sizes. With mergeAll, packs that fit one segment together become one.
+func planSettlement(packs []*repostate.Pack, mergeAll bool, maxSize jobSize) (groups []mergeGroup) {
+	mergeAll = mergeAll && measureJob(packs).isWithin(maxSize)
+	oversized, packs := splitPacks(packs, maxSize.isOversized)
+	for _, pack := range oversized {
+		groups = append(groups, newSplit(pack))
 	}
-	slices.SortFunc(inputs, compareAges)
-	return slices.DeleteFunc(splitBySize(inputs, maxSize), func(group mergeGroup) bool {
-		pack := group.packs[0]
-		return len(group.packs) == 1 && !isUpload(pack) && (odb.IsOptimized(pack) || !group.optimize)
+	unsettled, settled := splitPacks(packs, func(pack *repostate.Pack) bool { return mergeAll || isUnsettled(pack) })
+	groups = append(groups, splitBySize(unsettled, maxSize)...)
+	last := &groups[len(groups)-1]
+	last.packs = addSmallSegments(last.packs, settled, maxSize, func(segmentSize, inputSize int64) bool {
+		return segmentSize < max(minSettledSize, settledSizeRatio*inputSize)
 	})
+	if len(last.packs) < 2 && !slices.ContainsFunc(last.packs, isUnsettled) {
+		return groups[:len(groups)-1]
+	}
+	return groups
 }
 
 func isUnsettled(pack *repostate.Pack) bool { return isUpload(pack) || !odb.IsOptimized(pack) }
 
-// splitBySize returns consecutive groups of at most maxSize. A larger pack forms
-// a group by itself, which is only copied if it has too many objects.
+// addSmallSegments returns, oldest first, inputs and the smallest of segments, as long as shouldAdd accepts the next one and all fit maxSize.
+func addSmallSegments(inputs, segments []*repostate.Pack, maxSize jobSize, shouldAdd func(segmentSize, inputSize int64) bool) []*repostate.Pack {
+	for _, segment := range slices.SortedStableFunc(slices.Values(segments), func(left, right *repostate.Pack) int { return cmp.Compare(left.Size, right.Size) }) {
+		if !shouldAdd(segment.Size, sumSizes(inputs)) || !measureJob(inputs).addPack(segment).isWithin(maxSize) {
+			break
+		}
+		if !maxSize.isFull(segment) {
+			inputs = append(inputs, segment)
+		}
+	}
+	slices.SortStableFunc(inputs, compareAges)
+	return inputs
+}
+
+// splitBySize returns consecutive groups of at most maxSize, and at least one. A larger pack forms a group by itself.
 func splitBySize(packs []*repostate.Pack, maxSize jobSize) []mergeGroup {
-	var groups []mergeGroup
+	groups := []mergeGroup{{optimize: true}}
 	var size jobSize
-	for _, pack := range packs {
-		size = size.addPack(pack)
-		if len(groups) == 0 || !size.isWithin(maxSize) {
-			size = jobSize{}.addPack(pack)
-			groups = append(groups, mergeGroup{optimize: size.objectCount <= maxSize.objectCount})
+	for index, pack := range packs {
+		if size = size.addPack(pack); index > 0 && !size.isWithin(maxSize) {
+			groups, size = append(groups, mergeGroup{optimize: true}), jobSize{}.addPack(pack)
 		}
 		last := &groups[len(groups)-1]
 		last.packs = append(last.packs, pack)

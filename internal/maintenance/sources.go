@@ -168,7 +168,7 @@ func (c *collection) isSoleHolder(ctx context.Context, holder syncedRepository, 
 func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) error {
 	inherited, _ := splitPacks(state.Packs, state.IsInherited)
 	optimized, unoptimized := splitPacks(inherited, odb.IsOptimized)
-	if state.RenamedFrom == "" || settledSizeRatio*sumSizes(unoptimized) <= sumSizes(optimized) || !measureJob(inherited).isWithin(c.getMaxJobSize()) {
+	if state.RenamedFrom == "" || settledSizeRatio*sumSizes(unoptimized) <= sumSizes(optimized) {
 		return nil
 	}
 	own, err := c.listPacksOfFormerNames(ctx, state, findSourceOfPack(state, inherited[0]))
@@ -180,21 +180,7 @@ func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) 
 	if c.policy.DryRun {
 		return nil
 	}
-	return c.copyInheritedPacks(ctx, state, own)
-}
-
-// copyInheritedPacks replaces inherited with a pack of the repository's own that holds all their objects.
-func (c *collection) copyInheritedPacks(ctx context.Context, state *repostate.State, inherited []*repostate.Pack) error {
-	release, err := c.acquirePruningMemory(ctx, state)
-	if err != nil {
-		return err
-	}
-	defer release()
-	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, inherited)
-	if err != nil {
-		return err
-	}
-	return c.executePrune(ctx, state, prunePlan{inputs: inherited, keptObjects: ids, prunedThroughSlot: state.PrunedThroughSlot})
+	return c.rewriteAsSegments(ctx, state, own)
 }
 
 func findSourceOfPack(state *repostate.State, inherited *repostate.Pack) repostate.Source {

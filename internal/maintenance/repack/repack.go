@@ -73,7 +73,7 @@ func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.P
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
 // complete commit graph and bitmaps. packs need not be closed.
 func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{Tips: options.Tips, Objects: objects})
+	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsSegment: true, Tips: options.Tips, Objects: objects})
 }
 
 // OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
@@ -85,7 +85,7 @@ func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	staging := &stagingArea{spool: indexed.Spool}
 	defer staging.spool.Close()
-	graph := &trailer.GraphInput{Tips: options.Tips, Objects: objects, KnownDeltas: odb.DeltaEntries{}}
+	graph := &trailer.GraphInput{IsSegment: true, Tips: options.Tips, Objects: objects, KnownDeltas: odb.DeltaEntries{}}
 	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, graph)
 }
 

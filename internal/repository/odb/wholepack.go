@@ -56,6 +56,9 @@ func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]p
 // IsOptimized reports whether a pack is the output of a delta search, with a commit graph and bitmaps. It does no I/O.
 func IsOptimized(stored *repostate.Pack) bool { return storedpack.IsOptimized(stored.Summary) }
 
+// IsSegment reports whether a pack is optimized, and was built within the size limit of a segment. It does no I/O.
+func IsSegment(stored *repostate.Pack) bool { return storedpack.IsSegment(stored.Summary) }
+
 // MatchesFilter reports whether the pack has a filter that holds the key of id. It does no I/O.
 func MatchesFilter(stored *repostate.Pack, id object.ID) bool {
 	filter, _ := storedpack.GetFilter(stored.Summary, stored.ObjectCount)

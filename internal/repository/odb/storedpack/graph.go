@@ -34,6 +34,8 @@ type Commit struct {
 type Graph struct {
 	// IsMerge marks a pack whose entries were copied, without a delta search or a prefix.
 	IsMerge bool
+	// IsSegment marks an optimized pack whose inputs had a bounded size. Releases before 0.4.0 wrote none.
+	IsSegment bool
 	// PrefixCount is GraphSummary.PrefixCount.
 	PrefixCount uint32
 	// Head is the commit that the prefix holds with its whole tree, or the zero ID.

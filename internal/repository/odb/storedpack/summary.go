@@ -22,8 +22,8 @@ const (
 	flagMerge        = 1 << 3
 	flagPrefixLookup = 1 << 4
 	flagForward      = 1 << 5
+	flagSegment      = 1 << 6
 	flagPathIndex    = 1 << 7
-	knownFlags       = flagPathIndex | flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup | flagForward
 
 	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
 	MaxFilteredObjects = 256
@@ -56,8 +56,8 @@ type GraphSummary struct {
 	CommitCount, CommitBytes int64
 	ExternalCount            int64
 	BitmapCount, BitmapBytes int64
-	// IsMerge is Graph.IsMerge.
-	IsMerge bool
+	// IsMerge and IsSegment are those of Graph.
+	IsMerge, IsSegment bool
 	// HasPrefixLookup reports a second lookup table, of the prefix alone. HeadKey
 	// is then the key of the commit whose whole tree the prefix holds.
 	HasPrefixLookup bool
@@ -84,6 +84,9 @@ func (s *Summary) HasTreeInPrefix(head object.ID) bool {
 func IsOptimized(encoded []byte) bool {
 	return hasFlag(encoded, flagGraph) && !hasFlag(encoded, flagMerge)
 }
+
+// IsSegment returns GraphSummary.IsSegment of an encoded summary.
+func IsSegment(encoded []byte) bool { return hasFlag(encoded, flagSegment) }
 
 // HasPrefixLookup returns GraphSummary.HasPrefixLookup of an encoded summary.
 func HasPrefixLookup(encoded []byte) bool { return hasFlag(encoded, flagPrefixLookup) }
@@ -123,6 +126,8 @@ func (s *Summary) Encode() []byte {
 	if s.Graph != nil {
 		if encoded[1] |= flagGraph; s.Graph.IsMerge {
 			encoded[1] |= flagMerge
+		} else if s.Graph.IsSegment {
+			encoded[1] |= flagSegment
 		}
 		for _, field := range s.Graph.listFields() {
 			encoded = binary.AppendUvarint(encoded, uint64(*field))
@@ -148,7 +153,7 @@ func (s *Summary) Encode() []byte {
 
 // ParseSummary decodes a summary. The result refers to encoded.
 func ParseSummary(encoded []byte) (*Summary, error) {
-	if len(encoded) < 2 || encoded[0] != version || encoded[1]&^knownFlags != 0 {
+	if len(encoded) < 2 || encoded[0] != version {
 		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads version %d",
 			encoded[:min(len(encoded), 2)], version)
 	}
@@ -159,7 +164,7 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 	summary.ObjectCount = uint32(input.readInteger(math.MaxUint32))
 	summary.PackSize = input.readInteger(maxFileSize)
 	if hasFlag(encoded, flagGraph) {
-		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge)}
+		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge), IsSegment: IsSegment(encoded)}
 		for _, field := range summary.Graph.listFields() {
 			*field = input.readInteger(maxFileSize)
 		}

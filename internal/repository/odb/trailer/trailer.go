@@ -50,6 +50,8 @@ type GraphInput struct {
 	MaxForwardBytes int64
 	// IsMerge marks a pack that is not optimized, although it has a graph.
 	IsMerge bool
+	// IsSegment is storedpack.Graph.IsSegment.
+	IsSegment bool
 }
 
 // Write writes what follows the git pack in a stored pack, and returns

@@ -1,0 +1,38 @@
+package reach
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// AddPacks adds every object of packs, which must be among the packs of the set's snapshot.
+func (s *Set) AddPacks(ctx context.Context, packs ...*repostate.Pack) error {
+	list, copies := s.reader.Packs, roaring.New()
+	for _, added := range packs {
+		ordinal := slices.IndexFunc(list.Ordered, func(listed *repostate.Pack) bool { return listed.Key == added.Key })
+		if ordinal < 0 {
+			return errPacksReplaced
+		}
+		copies.AddRange(uint64(list.Starts[ordinal]), uint64(list.Starts[ordinal+1]))
+	}
+	lowest, err := s.reader.Locator.FindLowestLocations(ctx, copies)
+	if err == nil {
+		s.members.Or(lowest)
+	}
+	return cmp.Or(s.err, err)
+}
+
+// Intersect returns a set of the objects that both s and other have.
+func (s *Set) Intersect(other *Set) *Set { return s.Select(s.getMembersOf(other)) }
+
+// Select returns a set of the members at locations, which are those of a Selection of s.
+func (s *Set) Select(locations *roaring.Bitmap) *Set {
+	subset := *s
+	subset.members = roaring.And(s.members, locations)
+	return &subset
+}
