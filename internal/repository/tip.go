@@ -131,6 +131,9 @@ func (r *Repository) loadTip(ctx context.Context) {
 		return
 	}
 	state, err := r.Log.ReadState(ctx, repolog.Loaded)
+	if err == nil && state.Slot < header.Slot { // The first checkpoint may precede the packs of the hint.
+		state, err = r.Log.ReadState(ctx, repolog.Recent)
+	}
 	if err != nil || !r.isTipHintUsable(state, header) {
 		return
 	}

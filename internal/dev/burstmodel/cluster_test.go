@@ -57,6 +57,8 @@ type cluster struct {
 	nodes      []*node.Node
 	// createdNodeCount includes the nodes that are not in nodes.
 	createdNodeCount int
+	// assetSize is the repogen.Agent.AssetSize of runLoad.
+	assetSize int
 }
 
 func newCluster(t *testing.T, nodeCount int) *cluster {

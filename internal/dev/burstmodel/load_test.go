@@ -80,6 +80,7 @@ func (c *cluster) runLoad(offered load) *latencies {
 
 func (c *cluster) runAgent(name string, arrivals []time.Time, results *latencies) {
 	agent, version := c.repository.NewAgent(1, name), c.repository.GetHeadVersion()
+	agent.AssetSize = c.assetSize
 	random := newRandom(name)
 	var previousID object.ID
 	for _, arrival := range arrivals {

@@ -58,6 +58,7 @@ func PlanPush(refs repostate.RefView, client Client, capabilities protocol.Capab
 		listing.addRange(refs, repostate.NewPrefixRange(""))
 	}
 	listing.addPendingCapabilities(refs.Format, placeholder)
+	listing.formerHeads, listing.idSize = refs.HeadHistory.FormerIDs, refs.Format.Size()
 	return listing
 }
 

@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"weak"
 
@@ -24,14 +25,16 @@ type Cache struct {
 }
 
 type cacheKey struct {
-	version      weak.Pointer[repostate.RunVersion]
+	version weak.Pointer[repostate.RunVersion]
+	// formerHeads replaces version in the key of a Listing.formerHeads, which is immutable.
+	formerHeads  weak.Pointer[byte]
 	names        repostate.NameRange
 	style        lineStyle
 	isCompressed bool
 }
 
 func newCacheKey(refs repostate.RefRun, style lineStyle, isCompressed bool) cacheKey {
-	return cacheKey{weak.Make(refs.Version), refs.Names, style, isCompressed}
+	return cacheKey{version: weak.Make(refs.Version), names: refs.Names, style: style, isCompressed: isCompressed}
 }
 
 type cacheEntry struct {
@@ -56,10 +59,26 @@ func (c *Cache) GetSize() int64 {
 
 // getSegment returns the encoding of refs. Concurrent callers share one computation.
 func (c *Cache) getSegment(refs repostate.RefRun, style lineStyle, isCompressed bool) segment {
-	key := newCacheKey(refs, style, isCompressed)
-	entry := c.getOrAddEntry(key, refs.Version)
+	return getOrEncodeSegment(c, newCacheKey(refs, style, isCompressed), refs.Version, func() segment { return encodeRefs(refs, style, isCompressed) })
+}
+
+// getFormerHeadSegment returns the lines that keep a shallow client, whose base the default
+// branch has left, from sending its whole tree. See journal/former-heads.md.
+func (c *Cache) getFormerHeadSegment(listing *Listing, isCompressed bool) segment {
+	source := &listing.formerHeads[0]
+	return getOrEncodeSegment(c, cacheKey{formerHeads: weak.Make(source), isCompressed: isCompressed}, source, func() segment {
+		var text []byte
+		for id := range slices.Chunk(listing.formerHeads, listing.idSize) {
+			text = appendRefLine(text, id, haveName, "")
+		}
+		return newSegment(text, isCompressed)
+	})
+}
+
+func getOrEncodeSegment[Source any](c *Cache, key cacheKey, source *Source, encode func() segment) segment {
+	entry := getOrAddEntry(c, key, source)
 	entry.once.Do(func() {
-		entry.segment = encodeRefs(refs, style, isCompressed)
+		entry.segment = encode()
 		c.accountEntry(key, entry)
 	})
 	return entry.segment
@@ -81,12 +100,13 @@ func (c *Cache) hasEntry(key cacheKey) bool {
 	return c.entries[key] != nil
 }
 
-func (c *Cache) getOrAddEntry(key cacheKey, version *repostate.RunVersion) *cacheEntry {
+// getOrAddEntry returns an entry that is removed when source becomes unreachable.
+func getOrAddEntry[Source any](c *Cache, key cacheKey, source *Source) *cacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[key]
 	if entry == nil {
-		entry = &cacheEntry{cleanup: runtime.AddCleanup(version, c.removeEntry, key)}
+		entry = &cacheEntry{cleanup: runtime.AddCleanup(source, c.removeEntry, key)}
 		c.entries[key] = entry
 	}
 	return entry

@@ -19,6 +19,9 @@ type Listing struct {
 	text []byte
 	// maxRefCount is an upper bound of the refs in sections.
 	maxRefCount int
+	// formerHeads concatenates the IDs of the ".have" lines that follow text.
+	formerHeads []byte
+	idSize      int
 }
 
 type section struct {

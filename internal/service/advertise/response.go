@@ -76,7 +76,13 @@ func (c *Cache) Encode(ctx context.Context, listing *Listing) *Response {
 		}
 		appendSegment(c.getSegment(section.refs, listing.style, response.IsGzip))
 	}
-	appendSegment(newSegment(append(listing.text, pktline.FlushPacket...), response.IsGzip))
+	text := listing.text
+	if len(listing.formerHeads) > 0 {
+		appendSegment(newSegment(text, response.IsGzip))
+		appendSegment(c.getFormerHeadSegment(listing, response.IsGzip))
+		text = nil
+	}
+	appendSegment(newSegment(append(text, pktline.FlushPacket...), response.IsGzip))
 	if response.IsGzip {
 		response.appendPart(encodeGzipTrailer(total))
 	}

@@ -61,6 +61,10 @@ func (b *validationBasis) setState(state *repostate.State) {
 // runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
+		if b.state.Slot == 0 { // The hint may lead to a newer state than the first one that a cold instance has loaded.
+			b.repo.AwaitTip(ctx, b.cursor.State)
+			b.setState(b.repo.Log.NewCursor().State)
+		}
 		b.setState(b.cursor.State)
 		return check()
 	}, dependsOnState)

@@ -76,6 +76,8 @@ type Request struct {
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader
+	// IsShallow means that the client is a shallow clone.
+	IsShallow bool
 	// ConfirmAccess, if not nil, runs between validation and the upload. Its error ends the push.
 	ConfirmAccess func() error
 	// RequiresRepository rejects the push if it would create the repository.

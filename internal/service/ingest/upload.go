@@ -19,6 +19,12 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 			return fmt.Errorf("copy objects from condemned packs: %w", err)
 		}
 		t.setUpload(extended)
+	} else if t.hasResentTree() {
+		reduced, err := t.omitStoredObjects(ctx)
+		if err != nil {
+			return fmt.Errorf("omit stored objects: %w", err)
+		}
+		t.setUpload(reduced)
 	}
 	return t.upload.appendTrailer(ctx, t.basis.objects.Snapshot)
 }
@@ -42,28 +48,28 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 		body = io.MultiReader(getBody(t.received.Spool, t.received.size), body)
 	}
 	// Offset deltas stay valid when the entries of two packs are concatenated.
-	merged := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
-	defer merged.Close()
-	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+plan.GetObjectCount(), body); err != nil {
+	objectCount := len(t.received.getEntries()) + plan.GetObjectCount()
+	return t.buildPack(ctx, objectCount, func(writer *pack.Writer) error { return writer.CopyEntries(body, objectCount) })
+}
+
+// buildPack returns the pack of the objectCount entries that writeEntries writes.
+func (t *transaction) buildPack(ctx context.Context, objectCount int, writeEntries func(*pack.Writer) error) (*spooledPack, error) {
+	output := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
+	defer output.Close()
+	writer, err := pack.NewWriter(output, t.request.Format, uint32(objectCount))
+	if err != nil {
+		return nil, err
+	}
+	if err := writeEntries(writer); err != nil {
+		return nil, err
+	}
+	if _, err := writer.WriteTrailer(); err != nil {
 		return nil, err
 	}
 	options := pack.IndexOptions{Format: t.request.Format, Limits: pack.NoLimits, SpoolDirectory: t.options.SpoolDirectory, ReservesDisk: true, MemoryLimit: minIndexMemory}
-	indexed, err := pack.Index(ctx, merged.NewReader(), options)
+	indexed, err := pack.Index(ctx, output.NewReader(), options)
 	if err != nil {
 		return nil, err
 	}
 	return newSpooledPack(t.request.Format, indexed), nil
-}
-
-// writePack writes a pack whose objectCount entries are encoded in body.
-func writePack(output io.Writer, format object.Format, objectCount int, body io.Reader) error {
-	writer, err := pack.NewWriter(output, format, uint32(objectCount))
-	if err != nil {
-		return err
-	}
-	if err := writer.CopyEntries(body, objectCount); err != nil {
-		return err
-	}
-	_, err = writer.WriteTrailer()
-	return err
 }

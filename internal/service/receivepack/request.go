@@ -32,6 +32,7 @@ type request struct {
 	format       object.Format
 	updates      []repostate.RefUpdate
 	options      []string
+	isShallow    bool
 	// observedSlot is nil without the observedSlotOption.
 	observedSlot *uint64
 	// missingLargeObjects is set by the validation.
@@ -118,6 +119,7 @@ func (r *request) parseObservedSlot(option string) (err error) {
 // addCommand parses "<old> <new> <name>", which the first time may be followed by NUL and capabilities.
 func (r *request) addCommand(line string) error {
 	if strings.HasPrefix(line, "shallow ") {
+		r.isShallow = true
 		return nil // The closure check finds every parent that a shallow client cannot send.
 	}
 	line, capabilities, _ := strings.Cut(line, "\x00")

@@ -123,7 +123,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
-		push.Pack, push.RequiresLargeObjects = input, true
+		push.Pack, push.RequiresLargeObjects, push.IsShallow = input, true, request.isShallow
 		push.OnMissingLargeObjects = func(oids []string) { request.missingLargeObjects = oids }
 	} else {
 		push.RequiresRepository = true // It only deletes refs.

@@ -59,11 +59,19 @@ func (x *Index) ReadRow(access *blockcache.Access, at packlist.Location, row *st
 	return stored.ReadRow(access, position, row)
 }
 
-// requireRowAndEntry loads the entry at position of a layer in the round trip that its row needs, if any.
-func (x *Index) requireRowAndEntry(access *blockcache.Access, stored *storedpack.Pack, position uint32) error {
+// requireRowAndEntry loads the entry at a location in a layer without waiting for its row.
+func (x *Index) requireRowAndEntry(access *blockcache.Access, at packlist.Location) error {
+	stored, position, err := x.OpenLocation(at)
+	if err != nil {
+		return err
+	}
 	sections, row := x.Packs.Ordered[stored.File.Tag].Sections, stored.GetRowsSpan(position, 1)
-	if sections == nil || row.IsLoaded() {
+	if sections == nil {
 		return nil
+	}
+	var loaded storedpack.Row
+	if stored.ReadRow(access.NewProbe(), position, &loaded) == nil {
+		return access.Require(stored.GetEntrySpan(&loaded))
 	}
 	start, end := sections.FindEntryRange(position)
 	return access.Require(row, stored.GetPackSpan().Slice(start, end-start))

@@ -36,7 +36,7 @@ func (l *Locator) LocateInPack(access *blockcache.Access, ordinal int, id *objec
 		return packlist.NoLocation, err
 	}
 	position, isFound, err := stored.FindPosition(access, storedpack.GetKey(id), stored.ObjectCount, func(position uint32) (bool, error) {
-		if err := l.index.requireRowAndEntry(access, stored, position); err != nil {
+		if err := l.index.requireRowAndEntry(access, l.index.Packs.JoinLocation(ordinal, position, true)); err != nil {
 			return false, err
 		}
 		return stored.HasIDAt(access, position, id, row)

@@ -85,6 +85,9 @@ func (s *batchSearch) findCandidates(ctx context.Context) error {
 			}
 			return s.locator.locateKeyInPack(access, ordinal, key)
 		})
+		if err == nil && s.loadsEntries && at != packlist.NoLocation {
+			err = s.locator.index.requireRowAndEntry(access, at)
+		}
 		s.candidates[index] = min(s.candidates[index], at)
 		return err
 	})
@@ -103,14 +106,7 @@ func (s *batchSearch) VisitCandidates(ctx context.Context, visit locationVisitor
 	defer func() { slices.Sort(s.keys) }()
 	return s.locator.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
 		index, at := order[item].GetIndex(), order[item].GetRank()
-		stored, position, err := s.locator.index.OpenLocation(at)
-		if err == nil && s.loadsEntries {
-			err = s.locator.index.requireRowAndEntry(access, stored, position)
-		}
-		if err == nil {
-			err = stored.ReadRow(access, position, &s.row)
-		}
-		if err != nil {
+		if err := s.locator.index.ReadRow(access, at, &s.row); err != nil {
 			return err
 		}
 		if s.row.HasID(&s.ids[index]) {

@@ -30,6 +30,14 @@ func (p LayerPack) getCurrentSpan() blockcache.Span {
 	return p.GetPackSpan().Slice(p.BlobOffset, p.PackSize)
 }
 
+// getIndexSpan returns the lookup table, with the rows unless they are many.
+func (p LayerPack) getIndexSpan() blockcache.Span {
+	if trailer := p.GetTrailerSpan(); trailer.Length <= maxMergedTrailerBytes {
+		return trailer
+	}
+	return p.GetLookupSpan()
+}
+
 // ListLayerSpans returns what to load on the first use of the snapshot. A push knows all the IDs that it needs, so
 // the lookup tables let it read them in one round trip. Other requests find them one directory level at a time.
 func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
@@ -40,7 +48,7 @@ func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span)
 			continue
 		}
 		firstTree := layer.CountEntriesBefore(layer.TreeOffset)
-		tables, contents = append(tables, layer.GetLookupSpan()), append(contents, layer.GetFileSpan().Slice(layer.BlobOffset, math.MaxInt64))
+		tables, contents = append(tables, layer.getIndexSpan()), append(contents, layer.GetFileSpan().Slice(layer.BlobOffset, math.MaxInt64))
 		trees = append(trees, layer.GetPackSpan().Slice(layer.TreeOffset, layer.PackSize), layer.GetRowsSpan(firstTree, layer.ObjectCount-firstTree))
 	}
 	if SumLengths(tables) <= maxLayerIndexBytes {

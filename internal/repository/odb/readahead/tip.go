@@ -22,7 +22,7 @@ func ListTipSpans(listed *repostate.Pack, stored *storedpack.Pack) []blockcache.
 	case listed.IsLayer() && (LayerPack{stored, listed.Sections}).getCurrentSpan().Length <= maxSmallLayerBytes:
 		return nil // The next refreshes replace it.
 	case listed.IsLayer():
-		return stored.File.AlignSpans([]blockcache.Span{stored.GetLookupSpan()})
+		return stored.File.AlignSpans([]blockcache.Span{LayerPack{stored, listed.Sections}.getIndexSpan()})
 	case listed.Size <= MaxSmallPackBytes && !storedpack.IsOptimized(listed.Summary): // A copy would add a PUT to each settling.
 		return []blockcache.Span{stored.GetFileSpan()}
 	case !storedpack.HasPrefixLookup(listed.Summary):
