@@ -105,11 +105,12 @@ func (d treeDiffer) walkChanges(ctx context.Context, level []Change, visit func(
 func (d treeDiffer) prefetchDirectories(ctx context.Context, changes []Change) error {
 	var trees []object.ID
 	for _, change := range changes {
-		if change.isTree() {
-			trees = append(trees, change.OldID, change.NewID)
+		for _, id := range [...]object.ID{change.OldID, change.NewID} {
+			if change.isTree() && !id.IsZero() && (len(trees) == 0 || id != trees[len(trees)-1]) {
+				trees = append(trees, id)
+			}
 		}
 	}
-	trees = slices.DeleteFunc(trees, object.ID.IsZero)
 	if len(trees) < 2 {
 		return nil
 	}

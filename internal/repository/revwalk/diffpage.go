@@ -44,6 +44,8 @@ type diffPage struct {
 	changes        []Change
 	directoryCount int
 	frontierSize   int
+	// spareFrontier is memory for the next level.
+	spareFrontier []Change
 	// The current pass covers the paths from minPath on and, unless it is empty, before firstOmittedPath.
 	minPath, firstOmittedPath string
 }
@@ -54,6 +56,7 @@ func (p *diffPage) expandFrontier(ctx context.Context, frontier []Change, count 
 	if err := p.prefetchDirectories(ctx, frontier); err != nil {
 		return nil, err
 	}
+	next, p.spareFrontier = p.spareFrontier[:0], frontier
 	remainingWeight, isFull := p.frontierSize, false
 	addChange := func(change Change) {
 		switch {
