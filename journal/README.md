@@ -60,6 +60,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [fetch-deltas](fetch-deltas.md) | Try deltas against the client's version of a path | git.git at depth 50: 5.2 to 1.2 times git's bytes |
 | [client-objects](client-objects.md) | Compare only the changed paths; use only near bitmaps | A one-commit fetch no longer grows with the history or the tree |
 | [path-index](path-index.md) | An inverted index of changed paths in each compacted pack | One file of golang/go, cold: 19 to 1.4 s |
+| [checkouts](checkouts.md) | Cache the closure of each subtree | A blobless checkout of 500,000 files: 845 to 40 ms of CPU |
 | [fetch-encoding](fetch-encoding.md) | Cheaper encoding of objects whose base is not sent | Repeated depth-50 clone of curl: 10.2 to 6.1 ms of CPU |
 | [forward-deltas](forward-deltas.md) | Store old-to-new deltas at repack time | django, 1,000 commits behind: 492 to 33 ms of CPU |
 | [clone-results](clone-results.md) | Identical clones share a plan | A repeated clone only copies bytes |

@@ -21,6 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
@@ -78,6 +79,7 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 	for seed := range uint64(8) {
 		f := newDeferringFixture(seed)
 		f.AddRandomPacks()
+		checkCheckoutSet(f)
 		checkRepository(f)
 		checkPathIndex(newDeferringFixture(seed))
 	}
@@ -86,6 +88,13 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 		_, wasDeferred := deferred.sites.Load(site)
 		assert.True(t, wasDeferred, "no check repeated the batch at %s", site)
 	}
+}
+
+func checkCheckoutSet(f *odbtest.Fixture) {
+	tree := f.GetTree(f.Commits[len(f.Commits)-1])
+	set, err := reach.NewCheckoutSet(f.Context, f.OpenColdSnapshot(), tree, false)
+	require.NoError(f.T, err)
+	require.Len(f.T, f.ListReachable([]object.ID{tree}), set.Len())
 }
 
 // checkPathIndex requires the same answers with and without forced deferrals.

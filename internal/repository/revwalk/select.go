@@ -118,6 +118,13 @@ func (w *Walker) findContent(ctx context.Context, query *Query, history *missing
 		}
 		return objects, objects.Add(ctx, append(ids, getCommitIDs(history.commits)...)...)
 	}
+	if commits := history.commits; len(commits) == 1 && len(history.clientCommits)+len(query.Wants.Trees)+len(query.Wants.Blobs) == 0 {
+		objects, err := reach.NewCheckoutSet(ctx, w.objects, commits[0].Tree, query.Filter.omitsType(object.TypeBlob))
+		if err != nil {
+			return nil, err
+		}
+		return objects, objects.Add(ctx, commits[0].ID)
+	}
 	// A commit without its parents needs its whole tree; the others need only what they change.
 	var shallow, others []*Commit
 	for _, commit := range history.commits {

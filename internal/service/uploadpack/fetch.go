@@ -33,7 +33,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	}
 	// The repository of a stateful session may have been deleted, renamed or purged since the advertisement.
 	needsFreshState = needsFreshState || !s.isStateless
-	opened, err := openSource(ctx, s.repo, request.format, s.request.AuthorizedSince, needsFreshState)
+	opened, err := openSource(ctx, s.repo, request, s.request.AuthorizedSince, needsFreshState)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if request.includesTags {
 		s.repo.Log.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
 	}
-	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) {
+	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) && !opened.usesLayers() {
 		opened.objects.ReadAhead(ctx, head)
 	}
 	if needsFreshState {
@@ -55,6 +55,9 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	}
 	if err := fetch.resolveWants(ctx); err != nil {
 		return nil, err
+	}
+	if opened.prefersHead && request.limit.Depth != 1 && len(fetch.query.Wants.Commits) > 0 {
+		opened.preferHistory(ctx)
 	}
 	return fetch, fetch.resolveShallow(ctx)
 }

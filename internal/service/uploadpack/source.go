@@ -38,22 +38,25 @@ type source struct {
 	state   *repostate.State
 	objects *odb.Snapshot
 	walker  *revwalk.Walker
+	// prefersHead makes objects search the snapshot of the default branch first.
+	prefersHead bool
 	// isExistenceChecked means that the repository had its name during the request. A later rename does not end the fetch.
 	isExistenceChecked bool
 }
 
 // openSource starts on recent state. If the caller will refresh the source anyway,
 // it starts on cached state of any age, whose packs then load during the sync.
-func openSource(ctx context.Context, repo *repository.Repository, format object.Format, authorizedSince time.Time, willRefresh bool) (*source, error) {
-	s := &source{repo: repo, format: format, cursor: repo.Log.NewCursor()}
+func openSource(ctx context.Context, repo *repository.Repository, request *fetchRequest, authorizedSince time.Time, willRefresh bool) (*source, error) {
+	s := &source{repo: repo, format: request.format, cursor: repo.Log.NewCursor()}
 	s.cursor.AuthorizedSince = authorizedSince
 	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
 		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
 			return nil, err
 		}
 	}
+	s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
 	s.setState(ctx, s.cursor.State)
-	if s.state.Format != format {
+	if s.state.Format != s.format {
 		return s, s.refreshState(ctx)
 	}
 	return s, nil
@@ -61,10 +64,24 @@ func openSource(ctx context.Context, repo *repository.Repository, format object.
 
 func (s *source) setState(ctx context.Context, state *repostate.State) {
 	s.state = state
-	s.objects = s.repo.OpenObjects(state)
+	if s.prefersHead {
+		s.objects = s.repo.OpenHeadObjects(state)
+	} else {
+		s.objects = s.repo.OpenObjects(state)
+	}
 	s.repo.AwaitTip(ctx, state)
 	s.objects.ReadAheadCommit(ctx, state.GetHeadID())
 	s.walker = revwalk.NewWalker(s.objects)
+}
+
+func (s *source) usesLayers() bool { return s.objects.GetReader().Packs.HasLayers() }
+
+// preferHistory makes the source search the packs with commit graphs and bitmaps first.
+func (s *source) preferHistory(ctx context.Context) {
+	if s.prefersHead = false; s.usesLayers() {
+		s.setState(ctx, s.state)
+		s.objects.ReadAhead(ctx, s.state.GetHeadID())
+	}
 }
 
 // refreshState moves to fresh state, and fails unless that has the client's format.

@@ -23,7 +23,10 @@ func (s *Set) TryAddHistory(ctx context.Context, commits []object.ID, maxObjectC
 	history := s.Clone()
 	walk := history.newWalk(nil)
 	err = walk.walkLevels(ctx, objectList{locations: locations}, func(access *blockcache.Access, at packlist.Location) error {
-		if isFound, err := walk.addBitmap(access, at); isFound || err != nil {
+		oldCount := len(walk.leaves.locations)
+		if isFound, err := walk.addBitmap(access, at); len(walk.leaves.locations)-oldCount > maxObjectCount {
+			return errNoNearBitmap // Each member would be searched in the packs before its own.
+		} else if isFound || err != nil {
 			return err
 		}
 		if err := walk.visitCommit(access, at, &walk.next); err != nil {
