@@ -111,7 +111,9 @@ func (s *State) applyDecision(decision Decision) {
 	s.Sequence++
 	change, _ := decision.Operation.getChange()
 	contents := s.getContentRange(decision.Operation)
-	defer s.recordHeadChange(decision.Operation, s.GetHeadID())
+	if !s.isPushToOtherRefs(decision.Operation) {
+		defer s.recordHeadChange(decision.Operation, s.GetHeadID())
+	}
 	change.apply(s, decision.Operation)
 	if pack := decision.Operation.Pack; pack != nil {
 		if decision.Operation.Push == nil {
@@ -120,6 +122,12 @@ func (s *State) applyDecision(decision Decision) {
 		}
 		s.addPack(pack, s.Sequence).Contents = contents
 	}
+}
+
+// isPushToOtherRefs reports whether operation leaves an existing default branch unchanged, without a lookup of that ref.
+func (s *State) isPushToOtherRefs(operation *Operation) bool {
+	push := operation.Push
+	return push != nil && push.Configure == nil && s.Exists() && !slices.ContainsFunc(push.Updates, func(update RefUpdate) bool { return update.Name == s.Head })
 }
 
 // Proposal is an operation that waits for a decision.
