@@ -87,7 +87,8 @@ func (h *hedger) recordLatency(latency time.Duration) {
 func (h *hedger) getDelay() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.delay
+	// Most hedges are futile when a slow store or machine uses up the budget, so its second half is for ever slower requests.
+	return h.delay * (maxHedgeTokens / 2) / time.Duration(min(max(h.tokens, 2*hedgeCost), maxHedgeTokens/2))
 }
 
 func (h *hedger) spendTokens() bool {

@@ -166,6 +166,21 @@ func TestListingsThatAreAlwaysSlowerThanReadsAreNotHedged(t *testing.T) {
 	})
 }
 
+func TestHedgeDelayGrowsOnceHalfOfTheBudgetIsSpent(t *testing.T) {
+	for spentCount, isLonger := range map[int]bool{8: false, 10: true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newHedgeFixture(t)
+			var duration time.Duration
+			for range spentCount + 1 {
+				store.script = []attempt{{latency: time.Minute}}
+				duration, _ = measureGet(t.Context(), store)
+			}
+			assert.Equal(t, spentCount+1, store.hedgeCount)
+			assert.Equal(t, isLonger, duration > usualLatency*5/4+usualLatency)
+		})
+	}
+}
+
 func TestHedgesStayInsideTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 500

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/growstack"
 )
 
 // transfer is the body of a large read, which only one of its attempts receives.
@@ -59,6 +61,7 @@ func (c *hedgedCall) runAttempts(ctx context.Context, hedgeCount int) {
 	timer := time.AfterFunc(c.hedger.getDelay(), func() {
 		defer close(hedgesDone)
 		if hedgeCount > 0 && !c.transfer.isClaimed() && !c.hasFinalOrThrottledResult() && c.hedger.spendTokens() {
+			growstack.Grow()
 			c.runAttempts(context.WithValue(ctx, hedgedKey{}, true), hedgeCount-1)
 		}
 	})
