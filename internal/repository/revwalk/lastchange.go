@@ -14,13 +14,17 @@ type ChangeFinder struct {
 
 // NewChangeFinder returns the ChangeFinder of filter.Path.
 func (w *Walker) NewChangeFinder(filter PathFilter) *ChangeFinder {
-	return &ChangeFinder{w, &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}}}
+	return &ChangeFinder{w, w.newHistorySimplifier(filter)}
 }
 
 // FindLastChange returns the first commit of "git log ID -- PATH". The path must exist in id.
 func (f *ChangeFinder) FindLastChange(ctx context.Context, id object.ID) (*Commit, error) {
 	for commit := f.walker.graph.getOrAddNode(id); ; {
-		if err := f.walker.graph.readNode(ctx, commit); err != nil {
+		err := f.walker.graph.readNode(ctx, commit)
+		if err == nil {
+			commit, err = f.simplifier.skipHiddenCommits(ctx, commit)
+		}
+		if err != nil {
 			return nil, err
 		}
 		parents, isHidden, err := f.simplifier.selectParents(ctx, f.walker, commit)

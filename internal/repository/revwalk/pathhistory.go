@@ -26,8 +26,11 @@ type PathFilter struct {
 // ListPathHistory is ListHistory with the simplification of "git log -- PATH": a commit in which the path equals
 // that of a parent is not listed, and the walk follows only that parent. A short page need not be the last.
 func (w *Walker) ListPathHistory(ctx context.Context, start HistoryPosition, filter PathFilter, count int) ([]object.ID, HistoryPosition, error) {
-	simplifier := &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}, index: indexedHistory{graph: &w.graph, path: filter.Path}}
-	return w.listPage(ctx, start, simplifier, count, pathScanCount)
+	return w.listPage(ctx, start, w.newHistorySimplifier(filter), count, pathScanCount)
+}
+
+func (w *Walker) newHistorySimplifier(filter PathFilter) *historySimplifier {
+	return &historySimplifier{PathFilter: filter, equalParents: map[*Commit]int{}, index: indexedHistory{graph: &w.graph, path: filter.Path}}
 }
 
 // historySimplifier applies a PathFilter. The zero value keeps every commit and parent.
