@@ -3,6 +3,7 @@ package maintenance_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ type stoppedPush struct {
 func stopPushAfterUpload(c *cluster, commit maintenancetest.Commit) *stoppedPush {
 	push := &stoppedPush{pusher: c.startInstance()}
 	push.pause = push.pusher.PauseBefore(func(request objstore.Request) bool {
-		if request.Kind == objstore.KindPut {
+		if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) {
 			push.uploadKey = request.Key
 		}
 		return request.Kind == objstore.KindCreate

@@ -69,8 +69,10 @@ func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
 	}
 }
 
+func hasLargeCheckpoint(state *repostate.State) bool { return len(state.Packs) >= minBusyPackCount }
+
 func isCheckpointDue(state *repostate.State) bool {
-	if len(state.Packs) >= minBusyPackCount {
+	if hasLargeCheckpoint(state) {
 		return state.Slot%busyCheckpointInterval == 0
 	}
 	return state.Slot%checkpointInterval == 0
@@ -120,7 +122,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		return err
 	}
 	newest := listing.findNewestCheckpoint()
-	needsLatest := reason != reasonTail && (!listing.isLatestCurrent || newest.Slot < state.Slot)
+	needsLatest := (reason != reasonTail || c.isLatestDue(state)) && (!listing.isLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
 	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.tableSlots) == 0)
 	if newest.Slot < state.Slot || needsTable {
@@ -144,6 +146,12 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		return c.writeLatest(ctx, state)
 	}
 	return nil
+}
+
+// isLatestDue keeps the latest checkpoint within the tail, unless that needs a new ref table.
+func (c *checkpointer) isLatestDue(state *repostate.State) bool {
+	current, _ := c.reader.watchPosition()
+	return state.Slot%busyCheckpointInterval == 0 && current.expectsTail() && !c.needsDetachedRefs(state)
 }
 
 func (c *checkpointer) needsDetachedRefs(state *repostate.State) bool {

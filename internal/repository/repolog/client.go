@@ -63,6 +63,8 @@ type Client struct {
 	latency               latencyMeter
 	// interruptionCount only rises. See countInterruptions.
 	interruptionCount atomic.Uint64
+	// hasDigestETags is true once a listed ETag was the MD5 digest of a slot.
+	hasDigestETags atomic.Bool
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
 	// verificationBytes enforces maxVerificationBytes.

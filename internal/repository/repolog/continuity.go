@@ -310,6 +310,9 @@ func (r *Reader) confirmKnownSlot(ctx context.Context, state *repostate.State, l
 	if listing.head < state.Slot || hasOtherETag {
 		return r.confirmSlot(ctx, getAppliedSlot(state))
 	}
+	if listing.head > state.Slot+MaxDetachedSlotCount { // The writers of the later slots have checked them.
+		return nil
+	}
 	current, _ := r.watchPosition()
 	for _, predecessor := range current.evidence[1:] {
 		if predecessor != nil && predecessor.slot < state.Slot && !predecessor.isFromCheckpoint && !listing.slots[predecessor.slot].HasContent(r.frames.getFrame(predecessor.slot)) {

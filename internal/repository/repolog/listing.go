@@ -18,8 +18,6 @@ import (
 const (
 	// logPageSize holds the usual few checkpoints and ref tables, the latest one and the newest slot.
 	logPageSize = 12
-	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
-	maxListingCount = 4
 	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Reader.
 	minSkippedSlotCount = 3
 	// longTailLength is the number of slots after the last checkpoint at which a reader writes one.
@@ -32,9 +30,8 @@ type logListing struct {
 	// the latter and it were written again, the checkpoint would hide the new content.
 	head      uint64
 	hasLatest bool
-	// isComplete is false if the listing may omit slots, and so does not prove that none follows head. It is then
-	// empty, or contradicts itself. A file-backed store omits the files that it fails to open.
-	isComplete bool
+	// isContiguous reports that the listing has every slot from oldestSlot through head, and isEmpty that it has no key.
+	isContiguous, isEmpty bool
 	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
 	isLatestCurrent bool
 	// newestSlot describes the newest listed slot.
@@ -86,8 +83,15 @@ func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing l
 	if !isTruncated {
 		listing.oldestSlot = 1
 	}
-	listing.isComplete = len(listing.slots) > 0 && listing.oldestSlot+uint64(len(listing.slots)) == listing.head+1
+	listing.isEmpty = len(objects) == 0
+	listing.isContiguous = len(listing.slots) > 0 && listing.oldestSlot+uint64(len(listing.slots)) == listing.head+1
 	return listing
+}
+
+// provesHead reports whether no slot followed head when the listing was sent. A store
+// that may lose writes may be file-backed, and then omits the directories that it fails to open.
+func (g logListing) provesHead(profile objstore.Profile) bool {
+	return !profile.MayOmitKeys && (g.isContiguous || g.isEmpty && !profile.MayLoseWrites)
 }
 
 // chooseCheckpoints returns the checkpoints, oldest first, that lead from
@@ -114,106 +118,6 @@ func (g logListing) findNewestCheckpoint() (newest keys.Checkpoint) {
 		newest = usable[len(usable)-1]
 	}
 	return newest
-}
-
-// catchUpByListing lists the log, then reads checkpoints and tail at once: two
-// round trips. A cold Reader needs only the first if the latest checkpoint is at the head.
-func (r *Reader) catchUpByListing(ctx context.Context) error {
-	known, _ := r.watchPosition()
-	awaitConfirmation := r.startRollbackCheck(known)
-	early := newEarlyReads(r, known)
-	var latestRead <-chan *repostate.Checkpoint
-	if known.state.Slot == 0 {
-		latestRead = r.startLatestRead(early.handleCopy)
-	}
-	tailRead := r.startTailRead(known, early.handleCopy)
-	awaitProbe := r.startHeadProbe(known)
-	for listingCount := 1; ; listingCount++ {
-		sentAt := time.Now()
-		listing, err := r.listLog(ctx)
-		if err != nil {
-			return err
-		}
-		r.suspectAfterSlowRequest(known.state, sentAt)
-		if err := cmp.Or(awaitConfirmation(listing), r.confirmSuspectSlots(ctx)); err != nil {
-			return err
-		}
-		if err := r.confirmKnownSlot(ctx, known.state, listing); err != nil {
-			return err
-		}
-		if listingCount == maxListingCount {
-			listing.checkpoints = nil
-		}
-		early.handleListing(listing)
-		provesHead := listing.isComplete && listing.head >= known.head && !r.store.GetProfile().MayOmitKeys
-		if latestRead != nil && (listing.hasLatest || !provesHead) {
-			if latest := <-latestRead; latest != nil {
-				r.publishCheckpoint(latest)
-			}
-		}
-		if !provesHead {
-			sentAt = time.Time{}
-		}
-		r.observeHead(listing.head, sentAt)
-		if err := r.awaitTail(ctx, tailRead, listing); err != nil {
-			return err
-		}
-		if err := r.loadListing(ctx, listing); err == nil && !provesHead && !awaitProbe() {
-			return r.probeUntilHead(ctx)
-		} else if !errors.Is(err, errUnusableCheckpoint) {
-			return err
-		}
-	}
-}
-
-// startHeadProbe saves a warm Reader a round trip on a store whose listings never prove the head. The
-// returned function waits, and reports whether the slot after known was absent. It then records that.
-func (r *Reader) startHeadProbe(known position) (awaitProbe func() (isHeadUnchanged bool)) {
-	if known.state.Slot == 0 || !r.store.GetProfile().MayOmitKeys {
-		return func() bool { return false }
-	}
-	result, sentAt := make(chan error, 1), time.Now()
-	r.client.startTask(func(ctx context.Context) {
-		_, err := r.store.Get(ctx, keys.GetSlotKey(r.name, known.head+1), objstore.Range{Length: 1})
-		result <- err
-	})
-	return func() bool {
-		isHeadUnchanged := r.getState().Slot == known.head && errors.Is(<-result, objstore.ErrNotFound)
-		if isHeadUnchanged {
-			r.observeHead(known.head, sentAt)
-		}
-		return isHeadUnchanged
-	}
-}
-
-// probeUntilHead applies the slots after the state until one is absent.
-func (r *Reader) probeUntilHead(ctx context.Context) error {
-	for count := 1; ; count = min(count*widenedProbeCount, maxConcurrentReads) {
-		if reachedHead, err := r.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
-			return err
-		}
-	}
-}
-
-func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
-	tailStart := r.getState().Slot
-	var group errgroup.Group
-	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 && !r.prefersReplay(listing.head) {
-		tailStart = names[len(names)-1].Slot
-		group.Go(func() error { return r.fetchCheckpoints(ctx, names) })
-	}
-	group.Go(func() error { return r.fetchExistingSlots(ctx, tailStart+1, listing.head) })
-	err := group.Wait()
-	if err == nil && listing.head >= tailStart+longTailLength {
-		r.listener.handleLongTail(r.getState())
-	}
-	return err
-}
-
-// prefersReplay reports whether the slots up to head are smaller than a checkpoint. They also name the recent pushes.
-func (r *Reader) prefersReplay(head uint64) bool {
-	state := r.getState()
-	return len(state.Packs) >= minBusyPackCount && head <= state.Slot+busyCheckpointInterval
 }
 
 func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {

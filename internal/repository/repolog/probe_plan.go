@@ -8,8 +8,9 @@ import (
 const (
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
 	busyAge roundTrips = 4
-	// On a busy log that has a tail, a listing replaces the probes from minTailAge on. See journal/log-tail.md.
-	minTailAge roundTrips = 3
+	// From minTailDecisionCount on, a listing and the tail replace the probes already at minTailAge. See journal/log-tail.md.
+	minTailDecisionCount            = 5
+	minTailAge           roundTrips = 3
 	// probeMargin covers the error of a round trip that was measured on few requests.
 	probeMargin = 1.25
 	// Each count includes the slot that is being written, and the absent one that proves the head.
@@ -35,7 +36,7 @@ func (r *Reader) IsBusy() bool {
 // HasBurst reports whether the last sync found several decisions within a few round trips.
 func (r *Reader) HasBurst() bool {
 	current, _ := r.watchPosition()
-	return r.isBusy(current) && current.state.Combining && current.decisionCount >= minOnsetDecisionCount
+	return r.isBusy(current) && current.state.Combining && current.decisionCount >= minBurstDecisionCount
 }
 
 func (r *Reader) isBusy(current position) bool {
@@ -70,7 +71,7 @@ func (r *Reader) planProbes(current position) []int {
 		return slices.Repeat([]int{1 + max(knownCount, current.countDueSlots())}, throttledAttemptCount)
 	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case r.client.getAge(current.freshAt) > maxProbeAge, isBusy && current.expectsTail() && age > minTailAge:
+	case r.client.getAge(current.freshAt) > maxProbeAge, isBusy && current.state.Combining && current.decisionCount >= minTailDecisionCount && age > minTailAge:
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
 		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}

@@ -130,8 +130,10 @@ type position struct {
 	lastDamagedSlot uint64
 	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
 	readAt, pushReadAt time.Time
-	// decisionCount counts the applied decisions, and decays exponentially with the time constant tailRatePeriod.
+	// decisionCount counts the applied decisions, and decays exponentially with the time constant decisionCountPeriod.
 	decisionCount float64
+	// sharedAt is the time of the last applied slot for which isSharedLog was true.
+	sharedAt time.Time
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
 	// refListingAt is when a fetch or API read last asked for the refs.
@@ -256,6 +258,19 @@ func (r *Reader) publishRecord(record *repostate.Record, epoch requestEpoch) {
 	r.applyRecordsAndUnlock()
 }
 
+// publishFrame is publishRecord for the stored bytes of slot.
+func (r *Reader) publishFrame(slot uint64, frame []byte, epoch requestEpoch) error {
+	if r.hasRecord(slot) {
+		return nil
+	}
+	record, err := repostate.DecodeRecord(frame, slot)
+	if err == nil {
+		r.frames.addFrame(slot, frame)
+		r.publishRecord(record, epoch)
+	}
+	return err
+}
+
 // publishCheckpoint skips ahead to the last of checkpoints. If the skipped slots could hold
 // a verdict that an announcement waits for, it instead returns the last such
 // slot, which the caller must read before it tries again.
@@ -297,6 +312,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		delete(r.unapplied, record.Slot)
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
+		}
+		if isSharedLog(previous.Stamp, record) {
+			r.position.sharedAt = record.Time.ToTime()
 		}
 		r.position.decisionCount = r.countDecisions(r.position, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond, received.epoch)

@@ -119,19 +119,17 @@ func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Tim
 	}
 }
 
-// startRollbackCheck confirms the slot of an old position in the background, and returns a function that waits
-// for the outcome, unless its listing already shows that slot's content.
-func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func(logListing) error) {
+// startRollbackCheck confirms the slot of an old position in the background, unless the caller expectsProof by its own
+// requests. The returned function takes whether those have proven the slot, and otherwise waits for that confirmation.
+func (r *Reader) startRollbackCheck(known position, expectsProof bool) (awaitConfirmation func(isProven bool) error) {
 	r.suspectAfterSlowRequest(known.state, known.freshAt)
-	result, interruptionCount := make(chan error, 1), r.client.interruptionCount.Load()
-	r.client.startTask(func(ctx context.Context) { result <- r.confirmSuspectSlots(ctx) })
-	awaitResult, applied := sync.OnceValue(func() error { return <-result }), getAppliedSlot(known.state)
-	return func(listing logListing) error {
-		frame := r.frames.getFrame(applied.slot)
-		if !repostate.HasStamp(frame, applied.slot, applied.stamp) || !listing.newestSlot.HasContent(frame) {
+	interruptionCount := r.client.interruptionCount.Load()
+	awaitResult := startOptionalTask(r.client, !expectsProof, r.confirmSuspectSlots)
+	return func(isProven bool) error {
+		if !isProven {
 			return awaitResult()
 		}
-		r.guard.removeSuspect(suspectSlot{applied, interruptionCount})
+		r.guard.removeSuspect(suspectSlot{getAppliedSlot(known.state), interruptionCount})
 		return r.guard.getError()
 	}
 }

@@ -123,15 +123,18 @@ func TestRollbackIsDetectedByAProbeThatSpansTheOutage(t *testing.T) {
 func TestRollbackIsDetectedAfterATailReadThatSpansTheOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 3)
-		warm, _ := openRecordedLog(t, memory)
+		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Key == keys.GetTailKey(testRepository) {
+				time.Sleep(5 * time.Second)
+				replaceThirdSlot(t, memory)
+			}
+			return send(ctx)
+		}))
 		syncLog(t, warm)
-		warm.ExpectPush()
-		known, _ := warm.watchPosition()
-		early := newEarlyReads(warm.Reader, known)
-		time.Sleep(5 * time.Second)
-		replaceThirdSlot(t, memory)
-		early.handleCopy(3) // The listing of the same sync has failed.
 		time.Sleep(time.Second)
+		warm.ExpectPush()
+		syncLog(t, warm)
+		time.Sleep(10 * time.Second)
 		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
 	})

@@ -153,6 +153,9 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 			round.err = r.catchUp(ctx)
 		}
 	}
+	if errors.Is(round.err, repostate.ErrDamaged) && syncByListing(ctx, r, true) == nil { // A push may have read that slot from the tail.
+		round.err = nil
+	}
 	if round.err == nil {
 		round.err = r.applyBlockedRecords(ctx)
 	}
@@ -178,7 +181,7 @@ func (r *Reader) catchUp(ctx context.Context) error {
 		current, _ := r.watchPosition()
 		plan := r.planProbes(current)
 		if attempt >= len(plan) {
-			return r.catchUpByListing(ctx)
+			return syncByListing(ctx, r, false)
 		}
 		awaitConfirmation := r.startLastSlotCheck(current)
 		r.renewEvidence(r.getMaxReaderEvidenceAge(current))

@@ -3,24 +3,23 @@ package repolog
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// The tail is a copy of the last slots under a fixed key, so that a Reader that is far behind gets
-// them in one request beside its listing. A busy combiner stores it while it creates the newest of those slots,
-// so that slot may go to another writer. A Reader uses a tail only up to a slot that it has
-// compared with the log: its writer had applied the slots before that one. See journal/log-tail.md.
+// The tail is a copy of the last slots under a fixed key. A writer stores it while it creates the newest of
+// those slots, so that slot may go to another writer. A Reader uses a tail only up to a slot that it has
+// compared with the log. The hash chain then proves the slots before that one. See journal/log-tail.md.
 
 const (
 	// tailSignature is the magic number and the version.
 	tailSignature    = "PLTL\x01"
 	maxTailSize      = 256 << 10
-	maxTailSlotCount = 128
+	maxTailSlotCount = 256
 )
 
 // logTail holds the stored bytes of consecutive slots.
@@ -28,13 +27,15 @@ type logTail struct {
 	lastSlot uint64
 	// frames is ordered newest first, so that the start of an encoded tail is a tail too.
 	frames [][]byte
+	// records caches the results of decodeRecord.
+	records map[uint64]*repostate.Record
 }
 
 func appendTailHeader(data []byte, name reponame.Name) []byte {
 	return append(append(append(data, tailSignature...), name...), 0)
 }
 
-func (t logTail) encode(name reponame.Name) []byte {
+func (t *logTail) encode(name reponame.Name) []byte {
 	parts := [][]byte{binary.AppendUvarint(appendTailHeader(nil, name), t.lastSlot)}
 	for _, frame := range t.frames {
 		parts = append(parts, binary.AppendUvarint(nil, uint64(len(frame))), frame)
@@ -59,20 +60,60 @@ func decodeTail(data []byte, name reponame.Name) (tail logTail) {
 	return tail
 }
 
-func (t logTail) getFirstSlot() uint64 { return t.lastSlot + 1 - uint64(len(t.frames)) }
+func (t *logTail) getFirstSlot() uint64 { return t.lastSlot + 1 - uint64(len(t.frames)) }
 
 // getFrame returns nil unless t holds slot.
-func (t logTail) getFrame(slot uint64) []byte {
+func (t *logTail) getFrame(slot uint64) []byte {
 	if slot < t.getFirstSlot() || slot > t.lastSlot {
 		return nil
 	}
 	return t.frames[t.lastSlot-slot]
 }
 
+// findListedSlot returns the newest slot of t whose content listing shows, or 0.
+func (t *logTail) findListedSlot(listing logListing) uint64 {
+	lastSlot := min(t.lastSlot, listing.head)
+	for _, slot := range []uint64{lastSlot, lastSlot - 1} { // The last one may be a proposal that lost.
+		if frame := t.getFrame(slot); frame != nil && listing.slots[slot].HasContent(frame) {
+			return slot
+		}
+	}
+	return 0
+}
+
+// decodeRecord returns nil if the frame of slot is damaged. It is not safe for concurrent use.
+func (t *logTail) decodeRecord(slot uint64) *repostate.Record {
+	if t.records == nil {
+		t.records = map[uint64]*repostate.Record{}
+	}
+	if t.records[slot] == nil {
+		if record, err := repostate.DecodeRecord(t.getFrame(slot), slot); err == nil {
+			t.records[slot] = record
+		}
+	}
+	return t.records[slot]
+}
+
+// decodeChain returns, oldest first, the record of provenSlot and those from firstSlot on that its hash chain covers.
+func (t *logTail) decodeChain(firstSlot, provenSlot uint64) (records []*repostate.Record) {
+	var successor *repostate.Record
+	for slot := provenSlot; slot >= max(firstSlot, t.getFirstSlot()); slot-- {
+		record := t.decodeRecord(slot)
+		if record == nil || successor != nil && successor.PredecessorHash != record.GetPosition().Hash {
+			break
+		}
+		records, successor = append(records, record), record
+	}
+	slices.Reverse(records)
+	return records
+}
+
 // frameCache holds the stored bytes of the newest slots that a Reader has seen in the log. It is safe for concurrent use.
 type frameCache struct {
 	mutex  sync.Mutex
 	frames map[uint64][]byte
+	// slots holds the keys of frames in ascending order.
+	slots []uint64
 	// verifiedAt holds, for each of frames, when it was added or last compared with the store.
 	verifiedAt map[uint64]time.Time
 	byteCount  int
@@ -86,8 +127,12 @@ func (c *frameCache) addFrame(slot uint64, frame []byte) {
 	}
 	c.byteCount += len(frame) - len(c.frames[slot])
 	c.frames[slot], c.verifiedAt[slot] = frame, time.Now()
+	if index, isCached := slices.BinarySearch(c.slots, slot); !isCached {
+		c.slots = slices.Insert(c.slots, index, slot)
+	}
 	for c.byteCount > maxTailSize || len(c.frames) > maxTailSlotCount {
-		oldest := slices.Min(slices.Collect(maps.Keys(c.frames)))
+		oldest := c.slots[0]
+		c.slots = c.slots[1:]
 		c.byteCount -= len(c.frames[oldest])
 		delete(c.frames, oldest)
 		delete(c.verifiedAt, oldest)
@@ -122,4 +167,15 @@ func (c *frameCache) listFramesBefore(slot uint64) (frames [][]byte) {
 		frames = append(frames, c.frames[slot-1])
 	}
 	return frames
+}
+
+// getMeanSize returns the mean size of the cached frames among the checkpointInterval slots up to lastSlot, or 0.
+func (c *frameCache) getMeanSize(lastSlot uint64) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	frameCount, byteCount := 0, 0
+	for slot := lastSlot; c.frames[slot] != nil && frameCount < checkpointInterval; slot-- {
+		frameCount, byteCount = frameCount+1, byteCount+len(c.frames[slot])
+	}
+	return byteCount / max(frameCount, 1)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -51,11 +52,12 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 		"with a proposal that is not in the log yet": {roundTripCount: 1, editTail: func(tail *logTail) {
 			tail.lastSlot, tail.frames = tailHead+1, slices.Insert(tail.frames, 0, encodeEmptySlot(tailHead+1))
 		}},
-		"behind the head":           {roundTripCount: 2, editTail: func(tail *logTail) { tail.lastSlot, tail.frames = tailHead-2, tail.frames[2:] }},
-		"without ETags":             {editTail: keepTail, hidesETags: true, roundTripCount: 2},
-		"too short":                 {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames = tail.frames[:2] }},
-		"with a damaged frame":      {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[1] = tail.frames[1][1:] }},
-		"with a proposal that lost": {roundTripCount: 3, editTail: func(tail *logTail) { tail.frames[0] = encodeEmptySlot(tailHead) }},
+		"behind the head":                 {roundTripCount: 2, editTail: func(tail *logTail) { tail.lastSlot, tail.frames = tailHead-2, tail.frames[2:] }},
+		"without ETags":                   {editTail: keepTail, hidesETags: true, roundTripCount: 2},
+		"too short":                       {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames = tail.frames[:2] }},
+		"with a damaged frame":            {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[1] = tail.frames[1][1:] }},
+		"with a frame of another history": {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[2] = encodeEmptySlot(tailHead - 2) }},
+		"with a proposal that lost":       {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[0] = encodeEmptySlot(tailHead) }},
 		"from before a rollback": {roundTripCount: 3, editTail: func(tail *logTail) {
 			for index := range tail.frames {
 				tail.frames[index] = encodeEmptySlot(tailHead - uint64(index))
@@ -96,35 +98,116 @@ func TestEveryPrefixOfATailIsATail(t *testing.T) {
 	assert.Empty(t, decodeTail(encoded, "acme/we").frames)
 }
 
-func TestOnlyABusyCombinerWritesTails(t *testing.T) {
+func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
+	const previousWriterID, otherWriterID = 1, 2
+	onsetPause := time.Duration(minOnsetPause) * testLatency
 	for name, test := range map[string]struct {
-		isCombining, isRefused       bool
-		decisionCount, expectedCount int
-		writerID                     uint64
+		stamp                   repostate.Stamp
+		pause                   time.Duration
+		profile                 objstore.Profile
+		besideCount, totalCount int
 	}{
-		"busy":                        {isCombining: true, decisionCount: minTailDecisionCount, expectedCount: 10},
-		"moderate rate":               {isCombining: true, decisionCount: 1},
-		"direct writes":               {decisionCount: minTailDecisionCount},
-		"after another writer's slot": {isCombining: true, decisionCount: minTailDecisionCount, writerID: 1},
-		"the store fails":             {isCombining: true, isRefused: true, decisionCount: minTailDecisionCount, expectedCount: 1},
+		"a single writer":                    {stamp: repostate.Stamp{WriterID: previousWriterID}},
+		"a combiner":                         {stamp: repostate.Stamp{WriterID: previousWriterID, Combining: true}, besideCount: 1, totalCount: 1},
+		"another writer":                     {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause - testLatency, besideCount: 1, totalCount: 1},
+		"a takeover":                         {stamp: repostate.Stamp{WriterID: otherWriterID, IsTakeover: true}, totalCount: 1},
+		"a possible onset":                   {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause, totalCount: 1},
+		"within the sharing period":          {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: sharingPeriod - time.Second, totalCount: 1},
+		"after the sharing period":           {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: sharingPeriod},
+		"within the write interval of a key": {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: 900 * time.Millisecond, profile: objstore.R2Profile},
+		"after the write interval of a key":  {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: time.Second, profile: objstore.R2Profile, besideCount: 1, totalCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				log, recorder := openRecordedLog(t, objstore.Intercept(objstore.NewMemory(),
-					func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-						if test.isRefused {
-							return objstore.Response{}, objstore.ErrThrottled
-						}
-						return send(ctx)
-					}))
-				for slot := range uint64(10) {
-					record := &repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: test.isCombining, Time: repostate.NewTimestamp(time.Now())}, Decisions: make([]repostate.Decision, test.decisionCount)}
-					record.WriterID = test.writerID
-					log.tail.publishProposal(record, []byte("frame"))
-					time.Sleep(2 * testLatency)
-				}
-				assert.Equal(t, test.expectedCount, recorder.GetStats().Counts[objstore.KindPut])
+				log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), test.profile))
+				log.publishRecord(&repostate.Record{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
+				time.Sleep(test.pause)
+				record := &repostate.Record{Slot: 2, Stamp: test.stamp, PredecessorHash: log.getState().Hash}
+				record.Decisions = repostate.DecisionList{{Operation: &repostate.Operation{Push: &repostate.Push{}}}}
+				record.Time = repostate.NewTimestamp(time.Now())
+				log.tail.publishProposal(record, record.Seal())
+				time.Sleep(2 * testLatency)
+				assert.Equal(t, test.besideCount, recorder.GetStats().Counts[objstore.KindPut])
+				log.publishRecord(record, 0)
+				time.Sleep(2 * testLatency)
+				assert.Equal(t, test.totalCount, recorder.GetStats().Counts[objstore.KindPut])
 			})
+		})
+	}
+}
+
+func TestFailedWriteOfTheTailPausesTheWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, recorder := openRecordedLog(t, objstore.Intercept(objstore.NewMemory(), func(context.Context, objstore.Request, objstore.Sender) (objstore.Response, error) {
+			return objstore.Response{}, objstore.ErrThrottled
+		}))
+		for slot := range uint64(10) {
+			log.tail.publishProposal(&repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: true}}, []byte("frame"))
+			time.Sleep(2 * testLatency)
+		}
+		assert.Equal(t, 1, recorder.GetStats().Counts[objstore.KindPut])
+	})
+}
+
+// sharedHistory is a log that two instances write in turn.
+type sharedHistory struct {
+	store   objstore.Store
+	writers []*Log
+	head    int
+}
+
+func newSharedHistory(t *testing.T, slotCount int) *sharedHistory {
+	h := &sharedHistory{store: objstore.NewMemory()}
+	for range 2 {
+		writer, _ := openRecordedLog(t, h.store)
+		h.writers = append(h.writers, writer)
+	}
+	h.appendSlots(t, slotCount)
+	return h
+}
+
+func (h *sharedHistory) appendSlots(t *testing.T, slotCount int) {
+	for range slotCount {
+		h.head++
+		createBranches(t, h.writers[h.head%2], h.head, h.head)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestPushOnAReaderOfAnyAgeSyncsInOneRound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		history := newSharedHistory(t, 300) // From here on, checkpoints are deltas.
+		warm, warmRecorder := openRecordedLog(t, history.store)
+		for _, missedCount := range []int{0, 1, 5, 30, maxTailSlotCount, maxTailSlotCount + 30} {
+			history.appendSlots(t, missedCount)
+			cold, coldRecorder := openRecordedLog(t, history.store)
+			warmRecorder.Reset()
+			for log, recorder := range map[*Log]*storetest.Recorder{warm: warmRecorder, cold: coldRecorder} {
+				log.ExpectPush()
+				assert.Equal(t, history.head, syncLog(t, log).Refs.Len())
+				assert.Equal(t, 1, recorder.GetStats().RoundTrips, "%d slots behind", missedCount)
+				assert.LessOrEqual(t, len(recorder.GetStats().Requests), 4, "%d slots behind", missedCount)
+			}
+		}
+	})
+}
+
+func TestFetchReadsADamagedSlotFromTheTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := newSharedHistory(t, 6)
+		require.NoError(t, history.store.Put(t.Context(), keys.GetSlotKey(testRepository, 3), objstore.NewBody([]byte("damaged"))))
+		assert.Equal(t, 6, syncLog(t, openLog(t, history.store, Options{})).Refs.Len())
+	})
+}
+
+func TestPushFindsAnAbsentLogInOneRound(t *testing.T) {
+	for _, profile := range []objstore.Profile{objstore.AWSProfile, objstore.GenericProfile, objstore.MinIOProfile} {
+		synctest.Test(t, func(t *testing.T) {
+			log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), profile))
+			log.ExpectPush()
+			assert.Zero(t, syncLog(t, log).Slot)
+			assert.Equal(t, 1, recorder.GetStats().RoundTrips, profile.Name)
 		})
 	}
 }

@@ -2,25 +2,24 @@ package repolog
 
 import (
 	"context"
-	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
-	// A combiner writes tails from minTailDecisionCount decisions within about tailRatePeriod. At a
-	// lower rate the writes would cost more than the reads that they save.
-	minTailDecisionCount            = 5
-	tailRatePeriod       roundTrips = 4
-	// The first slots of a burst are small, and most of their readers are cold. So for its
-	// first onsetSlotCount slots after onsetPause, a combiner needs only minOnsetDecisionCount.
-	minOnsetDecisionCount = 1.5
-	onsetSlotCount        = 4
-	onsetPause            = 10 * time.Second
+	// A slot has a tail if several instances wrote the log within sharingPeriod. Otherwise few readers
+	// are behind, and the write would cost more than the reads that it saves.
+	sharingPeriod = time.Minute
+	// After a pause of minOnsetPause, a burst may begin, in which many instances propose the same slot.
+	minOnsetPause roundTrips = 48
+	// deferredTailDelay lets the responses to the clients precede a tail that is stored after its slot.
+	deferredTailDelay = 200 * time.Microsecond
 	// A write that takes tailWriteTimeout ends the writes for tailFailurePause: some stores allow one write of a key per second.
 	tailWriteTimeout roundTrips = 16
 	tailFailurePause            = 10 * time.Second
@@ -35,45 +34,53 @@ type tailWriter struct {
 	// proposal is the last proposed record, and proposalFrame its encoding.
 	proposal      *repostate.Record
 	proposalFrame []byte
-	// proposalCount counts the proposals since the last onsetPause.
-	proposalCount int
-	proposedAt    time.Time
-	writeCount    int
-	failedAt      time.Time
+	// isDeferred means that the tail of proposal is stored once that has won its slot.
+	isDeferred bool
+	writeCount int
+	failedAt   time.Time
 }
 
-// countDecisions returns the decisionCount after record, which follows the state of current.
-func (r *Reader) countDecisions(current position, record *repostate.Record) float64 {
-	elapsed := r.client.toRoundTrips(max(record.Time.ToTime().Sub(current.state.Time.ToTime()), 0))
-	return current.decisionCount*math.Exp(-float64(elapsed/tailRatePeriod)) + float64(len(record.Decisions))
+// isSharedLog reports whether record and the stamp of the slot before it show that pushes reach several instances.
+func isSharedLog(previous repostate.Stamp, record *repostate.Record) bool {
+	hasPush := slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return decision.Operation.Push != nil })
+	return record.Combining || hasPush && record.WriterID != previous.WriterID && record.Time.ToTime().Sub(previous.Time.ToTime()) < sharingPeriod
 }
 
-// expectsTail reports whether the writer of the last applied slot has stored a tail beside it.
+// expectsTail reports whether a slot that followed the last sync at once would have a tail.
 func (p *position) expectsTail() bool {
-	return p.state.Combining && p.decisionCount >= minTailDecisionCount
+	quietTime := p.freshAt.Sub(p.writtenAt)
+	return p.state.Combining && quietTime < sharingPeriod || p.state.Time.ToTime().Add(max(quietTime, 0)).Sub(p.sharedAt) < sharingPeriod
 }
 
-// publishProposal starts to store a tail that ends with record, whose encoding is frame, if the log is busy.
+// publishProposal takes a record that is about to be written, and its encoding. If the log is shared, it starts to store the
+// tail, which then takes effect together with the slot. A proposal that may be one of many waits until it has won.
 func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	if len(frame) > maxTailSize {
 		return
 	}
-	current, _ := w.reader.watchPosition()
-	decisionCount := w.reader.countDecisions(current, record)
+	r := w.reader
+	current, _ := r.watchPosition()
+	previous, pause := current.state.Stamp, record.Time.ToTime().Sub(current.state.Time.ToTime())
+	isShared := isSharedLog(previous, record) || record.Time.ToTime().Sub(current.sharedAt) < sharingPeriod
+	needsTail := isShared && max(pause, 0) >= r.store.GetProfile().MinKeyWriteInterval
+	isContested := previous.WriterID != record.WriterID && (record.IsTakeover || r.client.toRoundTrips(pause) >= minOnsetPause)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.proposal, w.proposalFrame = record, frame
-	if time.Since(w.proposedAt) > onsetPause {
-		w.proposalCount = 0
+	w.proposal, w.proposalFrame, w.isDeferred = record, frame, needsTail && isContested
+	if needsTail && !isContested {
+		w.startWriteLocked(0)
 	}
-	w.proposalCount, w.proposedAt = w.proposalCount+1, time.Now()
-	isBusy := decisionCount >= minTailDecisionCount || decisionCount >= minOnsetDecisionCount && w.proposalCount <= onsetSlotCount
-	// Any other proposer probably loses, and would overwrite the winner's tail.
-	wrotePreviousSlot := current.state.WriterID == record.WriterID
-	if record.Combining && isBusy && wrotePreviousSlot && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
+}
+
+// startWriteLocked starts to store a tail that ends with the proposal.
+func (w *tailWriter) startWriteLocked(delay time.Duration) {
+	if w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
 		w.writeCount++
-		tail := logTail{lastSlot: record.Slot, frames: append([][]byte{frame}, w.reader.frames.listFramesBefore(record.Slot)...)}
-		w.reader.client.startTask(func(ctx context.Context) { w.writeTail(ctx, tail) })
+		tail := logTail{lastSlot: w.proposal.Slot, frames: append([][]byte{w.proposalFrame}, w.reader.frames.listFramesBefore(w.proposal.Slot)...)}
+		w.reader.client.startTask(func(ctx context.Context) {
+			ctxtime.Sleep(ctx, delay)
+			w.writeTail(ctx, tail)
+		})
 	}
 }
 
@@ -93,12 +100,15 @@ func (w *tailWriter) writeTail(ctx context.Context, tail logTail) {
 	}
 }
 
-// handleRecord caches the frame of an applied record that this process has written and not read.
+// handleRecord caches the frame of an applied record that this process has written and not read, and stores its deferred tail.
 func (w *tailWriter) handleRecord(record *repostate.Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if record == w.proposal {
 		w.reader.frames.addFrame(record.Slot, w.proposalFrame)
+		if w.isDeferred {
+			w.startWriteLocked(deferredTailDelay)
+		}
 	}
 	if w.proposal != nil && record.Slot >= w.proposal.Slot {
 		w.proposal, w.proposalFrame = nil, nil
