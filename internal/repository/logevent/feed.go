@@ -93,7 +93,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	lastSlot := min(state.Slot, after.Slot+maxSlotsPerPage)
 	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
 	updateCount, textBytes := 0, 0
-	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
+	for record, err := range log.ReadCachedRecords(ctx, firstSlot, lastSlot) {
 		if err != nil {
 			return Page{}, err
 		}

@@ -21,12 +21,12 @@ const maxReadAheadBytes = 8 << 20
 
 // ReadRecord returns the record of slot or its substitute, or objstore.ErrNotFound.
 func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
-	record, _, err := r.readSizedRecord(ctx, slot)
+	record, _, err := r.readSizedRecord(ctx, slot, false)
 	return record, err
 }
 
-func (r *Reader) readSizedRecord(ctx context.Context, slot uint64) (record *repostate.Record, frameSize int, _ error) {
-	frame, err := r.readHistoryFrame(ctx, slot)
+func (r *Reader) readSizedRecord(ctx context.Context, slot uint64, usesCache bool) (record *repostate.Record, frameSize int, _ error) {
+	frame, err := r.readHistoryFrame(ctx, slot, usesCache)
 	if err == nil {
 		record, err = repostate.DecodeRecord(frame, slot)
 	}
@@ -50,13 +50,20 @@ func (r *Reader) wrapSlotError(slot uint64, err error) error {
 // ReadRecords yields the records of firstSlot through lastSlot, which must
 // exist, oldest first. It yields nothing if lastSlot is before firstSlot.
 func (r *Reader) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
-	return r.scanRecords(ctx, firstSlot, lastSlot, false)
+	return r.scanRecords(ctx, firstSlot, lastSlot, scanOptions{})
 }
 
 // ReadRecordsBackward is ReadRecords, newest first.
 func (r *Reader) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
-	return r.scanRecords(ctx, firstSlot, lastSlot, true)
+	return r.scanRecords(ctx, firstSlot, lastSlot, scanOptions{isBackward: true})
 }
+
+// ReadCachedRecords is ReadRecords, but sends no request for the newest slots that a sync has read.
+func (r *Reader) ReadCachedRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+	return r.scanRecords(ctx, firstSlot, lastSlot, scanOptions{usesCache: true})
+}
+
+type scanOptions struct{ isBackward, usesCache bool }
 
 // classifyScanError is reportGap, but fails the Reader if the store has lost its last slot: the log is then shorter, not damaged.
 func (r *Reader) classifyScanError(ctx context.Context, err error) error {
@@ -69,7 +76,7 @@ func (r *Reader) classifyScanError(ctx context.Context, err error) error {
 
 // scanRecords doubles its read-ahead from one record to the next, so that a
 // scan that stops early wastes few requests.
-func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBackward bool) iter.Seq2[*repostate.Record, error] {
+func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, options scanOptions) iter.Seq2[*repostate.Record, error] {
 	type result struct {
 		record    *repostate.Record
 		frameSize int
@@ -84,12 +91,12 @@ func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, is
 		for readAhead := checkpointInterval; ; {
 			for ; len(reads) < readAhead && firstSlot+startedCount <= lastSlot; startedCount++ {
 				slot, read := firstSlot+startedCount, make(chan result, 1)
-				if isBackward {
+				if options.isBackward {
 					slot = lastSlot - startedCount
 				}
 				reads = append(reads, read)
 				go func() {
-					record, frameSize, err := r.readSizedRecord(ctx, slot)
+					record, frameSize, err := r.readSizedRecord(ctx, slot, options.usesCache)
 					read <- result{record, frameSize, err}
 				}()
 			}

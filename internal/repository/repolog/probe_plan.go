@@ -8,9 +8,10 @@ import (
 const (
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
 	busyAge roundTrips = 4
-	// From minTailDecisionCount on, a listing and the tail replace the probes already at minTailAge. See journal/log-tail.md.
-	minTailDecisionCount            = 5
-	minTailAge           roundTrips = 3
+	// A listing and the tail replace the probes from minTailAge on, where both cost about the same. From
+	// minTailDecisionCount on, the slots are large, and minBurstTailAge applies. See journal/log-tail.md.
+	minTailAge, minBurstTailAge roundTrips = 6, 3
+	minTailDecisionCount                   = 5
 	// probeMargin covers the error of a round trip that was measured on few requests.
 	probeMargin = 1.25
 	// Each count includes the slot that is being written, and the absent one that proves the head.
@@ -71,7 +72,7 @@ func (r *Reader) planProbes(current position) []int {
 		return slices.Repeat([]int{1 + max(knownCount, current.countDueSlots())}, throttledAttemptCount)
 	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case r.client.getAge(current.freshAt) > maxProbeAge, isBusy && current.state.Combining && current.decisionCount >= minTailDecisionCount && age > minTailAge:
+	case r.client.getAge(current.freshAt) > maxProbeAge, r.prefersTail(current, age):
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
 		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}
@@ -87,4 +88,19 @@ func (r *Reader) planProbes(current position) []int {
 // getHeadAge returns the time in which slots may have followed the head.
 func (r *Reader) getHeadAge(current position) roundTrips {
 	return min(r.client.getAge(current.freshAt), r.client.getAge(current.writtenAt))
+}
+
+// prefersTail reports whether a listing and the tail should replace the probes for a head of that age.
+// After throttling they always do, because they use one request of the log's rate.
+func (r *Reader) prefersTail(current position, age roundTrips) bool {
+	switch {
+	case !current.expectsTail():
+		return false
+	case r.isBusy(current) && r.wasThrottledWithin(unhedgedPeriod):
+		return true
+	case r.isBusy(current) && current.state.Combining && current.decisionCount >= minTailDecisionCount:
+		return age > minBurstTailAge
+	default:
+		return age > minTailAge && (r.isBusy(current) || r.isUrgent(current))
+	}
 }

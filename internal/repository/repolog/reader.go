@@ -17,6 +17,7 @@ import (
 
 // Reader follows the log of one repository, and caches the state after the last slot that it has read.
 type Reader struct {
+	*poller
 	client *Client
 	name   reponame.Name
 	// store is the client's store behind guard.
@@ -105,6 +106,7 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		unapplied:    map[uint64]receivedRecord{},
 		anchors:      anchorCache{},
 	}
+	r.poller = &poller{reader: r}
 	r.tail.reader, r.store = r, r.guardStore(client.store)
 	r.guard.confirmedCount.Store(client.interruptionCount.Load())
 	return r

@@ -69,7 +69,7 @@ func (r *Reader) readStoredRecord(ctx context.Context, slot uint64) (record *rep
 }
 
 // readHistoryFrame is readFrame, but returns the substitute of a superseded slot.
-func (r *Reader) readHistoryFrame(ctx context.Context, slot uint64) ([]byte, error) {
+func (r *Reader) readHistoryFrame(ctx context.Context, slot uint64, usesCache bool) ([]byte, error) {
 	var requiredSlot uint64
 	if applied := r.getState().LastReset; applied.SupersedesSlot(slot) {
 		requiredSlot = applied.Slot
@@ -80,6 +80,9 @@ func (r *Reader) readHistoryFrame(ctx context.Context, slot uint64) ([]byte, err
 	}
 	if index, isSuperseded := slices.BinarySearch(reset.SupersededSlots, slot); isSuperseded {
 		return reset.substitutes[index].Frame, nil
+	}
+	if frame := r.frames.getFrame(slot); usesCache && frame != nil {
+		return frame, nil
 	}
 	return r.readFrame(ctx, slot)
 }

@@ -16,13 +16,8 @@ import (
 	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
-const (
-	// pollInterval is the period at which a stream syncs. Every stream polls at
-	// multiples of it, so that those of one repository share one store request.
-	pollInterval = 500 * time.Millisecond
-	// heartbeatInterval is below the interval of git's keepalives, which a balancer must tolerate.
-	heartbeatInterval = 1800 * time.Millisecond
-)
+// heartbeatInterval is below the interval of git's keepalives, which a balancer must tolerate.
+const heartbeatInterval = 1800 * time.Millisecond
 
 // openFeed returns the fresh state, and the position that text names: "now",
 // an event ID, a slot, or "" for the creation of the current repository. A
@@ -145,23 +140,43 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 		if err != nil {
 			return err
 		}
-		delay := time.Until(time.Now().Truncate(pollInterval).Add(pollInterval))
-		if hasMore {
-			delay = 0
-		}
-		select {
-		case <-s.Stopping:
-			return nil
-		case <-ctx.Done():
-			return nil
-		case <-time.After(delay):
-		}
-		// Opening it again keeps the repository in memory, shared with other requests.
-		s.repo = s.Repositories.Open(s.repo.Name)
-		if state, err = s.readFeedState(ctx); err != nil {
+		if state, err = s.awaitNextState(ctx, state, hasMore); state == nil || err != nil {
 			return err
 		}
 	}
+}
+
+// awaitNextState returns the state for the next page: state itself if that hasMore events, and otherwise
+// that of the repository's next poll. It returns nil after an error, or if the server is stopping.
+func (s *eventStream) awaitNextState(ctx context.Context, state *repostate.State, hasMore bool) (*repostate.State, error) {
+	// Opening it again keeps the repository in memory, shared with other requests.
+	previous := s.repo
+	if s.repo = s.Repositories.Open(previous.Name); s.repo != previous {
+		return s.readFeedState(ctx)
+	}
+	if hasMore {
+		select {
+		case <-s.Stopping:
+			return nil, nil
+		default:
+			return state, nil
+		}
+	}
+	poll := s.repo.Log.JoinPoll()
+	select {
+	case <-s.Stopping:
+		return nil, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-poll.Done:
+	}
+	if poll.Err != nil {
+		return nil, poll.Err
+	}
+	if poll.State.Slot < state.Slot { // The poll read the log before this stream did.
+		return state, nil
+	}
+	return s.repo.RedirectIfMoved(ctx, poll.State)
 }
 
 func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) (hasMore bool, _ error) {
