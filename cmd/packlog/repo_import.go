@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -116,7 +117,11 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
 		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
 		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
-		OnMissingLargeObjects: func(oids []string) { result.MissingLFSOIDs = oids },
+		OnMissingLargeObjects: func(oids []string) {
+			result.MissingLFSOIDs = slices.Compact(slices.Sorted(slices.Values(append(result.MissingLFSOIDs, oids...))))
+		},
+		BatchLimit: bucket.Maintainer.GetSegmentLimit(),
+		OnBatch:    func(commitCount int) { progress.printLine(fmt.Sprintf("stored %d commits", commitCount)) },
 	}
 	if c.AllowMalformedHistory {
 		importer.OnMalformedObject = func(cause error) { progress.printLine("accepting " + cause.Error()) }

@@ -10,6 +10,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// GetSegmentLimit returns the size at which history is cut. A quarter of a segment's bytes is left for its trailer and for estimation errors.
+func (m *Maintainer) GetSegmentLimit() repack.SegmentLimit {
+	maxSize := m.getMaxJobSize()
+	return repack.SegmentLimit{ObjectCount: maxSize.objectCount, ByteCount: maxSize.byteCount / 4 * 3}
+}
+
 // rewriteAsSegments replaces inputs, which may be of any size, with segments of the repository's own that hold all their objects.
 // It is a pruning that drops nothing, and it does not copy again what an interrupted call has committed.
 func (c *collection) rewriteAsSegments(ctx context.Context, state *repostate.State, inputs []*repostate.Pack) error {
@@ -45,12 +51,10 @@ func (c *collection) stageSegments(ctx context.Context, state *repostate.State, 
 		}
 		return err
 	}
-	if maxSize := c.getMaxJobSize(); measureJob(plan.inputs).isWithin(maxSize) {
+	if measureJob(plan.inputs).isWithin(c.getMaxJobSize()) {
 		err = stageSegment(plan.keptObjects, true)
 	} else {
-		// A quarter is left for the trailer and for the error of the estimate.
-		limit := repack.SegmentLimit{ObjectCount: maxSize.objectCount, ByteCount: maxSize.byteCount / 4 * 3}
-		err = repack.SplitObjects(ctx, plan.objects, plan.keptObjects, limit, stageSegment)
+		err = repack.SplitObjects(ctx, plan.objects, plan.keptObjects, c.GetSegmentLimit(), stageSegment)
 	}
 	if err != nil {
 		return nil, nil, classifyReadError(ctx, c.repository, state, state.Packs, err)

@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 )
 
 // localRepository is the absolute path of a bare repository or of a work tree. Git reads
@@ -28,7 +30,7 @@ func openDirectory(ctx context.Context, path string) (*Source, error) {
 		return nil, err
 	}
 	local := localRepository(path)
-	source := &Source{refs: make(map[string]object.ID), hasAllRefs: true, writePack: local.writePack}
+	source := &Source{refs: make(map[string]object.ID), hasAllRefs: true, writePack: local.writePack, listCommits: local.listCommits}
 	if err := local.checkIsRepository(ctx); err != nil {
 		return nil, err
 	}
@@ -64,14 +66,42 @@ func (r localRepository) readFormat(ctx context.Context) (object.Format, error) 
 	return object.ParseFormat(formatName)
 }
 
-func (r localRepository) writePack(ctx context.Context, wants, haves []object.ID, output io.Writer) error {
+// formatRevisions returns the input with which git selects the history of wants without that of haves.
+func (r localRepository) formatRevisions(ctx context.Context, wants, haves []object.ID) (string, error) {
 	// The line of an object that the source lacks has no "^".
 	lookups, err := r.readOutput(ctx, formatIDs(haves), "cat-file", "--batch-check=^%(objectname)", "--buffer")
+	exclusions := slices.DeleteFunc(slices.Collect(strings.Lines(lookups)), func(line string) bool { return line[0] != '^' })
+	return formatIDs(wants) + strings.Join(exclusions, ""), err
+}
+
+func (r localRepository) listCommits(ctx context.Context, wants, haves []object.ID, limit repack.SegmentLimit, output io.Writer) error {
+	if isSmall, err := r.isWithin(ctx, limit); isSmall || err != nil {
+		return err
+	}
+	revisions, err := r.formatRevisions(ctx, wants, haves)
+	if err == nil {
+		_, err = r.runGit(ctx, revisions, output, "rev-list", "--stdin", "--parents", "--date-order", "--reverse")
+	}
+	return err
+}
+
+// isWithin reports whether all objects of r are known to be within limit.
+func (r localRepository) isWithin(ctx context.Context, limit repack.SegmentLimit) (bool, error) {
+	output, err := r.readOutput(ctx, "", "count-objects", "--verbose")
+	counts := map[string]int64{}
+	for line := range strings.Lines(output) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
+		counts[name], _ = strconv.ParseInt(value, 10, 64) // The value of "alternate" is a path.
+	}
+	_, hasAlternates := counts["alternate"]
+	return !hasAlternates && counts["count"]+counts["in-pack"] <= int64(limit.ObjectCount) && (counts["size"]+counts["size-pack"])<<10 <= limit.ByteCount, err
+}
+
+func (r localRepository) writePack(ctx context.Context, wants, haves []object.ID, output io.Writer) error {
+	revisions, err := r.formatRevisions(ctx, wants, haves)
 	if err != nil {
 		return err
 	}
-	exclusions := slices.DeleteFunc(slices.Collect(strings.Lines(lookups)), func(line string) bool { return line[0] != '^' })
-	revisions := formatIDs(wants) + strings.Join(exclusions, "")
 	// Stored deltas are reused. The search for new ones is left to packlog's repack.
 	_, err = r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--quiet")
 	return err
@@ -99,8 +129,8 @@ func (r localRepository) runGit(ctx context.Context, input string, output io.Wri
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "GIT_") && !strings.HasPrefix(variable, "GIT_CONFIG")
 	})
-	// Grafts would hide parents that the pack needs, and readRefs needs untranslated warnings.
-	command.Env = slices.Concat(inherited, []string{"GIT_NO_LAZY_FETCH=1", "GIT_GRAFT_FILE=", "LC_ALL=C"})
+	// Grafts and replace refs would hide parents that the pack needs, and readRefs needs untranslated warnings.
+	command.Env = slices.Concat(inherited, []string{"GIT_NO_LAZY_FETCH=1", "GIT_GRAFT_FILE=", "GIT_NO_REPLACE_OBJECTS=1", "LC_ALL=C"})
 	if err := command.Run(); err != nil {
 		return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], r, cmp.Or(ctx.Err(), err), strings.TrimSpace(diagnostics.String()))
 	}

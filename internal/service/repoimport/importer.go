@@ -1,4 +1,4 @@
-// Package repoimport copies a local repository or a bundle into the bucket, as one push.
+// Package repoimport copies a local repository or a bundle into the bucket. Its refs change in one push.
 package repoimport
 
 import (
@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -29,8 +30,12 @@ type Importer struct {
 	Force bool
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
-	// OnMissingLargeObjects is that of ingest.Request. An import copies no Git LFS object, so none rejects it.
+	// OnMissingLargeObjects is that of ingest.Request, for each pack. An import copies no Git LFS object, so none rejects it.
 	OnMissingLargeObjects func(oids []string)
+	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
+	// then required, and receives the number of stored commits after each pack but the last.
+	BatchLimit repack.SegmentLimit
+	OnBatch    func(commitCount int)
 	// Progress receives a copy of the pack while it is read.
 	Progress       io.Writer
 	SpoolDirectory string
@@ -56,20 +61,23 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 		planned.configure = cmp.Or(i.planDefaultBranch(state), i.planFallbackBranch())
 	}
 	if err == nil && len(planned.updates) > 0 {
-		state, err = i.pushUpdates(ctx, planned, commit.AtSlot(state.Slot))
+		err = i.pushHistory(ctx, state, planned)
+	}
+	result := repolog.Result{State: state}
+	if err == nil && len(planned.updates) > 0 {
+		result, err = i.pushUpdates(ctx, planned, commit.AtSlot(state.Slot))
 	}
 	if err != nil {
 		return 0, err
 	}
-	return len(planned.updates), i.setDefaultBranch(ctx, state)
+	return len(planned.updates), i.setDefaultBranch(ctx, result.State)
 }
 
-// pushUpdates returns the state after the push.
-func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition commit.Precondition) (*repostate.State, error) {
+func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition commit.Precondition) (repolog.Result, error) {
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
 	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
-		return nil, err
+		return repolog.Result{}, err
 	}
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
@@ -79,7 +87,7 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition 
 		OnMissingLargeObjects: i.OnMissingLargeObjects,
 		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
-	return result.State, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
+	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
 
 // planDefaultBranch returns the change that makes the default branch follow the source, or nil.

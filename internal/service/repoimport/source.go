@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 )
 
 // stashRef holds uncommitted work of one work tree. Git's servers refuse it too.
@@ -28,6 +29,9 @@ type Source struct {
 	deletionError error
 	// writePack writes a pack that completes the history of wants for a repository that has that of haves.
 	writePack func(ctx context.Context, wants, haves []object.ID, output io.Writer) error
+	// listCommits, if not nil, writes for each commit of that pack a line with its ID and those of its
+	// parents, which precede it. It writes nothing if the whole source is within limit.
+	listCommits func(ctx context.Context, wants, haves []object.ID, limit repack.SegmentLimit, output io.Writer) error
 }
 
 // OpenSource reads the refs at path. A directory needs the git executable, and a bundle does not.

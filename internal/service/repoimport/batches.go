@@ -1,0 +1,141 @@
+package repoimport
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// objectsPerFirstCommit divides BatchLimit.ObjectCount to give the commit count of the first batch.
+	objectsPerFirstCommit = 256
+	// maxBatchGrowth is the largest ratio between the commit counts of consecutive batches.
+	maxBatchGrowth = 8
+)
+
+// pushHistory stores all new history but the last batch, oldest first, by pushes that update no ref. So memory does not
+// grow with the source, and a repeated import skips what an interrupted one has stored. It adds that history to planned.haves.
+func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, planned *plan) error {
+	if i.source.listCommits == nil || i.BatchLimit.ObjectCount == 0 {
+		return nil
+	}
+	spool := pack.NewSpool(i.SpoolDirectory)
+	defer spool.Close()
+	if err := i.source.listCommits(ctx, planned.wants, planned.haves, i.BatchLimit, spool); err != nil {
+		return err
+	}
+	history, stored := newHistoryScanner(i.source.format, spool.NewReader()), headSet{}
+	for commitCount, doneCount := max(i.BatchLimit.ObjectCount/objectsPerFirstCommit, 1), 0; ; {
+		commits, err := history.readCommits(commitCount)
+		if doneCount += len(commits); err != nil {
+			return err
+		}
+		isLast := len(commits) < commitCount
+		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil {
+			return err
+		}
+		batch := &plan{haves: slices.Concat(planned.haves, stored.listIDs())}
+		if isLast {
+			planned.haves = batch.haves
+			return nil
+		}
+		if len(commits) == 0 {
+			continue
+		}
+		stored.addCommits(commits...)
+		batch.wants = stored.listIDs()
+		result, err := i.pushUpdates(ctx, batch, commit.AtSlot(state.Slot))
+		if err != nil {
+			return err
+		}
+		i.OnBatch(doneCount)
+		commitCount = i.scaleCommitCount(len(commits), result.Pack)
+	}
+}
+
+// scaleCommitCount returns the number of commits that fill a batch, if commitCount commits gave the pack stored.
+func (i *Importer) scaleCommitCount(commitCount int, stored *repostate.Pack) int {
+	ratio := min(maxBatchGrowth, 0.9*float64(i.BatchLimit.ObjectCount)/float64(stored.ObjectCount), float64(i.BatchLimit.ByteCount)/float64(stored.Size))
+	return max(int(float64(commitCount)*ratio), 1)
+}
+
+// skipStoredCommits returns the commits that state lacks, and adds the others to stored. Live packs hold the whole history of their commits.
+func (i *Importer) skipStoredCommits(ctx context.Context, state *repostate.State, commits []listedCommit, stored headSet) (absent []listedCommit, _ error) {
+	if state.Format != i.source.format {
+		return commits, nil
+	}
+	ids := make([]object.ID, len(commits))
+	for index, listed := range commits {
+		ids[index] = listed.id
+	}
+	infos, err := i.Repository.OpenObjects(state).Lookup(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for index, info := range infos {
+		if info.IsAbsent() || info.Condemned {
+			absent = append(absent, commits[index])
+		} else {
+			stored.addCommits(commits[index])
+		}
+	}
+	return absent, nil
+}
+
+type listedCommit struct {
+	id      object.ID
+	parents []object.ID
+}
+
+// headSet holds the commits of a history that are the parent of none.
+type headSet map[object.ID]bool
+
+// addCommits requires that parents precede their children.
+func (s headSet) addCommits(commits ...listedCommit) {
+	for _, added := range commits {
+		for _, parent := range added.parents {
+			delete(s, parent)
+		}
+		s[added.id] = true
+	}
+}
+
+func (s headSet) listIDs() []object.ID { return slices.SortedFunc(maps.Keys(s), object.ID.Compare) }
+
+// historyScanner parses the output of Source.listCommits.
+type historyScanner struct {
+	format object.Format
+	lines  *bufio.Scanner
+}
+
+func newHistoryScanner(format object.Format, input io.Reader) historyScanner {
+	lines := bufio.NewScanner(input)
+	lines.Buffer(make([]byte, bufio.MaxScanTokenSize), math.MaxInt)
+	return historyScanner{format, lines}
+}
+
+// readCommits returns fewer than count commits only at the end of the input.
+func (s historyScanner) readCommits(count int) (commits []listedCommit, _ error) {
+	for len(commits) < count && s.lines.Scan() {
+		var ids []object.ID
+		for field := range strings.SplitSeq(s.lines.Text(), " ") {
+			id, err := s.format.ParseID(field)
+			if err != nil {
+				return nil, fmt.Errorf("parse the output of git rev-list: %w", err)
+			}
+			ids = append(ids, id)
+		}
+		commits = append(commits, listedCommit{ids[0], ids[1:]})
+	}
+	return commits, s.lines.Err()
+}
