@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -36,7 +35,7 @@ func (c *collection) pruneObjects(ctx context.Context) error {
 }
 
 // resumePruning retires the packs that another instance has condemned. That may have run
-// format version 1 and recorded nothing, so it records all their objects.
+// format version 1 and recorded nothing, so it records their objects.
 func (c *collection) resumePruning(ctx context.Context, state *repostate.State) error {
 	if state.CreatedSlot != c.initialState.CreatedSlot || !state.HasCondemnedPacks() {
 		return nil
@@ -47,7 +46,7 @@ func (c *collection) resumePruning(ctx context.Context, state *repostate.State) 
 	}
 	defer release()
 	condemned, _ := splitPacks(state.Packs, isCondemned)
-	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, condemned); err != nil {
+	if err := c.recordCondemnedObjects(ctx, state, condemned); err != nil {
 		return err
 	}
 	return c.retireCondemnedPacks(ctx, state, nil, uncheckedObjects{packs: condemned})
@@ -187,11 +186,8 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 		if err != nil {
 			return err
 		}
-		if err := reachable.Filter(ctx, func(info odb.Info) bool { return info.Condemned }); err != nil {
-			return err
-		}
-		reachable.AddSet(withoutIntactCopy)
-		rescued, err = reachable.ListIDs(ctx)
+		withoutIntactCopy.AddSet(reachable.SelectCondemned())
+		rescued, err = withoutIntactCopy.ListIDs(ctx)
 		return err
 	})
 	return rescued, err

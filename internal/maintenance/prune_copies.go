@@ -23,12 +23,9 @@ func (u uncheckedObjects) selectReachable(ctx context.Context, survey packSurvey
 		return nil, err
 	}
 	for _, pack := range u.packs {
-		ids, err := listPackObjects(ctx, survey.objects, pack)
-		if _, isUnreadable := odb.FindUnreadablePack(err); isUnreadable {
+		err := selected.AddPacks(ctx, pack)
+		if key, _ := odb.FindUnreadablePack(err); key == pack.Key {
 			continue
-		}
-		if err == nil {
-			err = selected.AddPresent(ctx, ids)
 		}
 		if err != nil {
 			return nil, err

@@ -11,12 +11,17 @@ import (
 const (
 	// surveyMemoryPerObject covers an object's index entry, its ID and its lookup while a pruning compares packs with the reachable objects.
 	surveyMemoryPerObject = 200
+	// maxListedObjectCount is the number of objects that it lists at once. The others cost bitmapMemoryPerObject.
+	maxListedObjectCount  = maxSegmentObjectCount
+	bitmapMemoryPerObject = 16
 	// pruningMemoryShare is the reciprocal of the share of Options.MemoryLimit that concurrent prunings take for that.
 	pruningMemoryShare = 4
 )
 
 func estimateSurveyMemory(state *repostate.State) int64 {
-	return int64(sumObjectCounts(state.Packs))*surveyMemoryPerObject + min(contentMemoryPerByte*sumSizes(state.Packs), repository.MaxReadMemory)
+	objectCount := int64(sumObjectCounts(state.Packs))
+	return max(min(objectCount, maxListedObjectCount)*surveyMemoryPerObject, objectCount*bitmapMemoryPerObject) +
+		min(contentMemoryPerByte*sumSizes(state.Packs), repository.MaxReadMemory)
 }
 
 // acquirePruningMemory bounds the prunings of the process, which keep lists of object IDs until they end. A large one runs alone.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -26,6 +28,25 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 		}
 	}
 	return c.storePurgeRecord(ctx, c.repository.Name, record)
+}
+
+// recordCondemnedObjects records the objects that only condemned, packs of state, have.
+func (c *collection) recordCondemnedObjects(ctx context.Context, state *repostate.State, condemned []*repostate.Pack) error {
+	if c.policy.DryRun {
+		return nil
+	}
+	var ids []object.ID
+	members := reach.NewSet(c.repository.OpenObjects(state))
+	err := members.AddPacks(ctx, condemned...)
+	if err == nil {
+		ids, err = members.SelectCondemned().ListIDs(ctx)
+	}
+	if odb.NeedsOtherPack(err) {
+		return c.recordObjectsOfPacks(ctx, state, state.Slot, condemned)
+	} else if err != nil {
+		return err
+	}
+	return c.recordDroppedObjects(ctx, state, state.Slot, ids)
 }
 
 // recordDeletedObjects records the objects that pins keep restorable, if the repository has forks. It cannot gain one later.

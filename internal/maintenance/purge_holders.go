@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -58,11 +57,11 @@ func (m *Maintainer) searchPacks(ctx context.Context, network []syncedRepository
 		}
 	}
 	lists, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
-		stored, err := pack.owner.listStoredObjectIDs(ctx, pack.Pack)
+		stored, err := pack.owner.findStoredObjectIDs(ctx, pack.Pack, ids)
 		if errors.Is(err, odb.ErrPackMissing) {
 			return nil, nil
 		}
-		return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.contains(id) })), err
+		return stored, err
 	})
 	for index, pack := range packs {
 		matches[pack.Key] = lists[index]

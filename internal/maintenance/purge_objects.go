@@ -38,6 +38,26 @@ type protectedPack struct {
 // listStoredObjectIDs returns the git objects in a pack or LFS prefix that r.state protects,
 // or errSuperseded if it cannot be read because it has lost that protection.
 func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *repostate.Pack) ([]object.ID, error) {
+	return r.readIndex(ctx, pack, func(objects *odb.Snapshot) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
+}
+
+// findStoredObjectIDs is listStoredObjectIDs for the objects among ids.
+func (r syncedRepository) findStoredObjectIDs(ctx context.Context, pack *repostate.Pack, ids objectIDs) ([]object.ID, error) {
+	return r.readIndex(ctx, pack, func(objects *odb.Snapshot) ([]object.ID, error) {
+		if len(ids) >= int(pack.ObjectCount) {
+			stored, err := listPackObjects(ctx, objects, pack)
+			return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.contains(id) })), err
+		}
+		stored := reach.NewSet(objects)
+		if err := stored.AddPresent(ctx, ids); err != nil {
+			return nil, err
+		}
+		return stored.ListIDs(ctx)
+	})
+}
+
+// readIndex calls read with a snapshot of pack alone.
+func (r syncedRepository) readIndex(ctx context.Context, pack *repostate.Pack, read func(*odb.Snapshot) ([]object.ID, error)) ([]object.ID, error) {
 	if pack.IsLFSPrefix() {
 		return nil, nil
 	}
@@ -47,7 +67,7 @@ func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *reposta
 	}
 	visible := *r.state
 	visible.Format, visible.Packs = summary.Format, []*repostate.Pack{pack}
-	ids, err := listPackObjects(ctx, r.OpenObjects(&visible), pack)
+	ids, err := read(r.OpenObjects(&visible))
 	if err != nil {
 		if current, syncErr := r.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !current.GetProtectedKeys()[pack.Key] {
 			return nil, errSuperseded
@@ -81,26 +101,60 @@ func (r syncedRepository) excludeReachable(ctx context.Context, ids objectIDs) (
 	if len(ids) == 0 || r.Repository == nil {
 		return ids, nil
 	}
-	reachable, err := r.listReachableObjects(ctx)
-	if err != nil {
-		return nil, classifyReadError(ctx, r.Repository, r.state, r.state.Packs, err)
-	}
-	return slices.DeleteFunc(slices.Clone(ids), reachable.contains), nil
-}
-
-func (r syncedRepository) listReachableObjects(ctx context.Context) (objectIDs, error) {
-	tips, err := listTips(ctx, r.Repository, r.state)
-	if err != nil {
-		return nil, err
-	}
-	var ids []object.ID
-	objects := r.OpenObjects(r.state)
-	err = objects.Retry(ctx, func() (err error) {
-		reachable := reach.NewSet(objects)
-		if err = reachable.AddHistory(ctx, tips); err == nil {
-			ids, err = reachable.ListIDs(ctx)
+	var reachableIDs []object.ID
+	err := r.surveyPacks(ctx, func(survey packSurvey) (err error) {
+		present := reach.NewSet(survey.objects)
+		if err = present.AddPresent(ctx, ids); err == nil {
+			reachableIDs, err = present.Intersect(survey.reachable).ListIDs(ctx)
 		}
 		return err
 	})
-	return newObjectIDs(ids), err
+	if err != nil {
+		return nil, classifyReadError(ctx, r.Repository, r.state, r.state.Packs, err)
+	}
+	return slices.DeleteFunc(slices.Clone(ids), newObjectIDs(reachableIDs).contains), nil
+}
+
+// surveyPacks calls visit, possibly again, with the objects that the refs of r reach.
+func (r syncedRepository) surveyPacks(ctx context.Context, visit func(packSurvey) error) error {
+	tips, err := listTips(ctx, r.Repository, r.state)
+	if err != nil {
+		return err
+	}
+	objects := r.OpenObjects(r.state)
+	return objects.Retry(ctx, func() error {
+		reachable := reach.NewSet(objects)
+		if err := reachable.AddHistory(ctx, tips); err != nil {
+			return err
+		}
+		return visit(packSurvey{objects, reachable})
+	})
+}
+
+// listUnreachableObjects returns the objects that no ref of r reaches in those of packs that are live in r, and
+// the other packs. It does not list the reachable objects, which may be millions. After a failure it returns all packs.
+func (r syncedRepository) listUnreachableObjects(ctx context.Context, packs []protectedPack) (ids []object.ID, others []protectedPack) {
+	if r.Repository == nil {
+		return nil, packs
+	}
+	var live []*repostate.Pack
+	isLive := newPackMatcher(r.state.Packs)
+	for _, pack := range packs {
+		if isLive(pack.Pack) {
+			live = append(live, pack.Pack)
+		} else {
+			others = append(others, pack)
+		}
+	}
+	listIDs := func(survey packSurvey) error {
+		_, unreachable, err := survey.readObjects(ctx, live...)
+		if err == nil {
+			ids, err = unreachable.ListIDs(ctx)
+		}
+		return err
+	}
+	if len(live) == 0 || r.surveyPacks(ctx, listIDs) != nil {
+		return nil, packs
+	}
+	return ids, others
 }

@@ -68,9 +68,13 @@ func (m *Maintainer) planPurge(ctx context.Context, name reponame.Name, statedID
 	if err != nil {
 		return plan, err
 	}
+	current, err := m.locateLastRepository(ctx, name)
+	if err != nil {
+		return plan, err
+	}
 	candidateIDs := slices.Clone(statedIDs)
 	for _, purged := range scope {
-		ids, err := m.listCandidateObjects(ctx, purged.segments)
+		ids, err := m.listCandidateObjects(ctx, purged.segments, current)
 		if err == nil && purged.isDeleted {
 			ids, err = excludeObjectsOfSources(ctx, purged.sources, ids)
 		}
@@ -82,10 +86,7 @@ func (m *Maintainer) planPurge(ctx context.Context, name reponame.Name, statedID
 			plan.Names = append(plan.Names, segment.Name)
 		}
 	}
-	current, err := m.locateLastRepository(ctx, name)
-	if err == nil {
-		plan.ObjectIDs, err = current.excludeReachable(ctx, newObjectIDs(candidateIDs))
-	}
+	plan.ObjectIDs, err = current.excludeReachable(ctx, newObjectIDs(candidateIDs))
 	return plan, err
 }
 
@@ -106,8 +107,9 @@ func excludeObjectsOfSources(ctx context.Context, sources []logSegment, ids obje
 }
 
 // listCandidateObjects returns the objects in the packs of segments, and those that collections have dropped from them.
+// It may omit objects that the refs of current reach.
 // A pruning writes its record before it changes the state, so the records are read after the states.
-func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSegment) (objectIDs, error) {
+func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSegment, current syncedRepository) (objectIDs, error) {
 	var packs []protectedPack
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
@@ -127,8 +129,9 @@ func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSeg
 			}
 		}
 	}
+	unreachableIDs, packs := current.listUnreachableObjects(ctx, packs)
 	stored, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
 		return m.listReadableObjectIDs(ctx, pack, createdSlots[pack.Key])
 	})
-	return newObjectIDs(slices.Concat(append(stored, droppedIDs)...)), err
+	return newObjectIDs(slices.Concat(append(stored, droppedIDs, unreachableIDs)...)), err
 }

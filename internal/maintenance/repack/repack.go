@@ -73,7 +73,7 @@ func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.P
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
 // complete commit graph and bitmaps. packs need not be closed.
 func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsSegment: true, Tips: options.Tips, Objects: objects})
+	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsSegment: true, Objects: objects})
 }
 
 // OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
@@ -85,7 +85,7 @@ func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	staging := &stagingArea{spool: indexed.Spool}
 	defer staging.spool.Close()
-	graph := &trailer.GraphInput{IsSegment: true, Tips: options.Tips, Objects: objects, KnownDeltas: odb.DeltaEntries{}}
+	graph := &trailer.GraphInput{IsSegment: true, Objects: objects, KnownDeltas: odb.DeltaEntries{}}
 	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, graph)
 }
 
@@ -123,6 +123,9 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	if err != nil {
 		return nil, err
 	}
+	if !graph.IsMerge {
+		graph.Tips, graph.IsHistorical = c.options.Tips, len(c.options.Tips) > len(options.Tips)
+	}
 	graph.MinPrefixCount = c.countPrefixObjects()
 	spool := indexed.Spool
 	graph.MaxForwardBytes = min(spool.Size()/forwardShare, maxForwardBytes)
@@ -139,6 +142,9 @@ func (c *catalog) buildPack(ctx context.Context, isMerge bool) (*pack.IndexedPac
 	ranks, err := c.rankCommits(ctx, c.options.Tips)
 	if err != nil {
 		return nil, err
+	}
+	if !isMerge {
+		c.chooseHead(ranks)
 	}
 	if err := c.chooseEncodings(ctx, isMerge); err != nil {
 		return nil, err

@@ -1,7 +1,10 @@
 package repack
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -40,6 +43,22 @@ func (c *catalog) markTips(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// chooseHead makes the start of the longest first-parent chain the first tip, if the catalog lacks the
+// default branch's commit. That chain is most likely the older history of the default branch.
+func (c *catalog) chooseHead(ranks map[int32]commitRank) {
+	if c.findHead() != noNode || len(ranks) == 0 {
+		return
+	}
+	lengths := map[int32]int{}
+	for _, rank := range ranks {
+		lengths[rank.chain]++
+	}
+	head := slices.MinFunc(slices.Collect(maps.Keys(ranks)), func(a, b int32) int {
+		return cmp.Or(cmp.Compare(lengths[ranks[b].chain], lengths[ranks[a].chain]), cmp.Compare(ranks[a].sequence, ranks[b].sequence))
+	})
+	c.options.Tips = slices.Concat([]object.ID{c.nodes[head].ID}, c.options.Tips)
 }
 
 // findHead returns the default branch's commit, or noNode.

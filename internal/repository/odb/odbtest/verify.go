@@ -171,6 +171,9 @@ func verifyBitmap(ctx context.Context, reader *packreader.Reader, stored *stored
 		return err
 	}
 	reachable, err := listReachableLocations(reader.Blocks.NewAccess(ctx), reader, position)
+	if bitmap.Maximum() >= stored.ObjectCount && errors.Is(err, odb.ErrNotFound) {
+		return nil // Its members in other packs are compared by the tests of whole histories.
+	}
 	if errors.Is(err, odb.ErrNotFound) || err == nil && !reachable.Equals(bitmap) {
 		return stored.NewDamageError("the bitmap at position %d differs from the reachable objects", position)
 	}

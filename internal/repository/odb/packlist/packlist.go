@@ -194,6 +194,14 @@ func (l *List) ListNearestCandidates(key uint32, origin int) (ordinals []int) {
 // CountUnfilteredPacks returns the number of first packs that are trusted and have no filter.
 func (l *List) CountUnfilteredPacks() int { return l.groups[0].firstFiltered }
 
+// CountOptimizedPacks returns the number of first packs that are trusted, optimized and have no filter.
+func (l *List) CountOptimizedPacks() (count int) {
+	for count < l.CountUnfilteredPacks() && storedpack.IsOptimized(l.Ordered[count].Summary) {
+		count++
+	}
+	return count
+}
+
 // IsCondemned reports whether a location is in a condemned pack.
 func (l *List) IsCondemned(at Location) bool {
 	live := l.groups[len(l.groups)-4:]

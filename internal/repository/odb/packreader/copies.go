@@ -35,15 +35,31 @@ func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitma
 		return copies, nil
 	}
 	later := l.index.Packs.RemoveFirstPack(copies)
-	if err := l.removeFirstCopies(ctx, later); err != nil {
+	known, err := l.loadSegmentDuplicates(ctx, later)
+	if err != nil {
 		return nil, err
 	}
-	lowest := roaring.AndNot(copies, later)
+	lowest := known.replaceDuplicates(copies)
+	later.RemoveRange(0, uint64(known.end))
+	var duplicates, originals []packlist.Location
+	err = l.visitDuplicates(ctx, later, func(duplicate, original packlist.Location) {
+		duplicates, originals = append(duplicates, duplicate), append(originals, original)
+	})
+	lowest.AndNot(packlist.NewBitmap(duplicates))
+	lowest.Or(packlist.NewBitmap(originals))
+	return lowest, err
+}
+
+// visitDuplicates calls visit, in ascending order, for each of later whose object has a lower location. It consumes later.
+func (l *Locator) visitDuplicates(ctx context.Context, later *roaring.Bitmap, visit func(duplicate, original packlist.Location)) error {
+	if err := l.removeFirstCopies(ctx, later); err != nil {
+		return err
+	}
 	batchSize := max(MaxPendingIDs, int(later.GetCardinality())/maxLookupPasses+1)
 	for locations := range slices.Chunk(later.ToArray(), batchSize) {
 		ids, err := l.index.ListIDs(ctx, packlist.NewBitmap(locations))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		resolved := slices.Clone(locations)
 		err = l.visitLocationsBelow(ctx, ids, locations, func(_ *blockcache.Access, index int, at packlist.Location, _ *storedpack.Row) error {
@@ -51,29 +67,37 @@ func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitma
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		lowest.Or(packlist.NewBitmap(resolved))
+		for index, original := range resolved {
+			if original != locations[index] {
+				visit(locations[index], original)
+			}
+		}
 	}
-	return lowest, nil
+	return nil
 }
 
 // removeFirstCopies removes from locations most of those whose key is in no earlier pack. Its cost
 // does not depend on the number of packs, in each of which a search would look for each object.
-func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitmap) error {
+func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitmap) (err error) {
 	packs := l.index.Packs
 	objectCount, count := int64(packs.Starts[packs.CountUnfilteredPacks()]), int64(locations.GetCardinality())
-	if count < max(minScannedCopies, objectCount/maxScanRatio) || objectCount*storedpack.LookupBytesPerObject > l.index.Blocks.GetRoundBytes() {
+	if objectCount == 0 || count < max(minScannedCopies, objectCount/maxScanRatio) {
 		return nil
 	}
 	access := l.index.Blocks.NewAccess(ctx)
-	scanned, err := l.loadLookupTables(access, packs.CountUnfilteredPacks())
+	rangesPerRound := uint32(min(max(keyRangeCount*l.index.Blocks.GetRoundBytes()/(objectCount*storedpack.LookupBytesPerObject), 1), keyRangeCount))
+	var scanned []*storedpack.Pack
 	// The upper bits of a key select its bit, so the sorted tables pass over the filter in order.
 	shift := 32 - min(bits.Len64(uint64(objectCount*keyFilterBits)), 32)
 	seenKeys := make([]uint64, keyRangeSize>>shift/64+1)
 	firstCopies := make([]uint64, objectCount/64+1)
 	for keyRange := range uint32(keyRangeCount) {
 		clear(seenKeys)
+		if err == nil && keyRange%rangesPerRound == 0 {
+			scanned, err = l.loadLookupTables(access, int64(keyRange), int64(rangesPerRound))
+		}
 		for ordinal := 0; err == nil && ordinal < len(scanned); ordinal++ {
 			start, firstKey := packs.Starts[ordinal], keyRange*keyRangeSize
 			err = scanned[ordinal].VisitKeys(access, firstKey, firstKey+keyRangeSize-1, func(key, position uint32) {
@@ -90,15 +114,16 @@ func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitm
 	return err
 }
 
-// loadLookupTables returns the first packCount packs, with their lookup tables in memory.
-func (l *Locator) loadLookupTables(access *blockcache.Access, packCount int) (packs []*storedpack.Pack, _ error) {
+// loadLookupTables returns the unfiltered packs, and loads the likely pairs of rangeCount key ranges from firstRange on.
+func (l *Locator) loadLookupTables(access *blockcache.Access, firstRange, rangeCount int64) (packs []*storedpack.Pack, _ error) {
 	var spans []blockcache.Span
-	for ordinal := range packCount {
+	for ordinal := range l.index.Packs.CountUnfilteredPacks() {
 		stored, err := l.index.OpenPack(ordinal)
 		if err != nil {
 			return nil, err
 		}
-		packs, spans = append(packs, stored), append(spans, stored.GetLookupSpan())
+		table := stored.GetLookupSpan()
+		packs, spans = append(packs, stored), append(spans, table.Slice(table.Length*firstRange/keyRangeCount, table.Length*rangeCount/keyRangeCount))
 	}
 	return packs, access.Require(spans...)
 }

@@ -18,6 +18,7 @@ var ErrNotFound = errors.New("object not found")
 type Locator struct {
 	index      *Index
 	prefetcher *Prefetcher
+	derived    *DerivedCache
 }
 
 // packSearch returns the location of an object in the pack at ordinal, or NoLocation.

@@ -34,7 +34,7 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 	r := &Reader{Derived: derived, cache: cache}
 	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: make([]atomic.Pointer[storedpack.Pack], len(packs.Ordered))}
 	r.Prefetcher = Prefetcher{index: &r.Index, mainOrdinal: packs.FindMainPack()}
-	r.Locator = Locator{index: &r.Index, prefetcher: &r.Prefetcher}
+	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher}
 	r.Contents = ContentReader{index: &r.Index}
 	r.Contents.cache.initialize(packs.Ordered)
 	r.Commits = CommitReader{index: &r.Index, locator: &r.Locator, contents: &r.Contents, derived: derived}

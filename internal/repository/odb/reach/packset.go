@@ -36,3 +36,14 @@ func (s *Set) Select(locations *roaring.Bitmap) *Set {
 	subset.members = roaring.And(s.members, locations)
 	return &subset
 }
+
+// SelectCondemned returns a set of the members whose odb.Info has Condemned. It does no I/O.
+func (s *Set) SelectCondemned() *Set {
+	list, condemned := s.reader.Packs, roaring.New()
+	for ordinal, listed := range list.Ordered {
+		if listed.Condemned {
+			condemned.AddRange(uint64(list.Starts[ordinal]), uint64(list.Starts[ordinal+1]))
+		}
+	}
+	return s.Select(condemned)
+}

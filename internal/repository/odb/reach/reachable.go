@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -17,7 +19,7 @@ func (s *Set) AddHistory(ctx context.Context, tips []object.ID) error {
 	walk := s.newWalk(nil)
 	commits, trees, err := walk.peelTips(ctx, tips)
 	if err == nil {
-		err = walk.walkHistory(ctx, commits.locations)
+		err = walk.walkNewestFirst(ctx, commits.locations)
 	}
 	if err == nil {
 		err = walk.addImportedTrees(ctx)
@@ -96,8 +98,13 @@ func readTagTarget(reader *packreader.Reader, access *blockcache.Access, at pack
 	return tag.Target, err
 }
 
-// addBitmap adds everything that is reachable from an object if it has a bitmap.
+// addBitmap adds everything that is reachable from an object if it has a bitmap that lies within its pack.
 func (w *walk) addBitmap(access *blockcache.Access, at packlist.Location) (isFound bool, err error) {
+	return w.addPartialBitmap(access, at, nil)
+}
+
+// addPartialBitmap is addBitmap for any bitmap, unless externals is nil. It adds the members in other packs to externals.
+func (w *walk) addPartialBitmap(access *blockcache.Access, at packlist.Location, externals *objectList) (isFound bool, err error) {
 	stored, position, err := w.reader.OpenLocation(at)
 	if err != nil {
 		return false, err
@@ -106,8 +113,22 @@ func (w *walk) addBitmap(access *blockcache.Access, at packlist.Location) (isFou
 	if bitmap == nil {
 		return false, err
 	}
-	if stored.File.Tag != 0 {
-		return true, w.addReferences(access, &w.leaves, stored, bitmap.ToArray())
+	if bitmap.Maximum() >= stored.ObjectCount {
+		if externals == nil {
+			return false, nil
+		}
+		references := bitmap.Clone()
+		references.RemoveRange(0, uint64(stored.ObjectCount))
+		bitmap.AndNot(references)
+		if err := cmp.Or(access.Require(stored.GetExternalsSpan()), w.addReferences(access, externals, stored, references.ToArray())); err != nil {
+			return false, err
+		}
+	}
+	if start := at - position; start > 0 {
+		bitmap = roaring.AddOffset(bitmap, start)
+		w.visited.Or(bitmap)
+		w.copies.Or(bitmap)
+		return true, nil
 	}
 	w.visited.Or(bitmap)
 	w.addMembers(bitmap)
@@ -145,15 +166,18 @@ func (w *walk) addEntry(entry *object.TreeEntry) {
 // walkHistory follows all branches until they leave their packs, and then locates their parents together.
 func (w *walk) walkHistory(ctx context.Context, commits []packlist.Location) error {
 	for len(commits) > 0 {
-		var parents objectList
+		var parents, externals objectList
 		err := w.walkLevels(ctx, objectList{locations: commits}, func(access *blockcache.Access, at packlist.Location) error {
-			if isFound, err := w.addBitmap(access, at); isFound || err != nil {
+			if isFound, err := w.addPartialBitmap(access, at, &externals); isFound || err != nil {
 				return err
 			}
 			err := w.visitCommit(access, at, &parents)
 			w.next.locations, parents.locations = append(w.next.locations, parents.locations...), parents.locations[:0]
 			return err
 		})
+		if err == nil {
+			err = w.addExternals(ctx, externals.ids, &parents)
+		}
 		if err == nil {
 			commits, err = w.locateAncestors(ctx, parents.ids)
 		}

@@ -43,8 +43,8 @@ type Graph struct {
 	// Commits is keyed by position.
 	Commits   map[uint32]*Commit
 	Externals []object.ID
-	// Bitmaps has, for some commits and trees, the positions of all objects that
-	// are reachable from them. Those objects are all in this pack.
+	// Bitmaps has, for some commits and trees, the references of the objects that are reachable
+	// from them. That of a commit omits what only its external commits reach. That of a tree has no external member.
 	Bitmaps       map[uint32]*roaring.Bitmap
 	ForwardDeltas []ForwardDelta
 	// ForwardEntries is the concatenated entries of ForwardDeltas.
@@ -129,7 +129,7 @@ func (p *Pack) ReadBitmap(access *blockcache.Access, position uint32) (*roaring.
 	}
 	bitmap := roaring.New()
 	if bitmap.UnmarshalBinary(encoded) != nil || bitmap.Validate() != nil ||
-		!bitmap.Contains(position) || bitmap.Maximum() >= p.ObjectCount {
+		!bitmap.Contains(position) || int64(bitmap.Maximum()) >= int64(p.ObjectCount)+p.Graph.ExternalCount {
 		return nil, p.NewDamageError("malformed bitmap at position %d", position)
 	}
 	return bitmap, nil

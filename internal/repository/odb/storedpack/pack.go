@@ -139,6 +139,9 @@ func (p *Pack) ListDefaultCommitSpans() []blockcache.Span {
 // GetPathIndexSpan returns the changed-path index, which may be empty.
 func (p *Pack) GetPathIndexSpan() blockcache.Span { return p.getSpan(p.sections.pathIndex) }
 
+// GetExternalsSpan returns the IDs that the commit graph names and the pack lacks.
+func (p *Pack) GetExternalsSpan() blockcache.Span { return p.getSpan(p.sections.externals) }
+
 // GetLookupSpan returns the table from ID prefix to position.
 func (p *Pack) GetLookupSpan() blockcache.Span { return p.getSpan(p.sections.lookup) }
 

@@ -23,8 +23,8 @@ const (
 )
 
 // addBitmaps adds bitmaps for the first tips, their trees and subtrees, and
-// some ancestors of the first tip. A closure that leaves the pack gets none, so
-// a bitmap stays true whichever other packs are live.
+// some ancestors of the first tip. A commit's closure ends at the objects of other packs, and
+// a tree's that leaves the pack gets none. So a bitmap stays true whichever other packs are live.
 func (b *graphBuilder) addBitmaps(ctx context.Context, tips []object.ID) error {
 	var selected []uint32
 	for index := 0; index < len(tips) && len(selected) < maxBitmapTips; index++ {
@@ -74,14 +74,16 @@ func (b *graphBuilder) selectAncestors(tip uint32) (selected []uint32) {
 	return selected
 }
 
-// computeCommitClosure returns nil if the closure is not known to be inside the pack.
+// computeCommitClosure returns nil if a commit of the closure has no change list.
 func (b *graphBuilder) computeCommitClosure(tip uint32) *roaring.Bitmap {
 	closure := roaring.New()
 	for queue := []uint32{tip}; len(queue) > 0; queue = queue[1:] {
 		commit := b.graph.Commits[queue[0]]
 		switch {
 		case closure.Contains(queue[0]):
-		case commit == nil || !commit.HasChanges || slices.ContainsFunc(commit.Changes, b.isExternal):
+		case b.isExternal(queue[0]):
+			closure.Add(queue[0])
+		case commit == nil || !commit.HasChanges:
 			return nil
 		case b.graph.Bitmaps[queue[0]] != nil:
 			closure.Or(b.graph.Bitmaps[queue[0]])

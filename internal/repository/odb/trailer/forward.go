@@ -79,7 +79,7 @@ func (e *forwardEncoder) listNewestCommits(head object.ID) []uint32 {
 	if closure == nil && len(e.knownDeltas) > 0 { // A history of a few large files has no bitmap.
 		closure = e.computeCommitClosure(position)
 	}
-	if closure == nil {
+	if closure == nil || e.isExternal(closure.Maximum()) {
 		return nil
 	}
 	commits := slices.DeleteFunc(closure.ToArray(), func(member uint32) bool { return e.entries[member].Type != object.TypeCommit })

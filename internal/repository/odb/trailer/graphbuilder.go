@@ -85,6 +85,10 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addBitmaps(ctx, input.Tips); err != nil || len(input.Tips) == 0 {
 		return err
 	}
+	if input.IsHistorical {
+		b.graph.Head = object.ID{}
+		return nil
+	}
 	return b.addForwardDeltas(ctx, input)
 }
 
@@ -133,58 +137,21 @@ func (b *graphBuilder) addCommits(ctx context.Context, commits []packlist.Locati
 	})
 }
 
-// readExternalGenerations returns the known generations of the commits in other packs.
-func (b *graphBuilder) readExternalGenerations(ctx context.Context) (map[storedpack.Reference]uint32, error) {
-	generations := map[storedpack.Reference]uint32{}
-	if b.graph.IsMerge {
-		return generations, nil // Most parents are in other merged packs, and have none.
-	}
-	var row storedpack.Row
-	return generations, b.reader.Blocks.RunBatch(ctx, len(b.graph.Externals), func(access *blockcache.Access, index int) error {
-		at, err := b.reader.Locator.Locate(access, &b.graph.Externals[index], &row)
-		if at == packlist.NoLocation || row.Type != object.TypeCommit {
-			return err
-		}
-		commit, err := b.reader.Commits.Read(access, at)
-		generations[storedpack.Reference(len(b.entries)+index)] = commit.Generation
-		return err
-	})
-}
-
 func (b *graphBuilder) addGenerations(ctx context.Context, commits []packlist.Location) error {
 	generations, err := b.readExternalGenerations(ctx)
 	if err != nil {
 		return err
 	}
-	for stack := slices.Clone(commits); len(stack) > 0; {
-		position, depth := stack[len(stack)-1], len(stack)
-		if _, isDone := generations[position]; isDone { // A commit is on the stack once for each reference to it.
-			stack = stack[:depth-1]
-			continue
+	computeGenerations(commits, generations, func(reference storedpack.Reference) ([]storedpack.Reference, bool) {
+		if commit := b.graph.Commits[reference]; commit != nil {
+			return commit.Parents, true
 		}
-		commit := b.graph.Commits[position]
-		for _, parent := range commit.Parents {
-			if _, isDone := generations[parent]; !isDone && b.graph.Commits[parent] != nil {
-				stack = append(stack, parent)
-			}
-		}
-		if len(stack) == depth {
-			commit.Generation = computeGeneration(commit.Parents, generations)
-			generations[position], stack = commit.Generation, stack[:depth-1]
-		}
+		return nil, false
+	})
+	for _, position := range commits {
+		b.graph.Commits[position].Generation = generations[position]
 	}
 	return nil
-}
-
-func computeGeneration(parents []storedpack.Reference, generations map[storedpack.Reference]uint32) uint32 {
-	var highest uint32
-	for _, parent := range parents {
-		if generations[parent] == 0 {
-			return 0
-		}
-		highest = max(highest, generations[parent])
-	}
-	return highest + 1
 }
 
 func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location, input *GraphInput) error {

@@ -33,6 +33,8 @@ type GraphInput struct {
 	// Tips is the commits that clients ask for most, the default branch first.
 	// Those that are not commits of the pack are ignored.
 	Tips []object.ID
+	// IsHistorical means that the first of Tips stands in for a default branch whose commit is in another pack.
+	IsHistorical bool
 	// Objects supplies the parents and trees that the pack lacks. If it is nil,
 	// readers compare the trees of the commits that need them.
 	Objects *odb.Snapshot
