@@ -16,6 +16,8 @@ import (
 const (
 	MergeFanIn    = 8
 	SmallPackSize = 128 << 10
+	// maxAwaitedPushSize ends the next size class. One request reads no more than two larger pushes, also after their merge.
+	maxAwaitedPushSize = MergeFanIn * SmallPackSize
 	// MinAwaitedPackCount is the number of reads that cost as many requests as a wait.
 	MinAwaitedPackCount = 2 * MergeFanIn
 	// A wait ends after minMergeTimeout and mergeTimeoutPerPack for each of up to maxCountedPacks wanted packs.
@@ -65,7 +67,8 @@ func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys []uint3
 		if count == limit {
 			break
 		}
-		if pack.Size >= SmallPackSize || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
+		isMergeOutput := pack.Contents != repostate.SequenceRange{}
+		if pack.Size >= maxAwaitedPushSize || pack.Size >= SmallPackSize && isMergeOutput || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
 			continue
 		}
 		filter, _ := storedpack.GetFilter(pack.Summary, pack.ObjectCount)

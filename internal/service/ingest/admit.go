@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A small push has priority. Besides admission.MaxSmallRequestSize, it stays
+	// A small push has priority. It stays within maxSmallPackSize,
 	// within maxSmallItemCount objects and ref updates, and within maxSmallInflatedSize.
+	maxSmallPackSize     = 4 << 20
 	maxSmallItemCount    = 2000
 	maxSmallInflatedSize = 16 << 20
 	// A small push first reserves only the memory for maxUsualInflatedSize.
@@ -111,16 +112,20 @@ func (t *transaction) listSizeClasses(source completePack) []sizeClass {
 	withHugeTrees.memory += parsedObjectCopyCount * min(limits.MaxParsedObjectSize, math.MaxUint32)
 	large.limits.MaxParsedObjectSize, large.overflow = min(limits.MaxParsedObjectSize, maxUsualParsedSize), pack.LimitParsedObjectSize
 
-	if packSize > admission.MaxSmallRequestSize || itemCount > maxSmallItemCount {
+	if packSize > maxSmallPackSize || itemCount > maxSmallItemCount {
 		return []sizeClass{large, withHugeTrees}
 	}
-	return []sizeClass{newSmallClass(limits, maxUsualInflatedSize), newSmallClass(limits, maxSmallInflatedSize), large, withHugeTrees}
+	classes := []sizeClass{newSmallClass(limits, packSize, maxUsualInflatedSize), newSmallClass(limits, packSize, maxSmallInflatedSize), large, withHugeTrees}
+	if packSize > admission.MaxSmallRequestSize { // It would probably be indexed twice.
+		return classes[1:]
+	}
+	return classes
 }
 
 // newSmallClass returns a class whose memory holds all of a push's objects at once.
-func newSmallClass(limits pack.Limits, maxInflatedSize int64) sizeClass {
+func newSmallClass(limits pack.Limits, packSize, maxInflatedSize int64) sizeClass {
 	limits.MaxInflatedSize = min(limits.MaxInflatedSize, maxInflatedSize)
-	memory := admission.MaxSmallRequestSize + memoryPerItem*maxSmallItemCount + memoryPerInflatedByte*maxInflatedSize
+	memory := max(packSize, admission.MaxSmallRequestSize) + memoryPerItem*maxSmallItemCount + memoryPerInflatedByte*maxInflatedSize
 	return sizeClass{isSmall: true, memory: memory, limits: limits, overflow: pack.LimitInflatedSize}
 }
 

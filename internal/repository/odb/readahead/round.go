@@ -18,6 +18,8 @@ const (
 	// busy repository every instance would load each merged pack whole, seconds before its replacement.
 	maxMediumPackBytes = blockcache.ChunkSize
 	maxQuietPackCount  = 64
+	// uploadEndBytes is read of each end of a larger upload. Its commits and trees come first, and its thin bases last.
+	uploadEndBytes = 64 << 10
 	// maxTrailerBytes is the largest trailer that is read whole. It covers 130,000 objects.
 	maxTrailerBytes = 7 << 20
 	// maxMergedTrailerBytes replaces that limit for a merged pack, of whose rows most requests use few.
@@ -54,6 +56,8 @@ func PlanRound(round *Round) []blockcache.Span {
 			sections = append(sections, section)
 			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && round.PackCount <= maxQuietPackCount {
 				sections = append(sections, file)
+			} else if stored.Filter != nil && miss.Overlaps(stored.GetTrailerSpan()) {
+				sections = append(sections, file.Slice(0, uploadEndBytes), file.Slice(max(file.Length-uploadEndBytes, 0), uploadEndBytes))
 			}
 		}
 		if !stored.IsMerged() { // In a merged pack the adjacent ranges belong to other branches.
