@@ -86,7 +86,17 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if err := plan.addResetCopies(ctx); err != nil {
 		return nil, err
 	}
-	err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
+	tail, err := loadTail(ctx, store, logs, name, stored, plan.copies)
+	if err == nil {
+		replacements, err = plan.findHiddenReplacements(ctx, logs, tail)
+	}
+	if err != nil {
+		return nil, plan.explainReadError(ctx, err)
+	} else if len(replacements) > 0 {
+		plan.copies = nil
+		return plan, plan.rebuildReplacedSlots(ctx, logs, replacements, preferredIDs)
+	}
+	err = plan.rebuildTail(ctx, tail, preferredIDs)
 	if errors.Is(err, ErrUnrepairable) && len(plan.copies) > 0 { // A copy may name a pack that is lost too.
 		plan.UnexplainedSlots, plan.copies = slices.Collect(maps.Keys(plan.copies)), nil
 		err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
@@ -102,6 +112,10 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 	if err != nil {
 		return p.explainReadError(ctx, err)
 	}
+	return p.rebuildTail(ctx, tail, preferredIDs)
+}
+
+func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []string) error {
 	if err := tail.applyEvidence(ctx, preferredIDs); err != nil {
 		return err
 	}
@@ -111,11 +125,11 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 	}
 	if search.best.contradictionCount > 0 || !tail.keepsReplacementVerdicts(search.best) {
 		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
-			ErrUnrepairable, stored.missingSlots, p.name)
+			ErrUnrepairable, tail.missingSlots, p.name)
 	}
 	p.Records, p.state, p.DamagedForks = search.best.rebuilt, search.best.state, tail.damagedForks
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
-	for slot := range stored.replacements {
+	for slot := range tail.replacements {
 		if !tail.explainsReplacedSlot(slot, search.best) {
 			unexplainedSlots = append(unexplainedSlots, slot)
 		}

@@ -20,12 +20,31 @@ func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, r
 	if p.stored.isMissing(p.stored.head) {
 		return p.newRestoreError("the newest slot is missing")
 	}
-	remaining := p.stored.withoutSlots(p.replacedSlots)
-	remaining.replacements, remaining.checkpoints = replacements, nil // Each checkpoint holds only one of the histories.
-	if err := p.rebuildSlots(ctx, logs, remaining, preferredIDs); !errors.Is(err, ErrUnrepairable) {
+	tail, err := p.loadReplacedTail(ctx, logs, replacements)
+	if err != nil {
+		return err
+	}
+	if hidden, err := p.findHiddenReplacements(ctx, logs, tail); err != nil {
+		return err
+	} else if len(hidden) > 0 {
+		return p.rebuildReplacedSlots(ctx, logs, hidden, preferredIDs)
+	}
+	if err := p.rebuildTail(ctx, tail, preferredIDs); !errors.Is(err, ErrUnrepairable) {
 		return err
 	}
 	return p.reportHistoryConflict(ctx, logs)
+}
+
+// withReplacements returns the inventory in which replacements count as missing.
+func (i *inventory) withReplacements(replacements map[uint64]*repostate.Record) *inventory {
+	remaining := i.withoutSlots(slices.Collect(maps.Keys(replacements)))
+	remaining.replacements, remaining.checkpoints = replacements, nil // Each checkpoint holds only one of the histories.
+	return remaining
+}
+
+// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged the same packs.
+func mustKeep(decision repostate.Decision) bool {
+	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.
@@ -45,9 +64,9 @@ func (t *tail) addReplacementCandidates(isDecided map[repostate.UploadID]bool) {
 			}
 			window := repostate.UploadWindow{ID: decision.ID, Expiry: decision.Expiry}
 			c := newCandidate(repostate.Proposal{UploadWindow: window, Operation: decision.Operation}, []uint64{slot})
-			if c.isFromReplacement = true; decision.Verdict.IsAccepted() {
+			if c.isFromReplacement = true; mustKeep(decision) {
 				c.confirmedGroup = []*candidate{c}
-			} else {
+			} else if !decision.Verdict.IsAccepted() {
 				c.markExcluded()
 			}
 			isDecided[decision.ID], t.candidates = true, append(t.candidates, c)
@@ -65,7 +84,7 @@ func (t *tail) keepsReplacementVerdicts(result outcome) bool {
 	}
 	for _, replacement := range t.replacements {
 		if slices.ContainsFunc(replacement.Decisions, func(decision repostate.Decision) bool {
-			return decision.Verdict.IsAccepted() && !isAccepted[decision.ID]
+			return mustKeep(decision) && !isAccepted[decision.ID]
 		}) {
 			return false
 		}

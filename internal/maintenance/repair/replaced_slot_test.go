@@ -83,6 +83,18 @@ func TestRepairKeepsThePushesOfALostSlotAndOfItsReplacement(t *testing.T) {
 func TestRepairKeepsSeveralReplacements(t *testing.T) {
 	runOnFixture(t, "two slots", func(t *testing.T, f *fixture) {
 		commit := f.replaceSlots(5, "first", "second")
+		state := f.requireRepaired(2)
+		assert.Equal(t, []object.ID{commit.ID, commit.ID}, []object.ID{getBranchID(state, "first"), getBranchID(state, "second")})
+	})
+	runOnFixture(t, "before a gap", func(t *testing.T, f *fixture) {
+		commit := f.replaceSlots(7, "first", "second")
+		f.loseSlots(5)
+		require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project)))
+		assert.Equal(t, commit.ID, getBranchID(f.requireRepaired(3), "second"))
+	})
+	runOnFixture(t, "two slots and a lost upload", func(t *testing.T, f *fixture) {
+		commit := f.replaceSlots(5, "first", "second")
+		require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[3]))
 		f.discardHistory("discard slots 5 through 5")
 		f.commits = f.commits[:3]
 		state := f.requireRepaired(0)
