@@ -75,8 +75,10 @@ func (w *Write) mayViolate(ctx context.Context, state *repostate.State, order *s
 	}
 	followsArrival := changedSlot > order.lastUnorderedSlot
 	switch {
-	case dependency.IsOverwritten, followsArrival && !dependency.IsRef:
+	case dependency.IsOverwritten:
 		return true, nil
+	case !dependency.IsRef && (followsArrival || w.request.Precondition.head.followsUpload()):
+		return true, nil // An upload that was stored long before the change was read is meant for the earlier repository or setting.
 	case len(dependency.CopyEffects) == 0:
 		return false, nil
 	}

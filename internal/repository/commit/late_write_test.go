@@ -307,3 +307,22 @@ func TestTimestampOfAFastClockDoesNotOverruleTheStore(t *testing.T) {
 		lateWrite{operation: operation, earlier: earlier, earlierAge: orderMargin, commitDelay: stallDuration, writerSkew: clockSkew}.requireApplied(t)
 	})
 }
+
+func TestUploadedPushDoesNotReachARepositoryOfUnprovenOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 1)
+		var resumeAt time.Time
+		committer := openCommitter(t, objstore.Intercept(memory, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			time.Sleep(max(testLatency, time.Until(resumeAt)))
+			return send(ctx)
+		}), repolog.Options{})
+		push := newPush(2, 1, 0, 2)
+		push.ValidatedAt = syncLog(t, committer).Slot
+		synctest.Wait()
+		resumeAt = time.Now().Add(time.Minute)
+		time.AfterFunc(time.Nanosecond, func() { requireCommits(t, writer, deletion, creation) })
+		committer.log.GetStoreClock().AddSample(time.Now(), time.Now())
+		_, err := committer.StartWrite(t.Context(), Request{}).CommitOperation(t.Context(), push)
+		require.ErrorIs(t, err, ErrUnorderedChange)
+	})
+}
