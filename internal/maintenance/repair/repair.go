@@ -86,25 +86,30 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if err := plan.addResetCopies(ctx); err != nil {
 		return nil, err
 	}
-	tail, err := loadTail(ctx, store, logs, name, stored, plan.copies)
-	if err == nil {
-		replacements, err = plan.findHiddenReplacements(ctx, logs, tail)
-	}
-	if err != nil {
-		return nil, plan.explainReadError(ctx, err)
-	} else if len(replacements) > 0 {
-		plan.copies = nil
-		return plan, plan.rebuildReplacedSlots(ctx, logs, replacements, preferredIDs)
-	}
-	err = plan.rebuildTail(ctx, tail, preferredIDs)
+	err = plan.rebuildGaps(ctx, logs, preferredIDs)
 	if errors.Is(err, ErrUnrepairable) && len(plan.copies) > 0 { // A copy may name a pack that is lost too.
 		plan.UnexplainedSlots, plan.copies = slices.Collect(maps.Keys(plan.copies)), nil
-		err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
+		err = plan.rebuildGaps(ctx, logs, preferredIDs)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return plan, nil
+}
+
+// rebuildGaps is rebuildSlots for a log whose gaps may hide replacements.
+func (p *Plan) rebuildGaps(ctx context.Context, logs *repolog.Client, preferredIDs []string) error {
+	tail, err := loadTail(ctx, p.store, logs, p.name, p.stored, p.copies)
+	if err != nil {
+		return p.explainReadError(ctx, err)
+	}
+	if replacements, err := p.findHiddenReplacements(ctx, logs, tail); err != nil {
+		return err
+	} else if len(replacements) > 0 {
+		p.copies = nil
+		return p.rebuildReplacedSlots(ctx, logs, replacements, preferredIDs)
+	}
+	return p.rebuildTail(ctx, tail, preferredIDs)
 }
 
 func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *inventory, preferredIDs []string) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // forceRepair accepts ambiguous verdicts, as --force does.
@@ -70,4 +73,27 @@ func TestRepairRebuildsALostReset(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPushWhoseUploadARebuiltSlotDecidesEnds(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		f.pushCommits(1)
+		paused, pushErr := maintenancetest.StartInstance(t, f.store), make(chan error)
+		write := paused.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindCreate })
+		go func() {
+			_, err := paused.TryPush(t.Context(), project, "topic", maintenancetest.Commit{}, lostCommit)
+			pushErr <- err
+		}()
+		time.Sleep(time.Second)
+		state := f.readColdState()
+		proposals, err := f.Open(project).Log.ReadProposals(t.Context(), state, 2)
+		require.NoError(t, err)
+		stored, rebuilt := state.Decide(nil, repostate.Stamp{WriterID: 1}), state.Decide(proposals, repostate.Stamp{})
+		reset := &repostate.Reset{State: state.Apply(rebuilt).NewCheckpoint(0), Substitutes: []repostate.Substitute{{Slot: 2, Frame: rebuilt.Encode()}}}
+		for _, record := range []*repostate.Record{stored, reset.NewRecord("repair", repostate.Stamp{WriterID: 2})} {
+			require.NoError(t, f.store.Create(t.Context(), keys.GetSlotKey(project, record.Slot), record.Encode()))
+		}
+		write.Resume()
+		require.ErrorIs(t, <-pushErr, repolog.ErrOutcomeUnknown)
+	})
 }

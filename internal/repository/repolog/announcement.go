@@ -207,7 +207,9 @@ func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate
 	}
 	var expired []*announcement
 	for _, announced := range c.announcements {
-		if announced.proposal.UploadWindow.Expiry <= record.Slot {
+		if record.GetReset() != nil && !state.NeedsDecision(announced.proposal.UploadWindow) { // A rebuilt slot may have decided it.
+			c.resolveLocked(announced, Result{}, fmt.Errorf("%w: the log of %s was repaired during the request", ErrOutcomeUnknown, c.reader.name))
+		} else if announced.proposal.UploadWindow.Expiry <= record.Slot {
 			expired = append(expired, announced)
 		}
 	}
