@@ -22,7 +22,7 @@ import (
 // sendAdminRequest runs a call whose success means that the log has accepted an operation of the given kind.
 func (c *client) sendAdminRequest(ctx context.Context, description, kind string, call func(context.Context, *repoadmin.Service) (any, error)) {
 	request := c.sendRequest(ctx, description, func(ctx context.Context, server *instance) error {
-		_, err := call(ctx, server.Admin.WithRequest(commit.Request{ID: c.requestID}))
+		_, err := call(ctx, server.Admin.WithRequest(commit.Request{ID: c.requestID, Precondition: c.precondition}))
 		return err
 	})
 	c.checkWrite(request, kind, getRejection(request.err))
@@ -88,7 +88,7 @@ func (c *client) renameRepository(ctx context.Context) {
 
 func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 	request := c.sendRequest(ctx, "rename to "+string(target), func(ctx context.Context, server *instance) error {
-		_, err := server.Admin.WithRequest(commit.Request{ID: c.requestID}).Rename(ctx, c.actor, c.repository, target)
+		_, err := server.Admin.WithRequest(commit.Request{ID: c.requestID, Precondition: c.precondition}).Rename(ctx, c.actor, c.repository, target)
 		return err
 	})
 	isRedirected := func(v *version) bool { return v.status == repostate.Redirected && v.renameTarget == target }
@@ -129,13 +129,17 @@ func (c *client) restoreRef(ctx context.Context) {
 }
 
 func (c *client) uploadLargeObject(ctx context.Context) {
-	content := fmt.Sprintf("large object %d", c.random.IntN(3))
+	c.sendLargeObject(ctx, fmt.Sprintf("large object %d", c.random.IntN(3)))
+}
+
+func (c *client) sendLargeObject(ctx context.Context, content string) {
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	request := c.sendRequest(ctx, "upload "+content, func(ctx context.Context, server *instance) error {
 		return server.largeFiles.Serve(httptest.NewRecorder(), lfs.Request{
 			Request:    httptest.NewRequestWithContext(ctx, http.MethodPut, "/", strings.NewReader(content)),
 			Repository: server.Repositories.Open(c.repository), Endpoint: lfs.PathPrefix + "/objects/" + oid,
-			Grant: &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
+			PausedAt: c.precondition.PausedAt,
+			Grant:    &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
 		})
 	})
 	if request.err == nil {

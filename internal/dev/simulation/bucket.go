@@ -7,15 +7,23 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // bucket is a memory store that shows every write to the model.
 type bucket struct {
 	*objstore.Memory
 	model *model
+	chain *chainModel
 }
 
-func newBucket(model *model) *bucket { return &bucket{Memory: objstore.NewMemory(), model: model} }
+func newBucket(model *model) *bucket {
+	chain := &chainModel{
+		recorder: model.recorder, predecessors: map[repostate.Position]repostate.Position{},
+		uploads: map[repostate.UploadID]storedUpload{}, lastWritten: map[uint64]repostate.Position{},
+	}
+	return &bucket{Memory: objstore.NewMemory(), model: model, chain: chain}
+}
 
 func isSlotKey(key string) bool {
 	_, isSlot := keys.ParseSlotKey(key)
@@ -33,9 +41,11 @@ func isHintKey(key string) bool {
 	return key == keys.GetTailKey(name) || key == keys.GetHintKey(name, keys.TipHint)
 }
 
-func (b *bucket) putObject(key string, data []byte) error {
+func (b *bucket) putObject(sender, key string, data []byte) error {
 	previous, err := b.Get(context.Background(), key, objstore.Range{})
 	switch {
+	case isDamagedKey(key):
+		b.chain.observeNewObject(sender, key, data)
 	case err != nil, isLatestKey(key):
 		b.model.observeNewObject(key, data)
 	case bytes.Equal(previous, data), isHintKey(key):
@@ -49,9 +59,11 @@ func (b *bucket) putObject(key string, data []byte) error {
 	return b.Put(context.Background(), key, objstore.NewBody(data))
 }
 
-func (b *bucket) createObject(key string, data []byte) error {
+func (b *bucket) createObject(sender, key string, data []byte) error {
 	err := b.Create(context.Background(), key, data)
-	if err == nil {
+	if err == nil && isDamagedKey(key) {
+		b.chain.observeNewObject(sender, key, data)
+	} else if err == nil {
 		b.model.observeNewObject(key, data)
 	}
 	return err

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ var workload = []struct {
 	{1, 0, (*client).restoreRef},
 	{2, 0, (*client).uploadLargeObject},
 	{2, 0, (*client).pushAndRollBack},
+	{1, 0, (*client).deleteAndRestoreBranch},
+	{1, 0, (*client).uploadAndDeleteRepository},
 	{1, 0, (*client).deleteAndReuseName},
 	{1, 0, (*client).protectAndUnprotect},
 	{1, 0, (*client).renameAndRenameBack},
@@ -55,6 +58,10 @@ type client struct {
 	// requestID is set for a copy of a request with an idempotency key, and firstVersion precedes all copies.
 	requestID    repostate.RequestID
 	firstVersion *version
+	// server, unless nil, gets all requests. With isCutOff it serves them while its store requests wait.
+	server       *instance
+	isCutOff     bool
+	precondition commit.Precondition
 }
 
 func (s *simulation) newClient(repository reponame.Name) *client {
@@ -92,7 +99,7 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	var start *version
 	var mayDisconnect bool
 	c.runLocked(func() {
-		server, start, mayDisconnect = drawElement(c.random, c.instances...), c.getLog().getLatest(), c.injectsFaults
+		server, start, mayDisconnect = cmp.Or(c.server, drawElement(c.random, c.instances...)), c.getLog().getLatest(), c.injectsFaults
 	})
 	if c.requestID == 0 { // Copies share their actor, but not their preconditions.
 		ctx = context.WithValue(ctx, actorKey{}, c.actor)
@@ -105,11 +112,15 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	}
 	result := exchange{description: fmt.Sprintf("%s %s on %s: %s", c.actor, c.repository, server.name, description)}
 	c.recorder.addEvent("%s", result.description)
-	if result.err = server.waitWhilePaused(c.random); result.err == nil {
-		startedAt := time.Now()
+	if !c.isCutOff {
+		result.err = server.waitWhilePaused(c.random)
+	}
+	if result.err = cmp.Or(result.err, server.ctx.Err()); result.err == nil {
+		startedAt, sequences := time.Now(), c.listKnownSequences(server)
 		result.err = serve(ctx, server)
-		// The store has no clock, so a late call cannot order the slots of a name. Ref updates replace this with an exact value.
-		result.hasUnseenConflict = time.Since(startedAt) >= time.Second
+		isLate := time.Since(startedAt) >= time.Second || !c.precondition.PausedAt.IsZero()
+		// Ref updates replace this with the conflicts of their refs.
+		c.runLocked(func() { result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences) })
 	}
 	if result.isLost = ctx.Err() != nil || server.ctx.Err() != nil; result.isLost {
 		c.recorder.incrementCount("reply: lost")

@@ -121,6 +121,7 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 		i.scheduleEffect(call, plan, plan.duplicateDelay)
 	}
 	var replies <-chan reply
+	sentAt := time.Now()
 	if !plan.isDropped && (call.isWrite || !plan.isFailed) {
 		replies = i.scheduleEffect(call, plan, plan.requestDelay)
 	}
@@ -137,6 +138,9 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	if plan.isFailed {
 		return objstore.Response{}, errInjected
 	}
+	if i.simulation.scenario.maxClockSkew == 0 { // In other scenarios, a sample would correct the skew that they test.
+		i.Clock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second), sentAt)
+	}
 	answer := <-replies
 	return answer.response, answer.err
 }
@@ -147,10 +151,7 @@ func (i *instance) interrupt(pause time.Duration, isCrash bool, random *rand.Ran
 		if isCrash {
 			i.crashLocked()
 		}
-		if resumeAt := time.Now().Add(pause); pause > 0 && i.simulation.injectsFaults && resumeAt.After(i.pausedUntil) {
-			i.pausedUntil = resumeAt
-			i.simulation.extendFaultsLocked(pause)
-		}
+		i.pauseLocked(pause)
 	})
 	return i.waitWhilePaused(random)
 }

@@ -45,12 +45,7 @@ func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
 		c.checkError(request, checkFreshRead)
 		return nil, false
 	}
-	refs = refMap{}
-	for kind, line, err := packets.ReadLine(); err == nil && kind == pktline.Data; kind, line, err = packets.ReadLine() {
-		if hexID, name, _ := strings.Cut(line, " "); name != "HEAD" {
-			refs[name], _ = object.SHA1.ParseID(hexID) // A malformed ID equals no version's.
-		}
-	}
+	refs = parseListing(packets)
 	c.recorder.incrementCount("reply: listing")
 	if !slices.ContainsFunc(request.versions, func(v *version) bool {
 		isOutdated := hadMoved && v.status == repostate.Frozen && v.frozenSlot == initial.frozenSlot
@@ -60,6 +55,16 @@ func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
 		return nil, false
 	}
 	return refs, true
+}
+
+func parseListing(packets *pktline.Reader) refMap {
+	refs := refMap{}
+	for kind, line, err := packets.ReadLine(); err == nil && kind == pktline.Data; kind, line, err = packets.ReadLine() {
+		if hexID, name, _ := strings.Cut(line, " "); name != "HEAD" {
+			refs[name], _ = object.SHA1.ParseID(hexID) // A malformed ID equals no version's.
+		}
+	}
+	return refs
 }
 
 // reportsCreatedTarget reports whether request got the new name of a frozen repository, and that name was created.

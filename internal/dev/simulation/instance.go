@@ -125,6 +125,15 @@ func (i *instance) waitWhilePaused(random *rand.Rand) error {
 	return i.ctx.Err()
 }
 
+// pauseLocked holds the store requests and replies of the instance for duration, unless the faults have ended.
+func (i *instance) pauseLocked(duration time.Duration) (isPaused bool) {
+	if resumeAt := time.Now().Add(duration); duration > 0 && i.simulation.injectsFaults && resumeAt.After(i.pausedUntil) {
+		i.pausedUntil = resumeAt
+		i.simulation.extendFaultsLocked(duration)
+	}
+	return i.simulation.injectsFaults
+}
+
 // crashLocked replaces the instance. Its requests in flight still reach the store.
 func (i *instance) crashLocked() {
 	if i.ctx.Err() == nil {
@@ -152,7 +161,7 @@ func (h *errorHandler) WithGroup(string) slog.Handler      { return h }
 
 func (h *errorHandler) Handle(ctx context.Context, record slog.Record) error {
 	text := fmt.Sprint(record.Message, slices.Collect(record.Attrs))
-	if h.instance.ctx.Err() == nil && ctx.Err() == nil && !hasInjectedCause(text) {
+	if h.instance.ctx.Err() == nil && ctx.Err() == nil && !hasInjectedCause(text) && !h.instance.simulation.hasLostSlots.Load() {
 		h.instance.simulation.recorder.reportViolation(checkErrorHasCause, "%s logged: %s", h.instance.name, text)
 	}
 	return nil

@@ -31,6 +31,8 @@ type model struct {
 	// storedAt holds when each upload was stored, and firstWriteAt when each actor first tried to write.
 	storedAt     map[repostate.UploadID]time.Time
 	firstWriteAt map[string]time.Time
+	// lateWrites holds the stalled requests by their actors.
+	lateWrites map[string]lateWrite
 	// isDecided holds every upload that has a verdict.
 	isDecided map[repostate.UploadID]bool
 	// verdicts holds the verdicts on each client's operation, and isRefused
@@ -62,10 +64,10 @@ func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *m
 		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
 		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
 		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
-		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{},
+		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{}, lateWrites: map[string]lateWrite{},
 		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{}, isRenamed: map[operationKey]bool{},
 	}
-	for _, name := range repositoryNames {
+	for _, name := range append(slices.Clip(repositoryNames), damagedName) {
 		initial := &version{}
 		m.logs[name] = &logModel{
 			name: name, versions: []*version{initial}, slotVersions: []*version{initial}, states: []*repostate.State{{}}, pins: map[uint64]*version{},
@@ -166,6 +168,7 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 		if decision.Verdict.IsAccepted() {
 			m.checkOperation(log, operation)
 			m.checkPreconditions(log, decision)
+			m.checkLateWrite(log, operation)
 			next := m.applyOperation(log, record, operation)
 			log.operations = append(log.operations, acceptedOperation{operation, time.Now(), next.exists() && !log.getLatest().exists()})
 			log.versions = append(log.versions, next)

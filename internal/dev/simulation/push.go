@@ -37,13 +37,17 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 	data, required := plan.buildPack()
 	var verdict repostate.Verdict
 	var cachedSequence uint64
+	copyKind := ingest.SameUpdates
+	if c.seed%3 == 0 { // The server recognizes copies as it does for commits through the API.
+		copyKind = ingest.SameOldValues
+	}
 	request := c.sendRequest(ctx, fmt.Sprintf("push %s", plan), func(ctx context.Context, server *instance) error {
-		push := ingest.Request{Actor: c.actor, RequestID: c.requestID, Updates: plan.updates}
+		push := ingest.Request{Actor: c.actor, RequestID: c.requestID, Precondition: c.precondition, CopyKind: copyKind, Updates: plan.updates}
 		if data != nil {
 			push.Pack = bytes.NewReader(data)
 		}
 		repo := server.Repositories.Open(c.repository)
-		cachedSequence = repo.Log.NewCursor().State.Sequence
+		cachedSequence = c.listKnownSequences(server)[c.repository]
 		result, err := server.Ingester.Push(ctx, repo, push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}
@@ -51,6 +55,9 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 		return err
 	})
 	request.hasUnseenConflict = c.hasConflictAfter(cachedSequence, plan.updates...)
+	c.runLocked(func() {
+		request.hasUnseenConflict = request.hasUnseenConflict && (copyKind != ingest.SameUpdates || !c.getLog().hasNewCommit(c.objects, plan.updates))
+	})
 	if packErr, found := errors.AsType[*ingest.PackError](request.err); found {
 		verdict = repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()}
 	}

@@ -77,24 +77,32 @@ func (s *simulation) requireCollection(prefix string, needsKey func(*logModel, s
 
 // verifyAll verifies and clones each repository on instances with empty caches.
 func (s *simulation) verifyAll(ctx context.Context) {
+	s.crashInstances()
+	s.runOnEachRepository(ctx, func(c *client, ctx context.Context) {
+		if c.getLatest().status == repostate.Absent {
+			return
+		}
+		c.verifyRepository(ctx)
+		c.fetchInto(ctx, nil)
+	})
+}
+
+func (s *simulation) crashInstances() {
 	s.runLocked(func() {
 		for _, running := range s.instances {
 			running.crashLocked()
 		}
 	})
-	s.runOnEachRepository(ctx, func(c *client, ctx context.Context) {
-		if c.getLatest().status == repostate.Absent {
-			return
+}
+
+func (c *client) verifyRepository(ctx context.Context) {
+	c.checkError(c.sendRequest(ctx, "verify", func(ctx context.Context, server *instance) error {
+		report, err := verify.Check(ctx, c.repository, verify.Options{Store: server.Store, Logs: server.Logs, Objects: server.Objects})
+		if len(report.Problems) > 0 {
+			c.recorder.reportViolation(checkVerify, "%s: %+v", c.repository, report.Problems)
 		}
-		c.checkError(c.sendRequest(ctx, "verify", func(ctx context.Context, server *instance) error {
-			report, err := verify.Check(ctx, c.repository, verify.Options{Store: server.Store, Logs: server.Logs, Objects: server.Objects})
-			if len(report.Problems) > 0 {
-				s.recorder.reportViolation(checkVerify, "%s: %+v", c.repository, report.Problems)
-			}
-			return err
-		}), checkVerify)
-		c.fetchInto(ctx, nil)
-	})
+		return err
+	}), checkVerify)
 }
 
 // runOnEachRepository runs an operation on one repository at a time.

@@ -12,6 +12,10 @@ import (
 // That restores the values on which the first attempt, which may still be pending, relied.
 
 func (c *client) repeatAndUndo(ctx context.Context, send, undo func(*client, context.Context)) {
+	if c.random.IntN(3) == 0 {
+		c.stallAndUndo(ctx, send, undo)
+		return
+	}
 	if c.scenario.maxClockSkew < time.Minute && c.random.IntN(2) == 0 { // More skew would expire keys.
 		c.sendCopiesAndUndo(ctx, send, undo)
 		return
@@ -24,6 +28,23 @@ func (c *client) repeatAndUndo(ctx context.Context, send, undo func(*client, con
 }
 
 func (c *client) pushAndRollBack(ctx context.Context) {
+	push, rollBack := c.planPushAndRollback()
+	c.repeatAndUndo(ctx, push, rollBack)
+}
+
+// deleteAndRestoreBranch repeats and undoes the deletion or the rewind of a branch.
+func (c *client) deleteAndRestoreBranch(ctx context.Context) {
+	push, rollBack := c.planPushAndRollback()
+	push(c.newClient(c.repository), ctx)
+	c.repeatAndUndo(ctx, rollBack, push)
+}
+
+func (c *client) uploadAndDeleteRepository(ctx context.Context) {
+	content := "large object of " + c.actor
+	c.stallAndUndo(ctx, func(c *client, ctx context.Context) { c.sendLargeObject(ctx, content) }, (*client).deleteRepository)
+}
+
+func (c *client) planPushAndRollback() (push, rollBack func(*client, context.Context)) {
 	refs := c.getLatest().refs
 	name := drawElement(c.random, "refs/heads/"+c.actor, branchNames[1])
 	old := c.objects.findObject(refs[name])
@@ -37,7 +58,7 @@ func (c *client) pushAndRollBack(ctx context.Context) {
 			c.sendPush(ctx, plan)
 		}
 	}
-	c.repeatAndUndo(ctx, newPush(refs, tip), newPush(pushedRefs, old))
+	return newPush(refs, tip), newPush(pushedRefs, old)
 }
 
 func (c *client) deleteAndReuseName(ctx context.Context) {

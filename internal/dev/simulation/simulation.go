@@ -12,6 +12,7 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,8 @@ type simulation struct {
 	bucket   *bucket
 	// tasks counts the operations, the requests in flight and the instances that are closing.
 	tasks *taskGroup
+	// hasLostSlots excuses the errors that instances log.
+	hasLostSlots atomic.Bool
 
 	// mutex guards the fields below, the model, and the fault state of the instances.
 	mutex          sync.Mutex
@@ -77,7 +80,7 @@ func (s *simulation) runPhases(ctx context.Context) {
 		s.instances = append(s.instances, s.newInstance(ctx, index, 0))
 	}
 	defer s.stopInstances()
-	for _, runPhase := range []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll} {
+	for _, runPhase := range []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll, s.loseSlotsAndRepair} {
 		if ctx.Err() == nil {
 			runPhase(ctx)
 			s.waitForTasks(ctx)

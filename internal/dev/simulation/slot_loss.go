@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// damagedName is the repository whose slots the store loses. The model, which assumes one history, does not follow it.
+const damagedName reponame.Name = "team/damaged"
+
+// slotLosses lists the damage to the log of damagedName. Each returns the actors whose acknowledged pushes nothing can restore.
+var slotLosses = []struct {
+	name   string
+	inject func(b *bucket, random *rand.Rand, head uint64) (lostActors []string)
+}{
+	{"gap", (*bucket).loseInnerSlots},
+	{"gap and upload", (*bucket).loseSlotAndUpload},
+	{"newest slots", (*bucket).loseNewestSlots},
+}
+
+// loseInnerSlots deletes or damages up to 3 slots before head.
+func (b *bucket) loseInnerSlots(random *rand.Rand, head uint64) []string {
+	firstSlot, isDamaged := 2+random.Uint64N(head-2), random.IntN(3) == 0
+	for slot, endSlot := firstSlot, min(head, firstSlot+1+random.Uint64N(3)); slot < endSlot; slot++ {
+		if b.loseKeys(keys.GetSlotKey(damagedName, slot)); isDamaged {
+			_ = b.Create(context.Background(), keys.GetSlotKey(damagedName, slot), []byte("damaged")) // The key is absent.
+		}
+	}
+	if random.IntN(2) == 0 {
+		b.loseCopies()
+	}
+	return nil
+}
+
+// loseSlotAndUpload deletes a push without a pack, on which no later operation depends, and its slot.
+func (b *bucket) loseSlotAndUpload(_ *rand.Rand, head uint64) []string {
+	for slot := uint64(2); slot < head; slot++ {
+		for _, decision := range b.readDecisions(slot) {
+			if decision.Verdict.IsAccepted() && decision.Operation.Push != nil && decision.Operation.Pack == nil {
+				b.loseKeys(keys.GetSlotKey(damagedName, slot), b.chain.uploads[decision.ID].key)
+				b.loseCopies()
+				return []string{decision.Operation.Actor}
+			}
+		}
+	}
+	return nil
+}
+
+// loseNewestSlots deletes up to 3 slots through head, as a crash of a store that does not sync its disks does.
+func (b *bucket) loseNewestSlots(random *rand.Rand, head uint64) (lostActors []string) {
+	for slot := max(2, head-random.Uint64N(3)); slot <= head; slot++ {
+		for _, decision := range b.readDecisions(slot) {
+			lostActors = append(lostActors, decision.Operation.Actor)
+		}
+		b.loseKeys(keys.GetSlotKey(damagedName, slot))
+	}
+	b.loseCopies()
+	return lostActors
+}
+
+// loseCopies deletes the checkpoints, and all else that is derived from the slots.
+func (b *bucket) loseCopies() {
+	for _, root := range []string{keys.LogRoot, keys.DerivedRoot, keys.HintsRoot} {
+		b.loseKeys(slices.DeleteFunc(b.listKeys(keys.GetPrefix(root, damagedName)), isSlotKey)...)
+	}
+}
+
+// The requests of a memory store do not fail, so these methods ignore their errors.
+
+func (b *bucket) loseKeys(storeKeys ...string) {
+	b.model.addEvent("the store loses %v", storeKeys)
+	_ = b.Delete(context.Background(), storeKeys...)
+}
+
+func (b *bucket) listKeys(prefix string) (storeKeys []string) {
+	page, _ := b.List(context.Background(), objstore.ListQuery{Prefix: prefix})
+	for _, info := range page.Objects {
+		storeKeys = append(storeKeys, info.Key)
+	}
+	return storeKeys
+}
+
+func (b *bucket) readDecisions(slot uint64) repostate.DecisionList {
+	frame, _ := b.Get(context.Background(), keys.GetSlotKey(damagedName, slot), objstore.Range{})
+	record, _ := repostate.DecodeRecord(frame, slot)
+	return record.Decisions
+}
