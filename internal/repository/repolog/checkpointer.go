@@ -18,7 +18,7 @@ const (
 	// checkpointInterval is the distance between the slots whose winners write a checkpoint.
 	checkpointInterval = 8
 	// From minBusyPackCount live packs on, a checkpoint is larger than checkpointInterval slots, so
-	// busyCheckpointInterval applies. It is below longTailLength. See journal/high-rates.md.
+	// busyCheckpointInterval applies. It is below maxReplayLength. See journal/high-rates.md.
 	minBusyPackCount       = 1024
 	busyCheckpointInterval = 3 * checkpointInterval
 	// A checkpoint is a delta if the state has at least minDeltaEntryCount entries
@@ -36,8 +36,8 @@ const (
 type checkpointReason uint8
 
 const (
-	// reasonTail shortens the tail of the log.
-	reasonTail checkpointReason = iota
+	// reasonReplay shortens the replay of a cold reader.
+	reasonReplay checkpointReason = iota
 	// reasonLatest also renews the latest checkpoint.
 	reasonLatest
 	// reasonSettled also deletes what only concurrent readers need.
@@ -86,7 +86,7 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 	}
 	c.reader.client.startTask(func(ctx context.Context) {
 		defer c.isWriting.Store(false)
-		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonTail))
+		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonReplay))
 	})
 }
 
@@ -122,7 +122,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		return err
 	}
 	newest := listing.findNewestCheckpoint()
-	needsLatest := (reason != reasonTail || c.isLatestDue(state)) && (!listing.isLatestCurrent || newest.Slot < state.Slot)
+	needsLatest := (reason != reasonReplay || c.isLatestDue(state)) && (!listing.isLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
 	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.tableSlots) == 0)
 	if newest.Slot < state.Slot || needsTable {

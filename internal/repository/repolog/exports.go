@@ -32,7 +32,7 @@ func (r *Reader) GetState() *repostate.State { return r.getState() }
 func (r *Reader) ReadRecentHead(ctx context.Context) (uint64, error) { return r.getRecentHead(ctx) }
 
 // StartSync starts a sync whose first request follows the call, and does not wait for it.
-func (r *Reader) StartSync() { r.joinNextRound() }
+func (r *Reader) StartSync() { r.scheduleRound() }
 
 // GetRoundTrip returns the mean duration of a store request.
 func (r *Reader) GetRoundTrip() time.Duration { return r.client.toDuration(1) }
@@ -58,10 +58,10 @@ type SlotTime struct {
 }
 
 // ListSlotTimes yields the slots from lastSlot backward. It may omit some.
-func (r *Reader) ListSlotTimes(ctx context.Context, lastSlot uint64) iter.Seq2[SlotTime, error] {
-	query := objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), StartAfter: keys.GetSlotKey(r.name, lastSlot+1)}
+func (s *logStore) ListSlotTimes(ctx context.Context, lastSlot uint64) iter.Seq2[SlotTime, error] {
+	query := objstore.ListQuery{Prefix: keys.GetSlotsPrefix(s.name), StartAfter: keys.GetSlotKey(s.name, lastSlot+1)}
 	return func(yield func(SlotTime, error) bool) {
-		for info, err := range objstore.ListAll(ctx, r.store, query) {
+		for info, err := range objstore.ListAll(ctx, s.store, query) {
 			if slot, isSlot := keys.ParseSlotKey(info.Key); (isSlot || err != nil) && !yield(SlotTime{slot, info.ModifiedAt}, err) {
 				return
 			}

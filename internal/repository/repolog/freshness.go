@@ -42,9 +42,7 @@ type Cursor struct {
 
 // NewCursor returns a Cursor on the cached state, for a request that has already arrived.
 func (r *Reader) NewCursor() *Cursor {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return &Cursor{State: r.position.state, reader: r, startedAt: time.Now(), earlierRoundCount: r.startedRoundCount}
+	return &Cursor{State: r.getState(), reader: r, startedAt: time.Now(), earlierRoundCount: r.startedRoundCount.Load()}
 }
 
 // ReadState returns a state of the given freshness, for a request that needs only one.
@@ -117,15 +115,11 @@ func (r *Reader) hasRecentState(current position) bool {
 func (c *Cursor) readStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
 	r := c.reader
 	r.observeRead()
-	r.mutex.Lock()
-	current, round, isCompleted := r.position, r.runningRound, r.completedRoundNumber > c.earlierRoundCount
-	r.mutex.Unlock()
+	isCompleted := r.completedRoundNumber.Load() > c.earlierRoundCount // The position is read afterwards, so it includes that round.
+	current, _ := r.watchPosition()
 	if isCompleted || current.isCurrentSince(instant) {
 		return current.state, nil
 	}
-	if round == nil || round.number <= c.earlierRoundCount {
-		round = r.joinNextRound()
-	}
 	defer trace.StartWait(ctx, trace.PhaseSync)()
-	return r.awaitRound(ctx, round)
+	return r.awaitRound(ctx, r.joinRoundAfter(c.earlierRoundCount))
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -20,8 +18,8 @@ const (
 	logPageSize = 12
 	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Reader.
 	minSkippedSlotCount = 3
-	// longTailLength is the number of slots after the last checkpoint at which a reader writes one.
-	longTailLength = 4 * checkpointInterval
+	// maxReplayLength is the number of slots after the last checkpoint at which a reader writes one.
+	maxReplayLength = 4 * checkpointInterval
 )
 
 // logListing is the top of a log.
@@ -45,20 +43,28 @@ type logListing struct {
 	tableSlots []uint64
 }
 
-func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
-	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, r.name), MaxKeys: logPageSize}
+// listLog is readListing, and records what that shows.
+func (r *Reader) listLog(ctx context.Context) (logListing, error) {
+	listing, err := r.readListing(ctx)
+	if err == nil {
+		r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
+	}
+	return listing, err
+}
+
+func (c *checkpointReader) readListing(ctx context.Context) (listing logListing, err error) {
+	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, c.name), MaxKeys: logPageSize}
 	var objects []objstore.ObjectInfo
-	for page, err := range objstore.ListPages(ctx, r.store, query) {
+	for page, err := range objstore.ListPages(ctx, c.store, query) {
 		if err != nil {
-			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
+			return listing, fmt.Errorf("list log of %s: %w", c.name, err)
 		}
 		objects = append(objects, page.Objects...)
 		if listing = parseLogListing(objects, page.NextPageToken != ""); listing.newestSlot.Key != "" {
 			break
 		}
 	}
-	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
-	r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
+	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return c.isUnreadableKey(name.GetKey(c.name)) })
 	return listing, nil
 }
 
@@ -139,33 +145,6 @@ func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) 
 			return err
 		}
 	}
-}
-
-// fetchExistingSlots publishes the slots firstSlot through lastSlot.
-func (r *Reader) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
-	if firstSlot > lastSlot {
-		return nil
-	}
-	result := make(chan error, 1)
-	r.client.startTask(func(context.Context) { result <- r.readExistingSlots(ctx, firstSlot, lastSlot) })
-	return r.awaitSlotRead(ctx, lastSlot, result)
-}
-
-func (r *Reader) readExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
-	failed, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	for slot := firstSlot; slot <= lastSlot && failed.Err() == nil; slot++ {
-		group.Go(func() error {
-			if err := r.fetchExpectedSlot(ctx, slot); err != nil {
-				fail(reportGap(err))
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // Errors arrive through fail, which leaves shared reads running.
-	return context.Cause(failed)
 }
 
 // reportGap turns the absence of a slot before the head into a report of damage.

@@ -220,8 +220,8 @@ func (s *listingSync) readListedObjects(ctx context.Context, listing logListing)
 	}
 	group.Go(func() error { return r.fetchExistingSlots(ctx, replayStart+1, listing.head) })
 	err := group.Wait()
-	if err == nil && listing.head >= replayStart+longTailLength {
-		r.listener.handleLongTail(r.getState())
+	if err == nil && listing.head >= replayStart+maxReplayLength {
+		r.listener.handleLongReplay(r.getState())
 	}
 	return err
 }

@@ -86,4 +86,4 @@ func (l *Log) expectsSlotAfter(state *repostate.State) bool {
 	return state.WriterID != l.committer.writerID || state.Combining || l.committer.countAnnouncements() > 0
 }
 
-func (l *Log) handleLongTail(state *repostate.State) { l.checkpointer.startCheckpoint(state) }
+func (l *Log) handleLongReplay(state *repostate.State) { l.checkpointer.startCheckpoint(state) }

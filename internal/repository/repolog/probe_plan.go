@@ -22,34 +22,39 @@ const (
 	widenedProbeCount = 6
 )
 
+// syncPlanner estimates the activity of a log from the position of its Reader, and chooses the requests of a sync.
+type syncPlanner struct{ reader *Reader }
+
 // GetQuietTime returns how long the newest slot had been the newest at the last sync.
-func (r *Reader) GetQuietTime() time.Duration {
-	current, _ := r.watchPosition()
+func (p *syncPlanner) GetQuietTime() time.Duration {
+	current, _ := p.reader.watchPosition()
 	return current.freshAt.Sub(current.writtenAt)
 }
 
 // IsBusy reports whether slots have probably followed the cached state.
-func (r *Reader) IsBusy() bool {
-	current, _ := r.watchPosition()
-	return r.isBusy(current)
+func (p *syncPlanner) IsBusy() bool {
+	current, _ := p.reader.watchPosition()
+	return p.isBusy(current)
 }
 
 // HasBurst reports whether the last sync found several decisions within a few round trips.
-func (r *Reader) HasBurst() bool {
-	current, _ := r.watchPosition()
-	return r.isBusy(current) && current.state.Combining && current.decisionCount >= minBurstDecisionCount
+func (p *syncPlanner) HasBurst() bool {
+	current, _ := p.reader.watchPosition()
+	return p.isBusy(current) && current.state.Combining && current.decisionCount >= minBurstDecisionCount
 }
 
-func (r *Reader) isBusy(current position) bool {
-	return current.state.Slot > 0 && r.listener.expectsSlotAfter(current.state) && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+func (p *syncPlanner) isBusy(current position) bool {
+	return current.state.Slot > 0 && p.reader.listener.expectsSlotAfter(current.state) && p.reader.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
 }
 
-func (r *Reader) isUrgent(current position) bool { return r.client.getAge(current.pushAt) < 1 }
+func (p *syncPlanner) isUrgent(current position) bool {
+	return p.reader.client.getAge(current.pushAt) < 1
+}
 
 // isOverdue reports whether slot exists, or should by the recent rate.
-func (r *Reader) isOverdue(slot uint64) bool {
-	current, _ := r.watchPosition()
-	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.getHeadAge(current)
+func (p *syncPlanner) isOverdue(slot uint64) bool {
+	current, _ := p.reader.watchPosition()
+	return slot <= current.head || !current.isPaced() && p.isBusy(current) && roundTrips(slot-current.head)+overdueAge < p.getHeadAge(current)
 }
 
 // countDueSlots returns the number of slots that a pacing combiner has probably written after the state's. Once
@@ -62,21 +67,21 @@ func (p *position) countDueSlots() int {
 
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
-func (r *Reader) planProbes(current position) []int {
-	age, knownCount := r.getHeadAge(current), int(current.head-current.state.Slot)
-	isBusy, isUrgent := r.isBusy(current), r.isUrgent(current)
+func (p *syncPlanner) planProbes(current position) []int {
+	age, knownCount := p.getHeadAge(current), int(current.head-current.state.Slot)
+	isBusy, isUrgent := p.isBusy(current), p.isUrgent(current)
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
-	case current.isPaced() && r.isThrottled() && current.countDueSlots() <= busyCheckpointInterval:
+	case current.isPaced() && p.reader.isThrottled() && current.countDueSlots() <= busyCheckpointInterval:
 		return slices.Repeat([]int{1 + max(knownCount, current.countDueSlots())}, throttledAttemptCount)
 	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case r.client.getAge(current.freshAt) > maxProbeAge, r.prefersTail(current, age):
+	case p.reader.client.getAge(current.freshAt) > maxProbeAge, p.prefersTail(current, age):
 		return nil
-	case isUrgent && r.listener.expectsSlotAfter(current.state):
+	case isUrgent && p.reader.listener.expectsSlotAfter(current.state):
 		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}
-	case isBusy && !current.state.Combining && r.client.getAge(current.pushAt) > maxPushAge: // The slots may be those of maintenance.
+	case isBusy && !current.state.Combining && p.reader.client.getAge(current.pushAt) > maxPushAge: // The slots may be those of maintenance.
 		return []int{1 + knownCount + int(age), widenedProbeCount}
 	case isBusy:
 		return slices.Repeat([]int{knownCount + int(minBusyProbeCount+probeMargin*age)}, 3)
@@ -86,21 +91,21 @@ func (r *Reader) planProbes(current position) []int {
 }
 
 // getHeadAge returns the time in which slots may have followed the head.
-func (r *Reader) getHeadAge(current position) roundTrips {
-	return min(r.client.getAge(current.freshAt), r.client.getAge(current.writtenAt))
+func (p *syncPlanner) getHeadAge(current position) roundTrips {
+	return min(p.reader.client.getAge(current.freshAt), p.reader.client.getAge(current.writtenAt))
 }
 
 // prefersTail reports whether a listing and the tail should replace the probes for a head of that age.
 // After throttling they always do, because they use one request of the log's rate.
-func (r *Reader) prefersTail(current position, age roundTrips) bool {
+func (p *syncPlanner) prefersTail(current position, age roundTrips) bool {
 	switch {
 	case !current.expectsTail():
 		return false
-	case r.isBusy(current) && r.wasThrottledWithin(unhedgedPeriod):
+	case p.isBusy(current) && p.reader.wasThrottledWithin(unhedgedPeriod):
 		return true
-	case r.isBusy(current) && current.state.Combining && current.decisionCount >= minTailDecisionCount:
+	case p.isBusy(current) && current.state.Combining && current.decisionCount >= minTailDecisionCount:
 		return age > minBurstTailAge
 	default:
-		return age > minTailAge && (r.isBusy(current) || r.isUrgent(current))
+		return age > minTailAge && (p.isBusy(current) || p.isUrgent(current))
 	}
 }

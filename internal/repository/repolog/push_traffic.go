@@ -20,13 +20,13 @@ const (
 )
 
 // HasPushTraffic reports whether pushes are probably in progress, on any instance.
-func (r *Reader) HasPushTraffic() bool {
-	current, _ := r.watchPosition()
-	return r.client.getAge(current.pushAt) < maxPushAge || r.isBusy(current) && r.client.getAge(current.freshAt) < maxBusySyncAge
+func (p *syncPlanner) HasPushTraffic() bool {
+	current, _ := p.reader.watchPosition()
+	return p.reader.client.getAge(current.pushAt) < maxPushAge || p.isBusy(current) && p.reader.client.getAge(current.freshAt) < maxBusySyncAge
 }
 
 // countDecisions returns the decisionCount after record, which follows the state of current.
-func (r *Reader) countDecisions(current position, record *repostate.Record) float64 {
-	elapsed := r.client.toRoundTrips(max(record.Time.ToTime().Sub(current.state.Time.ToTime()), 0))
+func (p *syncPlanner) countDecisions(current position, record *repostate.Record) float64 {
+	elapsed := p.reader.client.toRoundTrips(max(record.Time.ToTime().Sub(current.state.Time.ToTime()), 0))
 	return current.decisionCount*math.Exp(-float64(elapsed/decisionCountPeriod)) + float64(len(record.Decisions))
 }

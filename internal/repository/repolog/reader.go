@@ -8,42 +8,39 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// Reader follows the log of one repository, and caches the state after the last slot that it has read.
+// Reader follows the log of one repository, and caches the state after the last slot that it has read. Each embedded type has one job.
 type Reader struct {
+	// These read stored objects, and never change the position.
+	*logStore
+	*derivedReader
+	*checkpointReader
+	*blockLoader
+	*historyReader
+	*stateLoader
+	// These advance the position.
+	*roundScheduler
+	*syncPlanner
+	*slotProber
+	*refReader
 	*poller
-	client *Client
-	name   reponame.Name
-	// store is the client's store behind guard.
-	store    objstore.Store
+
 	guard    *rollbackGuard
 	listener slotListener
 	frames   frameCache
 	tail     tailWriter
-	// lastReset caches the result of loadReset.
-	lastReset atomic.Pointer[loadedReset]
 	// isOutdated is true once a Reset has replaced a state that was read, or the store has replaced an applied slot.
 	isOutdated atomic.Bool
-	// reads merges concurrent reads of objects that are known to exist.
-	reads singleflight.Group
-	// throttledAt is nil until the store has throttled a probe.
-	throttledAt atomic.Pointer[time.Time]
 	// lastRestart is nil until recordPossibleRestart.
 	lastRestart atomic.Pointer[possibleRestart]
-	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
-	unreadableKeys sync.Map
 	// unreadableSlots holds the slots for which tryReadSlotPrefix last returned an *unreadableError.
 	unreadableSlots sync.Map
 	// isSkippingToCheckpoint is true during the task of startCheckpointSkip.
 	isSkippingToCheckpoint atomic.Bool
-	// firstSlot caches the last result of FindFirstSlot.
-	firstSlot atomic.Pointer[resolvedFirstSlot]
 	// appliedCheckpointSlot is the slot of the last checkpoint that was applied.
 	appliedCheckpointSlot atomic.Uint64
 	// expectedCheckpointSlot is that of the checkpoint that was last listed as the newest, stored or due.
@@ -52,10 +49,6 @@ type Reader struct {
 	storedCheckpointSlot atomic.Uint64
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
-	// syncPermits bounds the sync rounds in flight.
-	syncPermits chan struct{}
-	// reloadPermit admits one call of replaceLostTable at a time.
-	reloadPermit *semaphore.Weighted
 
 	mutex    sync.Mutex
 	position position
@@ -68,12 +61,6 @@ type Reader struct {
 	// recordsDuringReload holds the records that were applied while isReloading.
 	recordsDuringReload []*repostate.Record
 	isReloading         bool
-	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
-	nextRound        *syncRound
-	runningRound     *syncRound
-	lastRoundStartAt time.Time
-	// completedRoundNumber is the highest number of a round that succeeded.
-	startedRoundCount, completedRoundNumber uint64
 }
 
 // receivedRecord is a record with the epoch of the request that showed it in its slot, or 0.
@@ -92,21 +79,25 @@ type slotListener interface {
 	findLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) uint64
 	// expectsSlotAfter is false if this process wrote the slot of state and has no more to write.
 	expectsSlotAfter(state *repostate.State) bool
-	// handleLongTail receives a state that is longTailLength slots or more after the last checkpoint.
-	handleLongTail(state *repostate.State)
+	// handleLongReplay receives a state that is maxReplayLength slots or more after the last checkpoint.
+	handleLongReplay(state *repostate.State)
 }
 
 func newReader(client *Client, name reponame.Name, listener slotListener) *Reader {
 	r := &Reader{
-		client: client, name: name, guard: &rollbackGuard{}, listener: listener,
-		reloadPermit: semaphore.NewWeighted(1),
-		syncPermits:  make(chan struct{}, maxConcurrentRounds),
-		position:     position{state: &repostate.State{}},
-		changed:      make(chan struct{}),
-		unapplied:    map[uint64]receivedRecord{},
-		anchors:      anchorCache{},
+		logStore: &logStore{client: client, name: name}, guard: &rollbackGuard{}, listener: listener,
+		position:  position{state: &repostate.State{}},
+		changed:   make(chan struct{}),
+		unapplied: map[uint64]receivedRecord{},
+		anchors:   anchorCache{},
 	}
-	r.poller = &poller{reader: r}
+	r.derivedReader = &derivedReader{logStore: r.logStore}
+	r.checkpointReader, r.blockLoader = &checkpointReader{r.derivedReader}, &blockLoader{r.derivedReader}
+	r.historyReader = &historyReader{logStore: r.logStore, frames: &r.frames, applied: r}
+	r.stateLoader = &stateLoader{checkpoints: r.checkpointReader, history: r.historyReader, blocks: r.blockLoader}
+	r.roundScheduler = &roundScheduler{runner: client, findHead: r.syncToHead, permits: make(chan struct{}, maxConcurrentRounds)}
+	r.syncPlanner, r.slotProber, r.poller = &syncPlanner{r}, &slotProber{reader: r}, &poller{reader: r}
+	r.refReader = &refReader{reader: r, reloadPermit: semaphore.NewWeighted(1)}
 	r.tail.reader, r.store = r, r.guardStore(client.store)
 	r.guard.confirmedCount.Store(client.interruptionCount.Load())
 	return r
@@ -338,7 +329,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration, epoch requestEpoch) {
 	r.position.evidence.addSlot(state, epoch, r.startEpoch())
 	r.position.raiseHead(state.Slot)
-	if r.position.state.Slot > 0 && state.LastReset.Slot != r.position.state.LastReset.Slot && r.completedRoundNumber > 0 {
+	if r.position.state.Slot > 0 && state.LastReset.Slot != r.position.state.LastReset.Slot && r.completedRoundNumber.Load() > 0 {
 		r.isOutdated.Store(true)
 	}
 	r.anchors.addAnchor(state.GetPosition())

@@ -9,50 +9,30 @@ import (
 
 // replaceLostTable returns a state that is not older than the cached one and does not use the table of lostSlot.
 // It becomes the cached state.
-func (r *Reader) replaceLostTable(ctx context.Context, lostSlot uint64) (*repostate.State, error) {
-	if err := r.reloadPermit.Acquire(ctx, 1); err != nil {
+func (f *refReader) replaceLostTable(ctx context.Context, lostSlot uint64) (*repostate.State, error) {
+	if err := f.reloadPermit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer r.reloadPermit.Release(1)
-	r.mutex.Lock()
-	cached := r.position.state
-	r.isReloading = cached.Refs.GetTableSlot() == lostSlot
-	r.mutex.Unlock()
+	defer f.reloadPermit.Release(1)
+	f.reader.mutex.Lock()
+	cached := f.reader.position.state
+	f.reader.isReloading = cached.Refs.GetTableSlot() == lostSlot
+	f.reader.mutex.Unlock()
 	if cached.Refs.GetTableSlot() != lostSlot {
 		return cached, nil
 	}
-	reloaded, err := r.loadStateAt(ctx, cached.Slot, func(repostate.RefView) {}, lostSlot)
+	reloaded, err := f.reader.loadStateAt(ctx, cached.Slot, func(repostate.RefView) {}, lostSlot)
 	if err == nil && reloaded.Refs.GetTableSlot() == 0 {
-		r.listener.handleLongTail(reloaded) // No table has replaced the lost one.
+		f.reader.listener.handleLongReplay(reloaded) // No table has replaced the lost one.
 	}
 
-	r.mutex.Lock()
-	defer r.applyRecordsAndUnlock()
+	f.reader.mutex.Lock()
+	defer f.reader.applyRecordsAndUnlock()
 	if err == nil {
-		r.adoptReloadedStateLocked(reloaded)
+		f.reader.adoptReloadedStateLocked(reloaded)
 	}
-	r.isReloading, r.recordsDuringReload = false, nil
+	f.reader.isReloading, f.reader.recordsDuringReload = false, nil
 	return reloaded, err
-}
-
-// reloadState returns an equal of state that does not use the table of lostSlot. The state
-// after an operation, from which a fork is made, may precede the end of its slot.
-func (r *Reader) reloadState(ctx context.Context, state *repostate.State, read func(repostate.RefView), lostSlot uint64) (*repostate.State, error) {
-	reloaded, err := r.loadStateAt(ctx, state.Slot, read, lostSlot)
-	if err != nil || reloaded.Sequence == state.Sequence {
-		return reloaded, err
-	}
-	record, err := r.ReadRecord(ctx, state.Slot)
-	if err != nil {
-		return nil, err
-	}
-	previous, err := r.loadStateAt(ctx, state.Slot-1, repostate.RefView.RequireAll, lostSlot)
-	if err != nil {
-		return nil, err
-	}
-	reloaded = previous.ApplyThrough(record, state.Sequence)
-	read(reloaded.MustViewRefs())
-	return reloaded, nil
 }
 
 // adoptReloadedStateLocked replaces the cached state, unless that has skipped slots during the reload.
@@ -87,11 +67,11 @@ func (r *Reader) applyBlockedRecords(ctx context.Context) error {
 }
 
 // skipLostTable prefers a full checkpoint after the cached state to a replay of the whole log up to that state.
-func (r *Reader) skipLostTable(ctx context.Context, lostSlot uint64) error {
-	latest, err := r.readLatestCheckpoint(ctx)
+func (f *refReader) skipLostTable(ctx context.Context, lostSlot uint64) error {
+	latest, err := f.reader.readLatestCheckpoint(ctx)
 	if err == nil {
-		r.publishCheckpoint(latest)
+		f.reader.publishCheckpoint(latest)
 	}
-	_, err = r.replaceLostTable(ctx, lostSlot)
+	_, err = f.replaceLostTable(ctx, lostSlot)
 	return err
 }

@@ -26,65 +26,48 @@ type loadedReset struct {
 
 // LoadLastReset reads the last Reset up to headSlot, which must exist, for the reads of the history that follow.
 // A Reader needs that only if it has not read a state.
-func (r *Reader) LoadLastReset(ctx context.Context, headSlot uint64) (repostate.ResetSummary, error) {
-	head, err := r.readStoredRecord(ctx, headSlot)
+func (h *historyReader) LoadLastReset(ctx context.Context, headSlot uint64) (repostate.ResetSummary, error) {
+	head, err := h.readStoredRecord(ctx, headSlot)
 	if err != nil {
 		return repostate.ResetSummary{}, err
 	}
-	reset, err := r.loadReset(ctx, head.LastResetSlot)
+	reset, err := h.loadReset(ctx, head.LastResetSlot)
 	return reset.ResetSummary, err
 }
 
 // loadReset returns the Reset of slot or a later one. If slot is 0 and none is cached, it returns the zero value.
-func (r *Reader) loadReset(ctx context.Context, slot uint64) (loadedReset, error) {
-	if cached := r.lastReset.Load(); cached != nil && cached.Slot >= slot {
+func (h *historyReader) loadReset(ctx context.Context, slot uint64) (loadedReset, error) {
+	if cached := h.lastReset.Load(); cached != nil && cached.Slot >= slot {
 		return *cached, nil
 	} else if slot == 0 {
 		return loadedReset{}, nil
 	}
-	record, err := r.readResetRecord(ctx, slot)
+	record, err := h.readResetRecord(ctx, slot)
 	if err != nil {
 		return loadedReset{}, err
 	}
 	loaded := loadedReset{record.GetReset().GetSummary(), record.GetReset().Substitutes}
-	r.lastReset.Store(&loaded)
+	h.lastReset.Store(&loaded)
 	return loaded, nil
 }
 
-func (r *Reader) readResetRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
-	record, err := r.readStoredRecord(ctx, slot)
-	if err == nil && record.GetReset() == nil {
-		err = r.wrapSlotError(slot, fmt.Errorf("%w: a later slot expects a reset in it", repostate.ErrDamaged))
-	}
-	return record, err
-}
-
-// readStoredRecord is ReadRecord for a slot that must exist, without substitution.
-func (r *Reader) readStoredRecord(ctx context.Context, slot uint64) (record *repostate.Record, _ error) {
-	frame, err := r.readFrame(ctx, slot)
-	if err == nil {
-		record, err = repostate.DecodeRecord(frame, slot)
-	}
-	return record, reportGap(r.wrapSlotError(slot, err))
-}
-
 // readHistoryFrame is readFrame, but returns the substitute of a superseded slot.
-func (r *Reader) readHistoryFrame(ctx context.Context, slot uint64, usesCache bool) ([]byte, error) {
+func (h *historyReader) readHistoryFrame(ctx context.Context, slot uint64, usesCache bool) ([]byte, error) {
 	var requiredSlot uint64
-	if applied := r.getState().LastReset; applied.SupersedesSlot(slot) {
+	if applied := h.applied.getState().LastReset; applied.SupersedesSlot(slot) {
 		requiredSlot = applied.Slot
 	}
-	reset, err := r.loadReset(ctx, requiredSlot)
+	reset, err := h.loadReset(ctx, requiredSlot)
 	if err != nil {
 		return nil, err
 	}
 	if index, isSuperseded := slices.BinarySearch(reset.SupersededSlots, slot); isSuperseded {
 		return reset.substitutes[index].Frame, nil
 	}
-	if frame := r.frames.getFrame(slot); usesCache && frame != nil {
+	if frame := h.frames.getFrame(slot); usesCache && frame != nil {
 		return frame, nil
 	}
-	return r.readFrame(ctx, slot)
+	return h.readFrame(ctx, slot)
 }
 
 // skipToReset applies the last Reset of the log if that follows blockedSlot, and reports whether it does.

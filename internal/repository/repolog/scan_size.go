@@ -20,8 +20,8 @@ type ScanPlan struct {
 }
 
 // PlanScan selects at least the first of the slots firstSlot through lastSlot, which must exist. It lists them unless they are cached.
-func (r *Reader) PlanScan(ctx context.Context, firstSlot, lastSlot uint64) (plan ScanPlan, _ error) {
-	sizes, err := r.listSlotSizes(ctx, firstSlot, min(lastSlot, firstSlot+objstore.MaxPageKeys-1))
+func (h *historyReader) PlanScan(ctx context.Context, firstSlot, lastSlot uint64) (plan ScanPlan, _ error) {
+	sizes, err := h.listSlotSizes(ctx, firstSlot, min(lastSlot, firstSlot+objstore.MaxPageKeys-1))
 	windowBytes := int64(0)
 	for index, size := range sizes {
 		if windowBytes += size; index >= maxConcurrentReads {
@@ -35,18 +35,18 @@ func (r *Reader) PlanScan(ctx context.Context, firstSlot, lastSlot uint64) (plan
 	return plan, err
 }
 
-func (r *Reader) listSlotSizes(ctx context.Context, firstSlot, lastSlot uint64) ([]int64, error) {
+func (h *historyReader) listSlotSizes(ctx context.Context, firstSlot, lastSlot uint64) ([]int64, error) {
 	sizes := make([]int64, lastSlot-firstSlot+1)
 	for index := range sizes {
-		sizes[index] = int64(len(r.frames.getFrame(firstSlot + uint64(index))))
+		sizes[index] = int64(len(h.frames.getFrame(firstSlot + uint64(index))))
 	}
 	if !slices.Contains(sizes, 0) {
 		return sizes, nil
 	}
-	query := objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), StartAfter: keys.GetSlotKey(r.name, lastSlot+1), MaxKeys: len(sizes)}
-	for info, err := range objstore.ListAll(ctx, r.store, query) {
+	query := objstore.ListQuery{Prefix: keys.GetSlotsPrefix(h.name), StartAfter: keys.GetSlotKey(h.name, lastSlot+1), MaxKeys: len(sizes)}
+	for info, err := range objstore.ListAll(ctx, h.store, query) {
 		if err != nil {
-			return nil, fmt.Errorf("list slots of %s: %w", r.name, err)
+			return nil, fmt.Errorf("list slots of %s: %w", h.name, err)
 		}
 		slot, isSlot := keys.ParseSlotKey(info.Key)
 		if isSlot && slot >= firstSlot && slot <= lastSlot {

@@ -26,9 +26,3 @@ func (r *Reader) EstimateAuxiliarySize() int64 {
 	}
 	return int64(size)
 }
-
-func (c *frameCache) getByteCount() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.byteCount
-}

@@ -66,7 +66,7 @@ func (r *Reader) startSlotComparison() <-chan struct{} {
 	if r.hasActiveCombiner(current) {
 		maxAge = maxBurstVerificationAge
 	}
-	for slot := max(current.state.Slot, MaxDetachedSlotCount) - MaxDetachedSlotCount; r.isAfterCheckpoint(slot) && slot+longTailLength > current.state.Slot; slot-- {
+	for slot := max(current.state.Slot, MaxDetachedSlotCount) - MaxDetachedSlotCount; r.isAfterCheckpoint(slot) && slot+maxReplayLength > current.state.Slot; slot-- {
 		if r.frames.getFrame(slot) != nil && r.client.getAge(r.frames.getVerificationTime(slot)) > maxAge {
 			slots = append(slots, slot)
 		}
@@ -119,7 +119,7 @@ func (c *checkpointer) coverDamagedSlots(ctx context.Context, state *repostate.S
 		return
 	}
 	if current, _ := c.reader.watchPosition(); current.lastDamagedSlot > c.reader.storedCheckpointSlot.Load() {
-		_, err, _ := c.reader.reads.Do(fmt.Sprint("cover ", current.lastDamagedSlot), func() (any, error) { return nil, c.writeCheckpoint(ctx, state, reasonTail) })
+		_, err, _ := c.reader.reads.Do(fmt.Sprint("cover ", current.lastDamagedSlot), func() (any, error) { return nil, c.writeCheckpoint(ctx, state, reasonReplay) })
 		c.logCheckpointError(ctx, state, err)
 	}
 }

@@ -19,33 +19,33 @@ const (
 	unhedgedPeriod = time.Minute
 )
 
-func (r *Reader) wasThrottledWithin(period time.Duration) bool {
-	throttledAt := r.throttledAt.Load()
+func (p *slotProber) wasThrottledWithin(period time.Duration) bool {
+	throttledAt := p.throttledAt.Load()
 	return throttledAt != nil && time.Since(*throttledAt) < period
 }
 
-func (r *Reader) isThrottled() bool {
-	return r.wasThrottledWithin(r.client.toDuration(throttledPeriod))
+func (p *slotProber) isThrottled() bool {
+	return p.wasThrottledWithin(p.reader.client.toDuration(throttledPeriod))
 }
 
 // probeFrame is readFrame, but returns no frame instead of retrying once another read or a checkpoint has supplied slot.
-func (r *Reader) probeFrame(ctx context.Context, slot uint64) ([]byte, error) {
-	if current, _ := r.watchPosition(); current.isPaced() && r.wasThrottledWithin(unhedgedPeriod) {
+func (p *slotProber) probeFrame(ctx context.Context, slot uint64) ([]byte, error) {
+	if current, _ := p.reader.watchPosition(); current.isPaced() && p.wasThrottledWithin(unhedgedPeriod) {
 		ctx = objstore.DisableHedging(ctx)
 	}
 	serverErrorCount := 0
-	frame, err := r.readFrame(objstore.WithRetryCondition(ctx, func(err error) bool {
+	frame, err := p.reader.readFrame(objstore.WithRetryCondition(ctx, func(err error) bool {
 		if errors.Is(err, objstore.ErrThrottled) {
-			r.throttledAt.Store(new(time.Now()))
+			p.throttledAt.Store(new(time.Now()))
 		}
 		if MayReportDamage(err) {
 			if serverErrorCount++; serverErrorCount%serverErrorsPerCheckpointSkip == 0 {
-				r.startCheckpointSkip()
+				p.reader.startCheckpointSkip()
 			}
 		}
-		return !r.hasRecord(slot)
+		return !p.reader.hasRecord(slot)
 	}), slot)
-	if errors.Is(err, objstore.ErrTransient) && r.hasRecord(slot) {
+	if errors.Is(err, objstore.ErrTransient) && p.reader.hasRecord(slot) {
 		return nil, nil
 	}
 	return frame, err

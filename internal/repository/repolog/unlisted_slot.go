@@ -15,15 +15,15 @@ const maxUnlistedSlotCount = 3
 const controlSlotDistance = 1000
 
 // MayHaveSlot takes a slot that a listing lacks. MinIO omits a key with damaged metadata, and fails its reads while it serves other keys.
-func (r *Reader) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
-	key := keys.GetSlotKey(r.name, slot)
-	_, err := r.store.Get(ctx, key, objstore.Range{})
+func (s *logStore) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
+	key := keys.GetSlotKey(s.name, slot)
+	_, err := s.store.Get(ctx, key, objstore.Range{})
 	if errors.Is(err, objstore.ErrUnavailable) {
-		if _, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot+controlSlotDistance), objstore.Range{}); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		if _, err := s.store.Get(ctx, keys.GetSlotKey(s.name, slot+controlSlotDistance), objstore.Range{}); err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return false, err
 		}
 		singleAttempt := objstore.WithRetryCondition(ctx, func(error) bool { return false })
-		if _, err := r.store.Get(singleAttempt, key, objstore.Range{}); MayReportDamage(err) {
+		if _, err := s.store.Get(singleAttempt, key, objstore.Range{}); MayReportDamage(err) {
 			return true, nil
 		}
 	}
@@ -34,10 +34,10 @@ func (r *Reader) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
 }
 
 // SkipUnlistedSlots returns the last of the slots from listedHead on that the log may have.
-func (r *Reader) SkipUnlistedSlots(ctx context.Context, listedHead uint64) (uint64, error) {
+func (s *logStore) SkipUnlistedSlots(ctx context.Context, listedHead uint64) (uint64, error) {
 	head := listedHead
 	for ; head < listedHead+maxUnlistedSlotCount; head++ {
-		if mayExist, err := r.MayHaveSlot(ctx, head+1); !mayExist {
+		if mayExist, err := s.MayHaveSlot(ctx, head+1); !mayExist {
 			return head, err
 		}
 	}
