@@ -18,6 +18,8 @@ type Profile struct {
 	MayOmitKeys bool
 	// MayFailCorruptReads: Get of a corrupt object fails like a request during an outage.
 	MayFailCorruptReads bool
+	// LocksKeys: each Create, also a losing one, delays all other requests for its key.
+	LocksKeys bool
 	// MinKeyWriteInterval, unless 0, is the interval below which the store throttles the writes of one key.
 	MinKeyWriteInterval time.Duration
 }
@@ -28,9 +30,9 @@ var (
 	AWSProfile = Profile{Name: "aws"}
 	// GenericProfile applies to every store that is not recognized.
 	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayFailCorruptReads: true}
-	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
-	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true}
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true}
 	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
 	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayFailCorruptReads: true, MayOverwrite: true}
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
@@ -73,5 +74,19 @@ func TestSlowListingsAndManifestReads(t *testing.T) {
 		{"serial keys, 400 a second", long, scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},
 		{"listings take 2 s", long, scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{commitP99: 100, writes: 1.6}},
 		{"manifest reads take 0.5 s", short, scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 22}},
+	})
+}
+
+func TestBurstOnEachProfile(t *testing.T) {
+	newMinIOModel := func(listingDelay time.Duration) storeModel {
+		return storeModel{
+			profile: objstore.MinIOProfile, slotLockTime: 12 * time.Millisecond,
+			listingServiceTime: 5 * time.Millisecond, keyServiceTime: 45 * time.Microsecond, listingDelay: listingDelay,
+		}
+	}
+	checkCases(t, []testCase{
+		{"aws", short, newBurst(storeModel{profile: objstore.AWSProfile}), limits{commitP99: 4.5, reads: 27, seedCount: 4}},
+		{"minio", short, newBurst(newMinIOModel(0)), limits{commitP99: 12, writes: 1.5, seedCount: 4}},
+		{"minio with slow listings", long, newBurst(newMinIOModel(150 * time.Millisecond)), limits{commitP99: 26, writes: 1.5, seedCount: 8}},
 	})
 }

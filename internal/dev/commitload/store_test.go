@@ -66,6 +66,10 @@ type storeModel struct {
 	uploadReadServiceTime time.Duration
 	// listingDelay and uploadReadDelay are added to each listing and read under uploads/.
 	listingDelay, uploadReadDelay time.Duration
+	// slotLockTime is the time for which a write of a slot, won or lost, keeps all other requests for that key waiting, as on MinIO.
+	slotLockTime time.Duration
+	// profile defaults to objstore.GenericProfile.
+	profile objstore.Profile
 	// outage is when every request fails.
 	outage interval
 }
@@ -85,8 +89,8 @@ type simulatedStore struct {
 	mutex       sync.Mutex
 	loadStartAt time.Time
 	counts      requestCounts
-	// queueEndAt holds when each queue is empty: listingQueue, and that of each instance by its index.
-	queueEndAt map[int]time.Time
+	// queueEndAt holds when each queue is empty: listingQueue, that of each instance by its index, and that of each slot by its key.
+	queueEndAt map[any]time.Time
 	// quotaPaidAt holds, for the reads and the writes of each prefix, when the quota will have paid for the admitted requests.
 	quotaPaidAt map[string]time.Time
 	// slowdowns holds the factor on the latency of the instances that have one.
@@ -104,7 +108,7 @@ func newSimulatedStore(model storeModel, seed uint64) *simulatedStore {
 	}
 	return &simulatedStore{
 		storeModel: model, memory: objstore.NewMemory(), seed: seed,
-		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{}, starvedIndexes: map[int]bool{},
+		queueEndAt: map[any]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{}, starvedIndexes: map[int]bool{},
 	}
 }
 
@@ -127,7 +131,7 @@ func (s *simulatedStore) newRandom(label string) *rand.Rand {
 
 // connect returns the store of one instance, with the wrappers that s3store.Open adds.
 func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
-	store := objstore.Intercept(s.memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+	store := objstore.Intercept(objstore.WithProfile(s.memory, cmp.Or(s.profile, objstore.GenericProfile)), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		latency := s.drawLatency(instanceIndex, request)
 		if err := s.admitRequest(request); err != nil {
 			ctxtime.Sleep(ctx, latency)
@@ -202,6 +206,11 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 }
 
 func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+	if _, isSlot := keys.ParseSlotKey(request.Key); isSlot && request.Kind == objstore.KindCreate {
+		s.occupyQueue(ctx, request.Key, s.slotLockTime)
+	} else if isSlot {
+		s.occupyQueue(ctx, request.Key, min(s.slotLockTime, time.Microsecond))
+	}
 	if isUploadRequest(request, objstore.KindGet) {
 		s.update(func() { s.counts.uploadReads++ })
 		s.occupyQueue(ctx, instanceIndex, s.uploadReadServiceTime)
@@ -235,7 +244,7 @@ func (s *simulatedStore) getProcessingTime(instanceIndex int, response objstore.
 const listingQueue = -1
 
 // occupyQueue waits for the earlier requests in queue, and then for serviceTime.
-func (s *simulatedStore) occupyQueue(ctx context.Context, queue int, serviceTime time.Duration) {
+func (s *simulatedStore) occupyQueue(ctx context.Context, queue any, serviceTime time.Duration) {
 	if serviceTime == 0 {
 		return
 	}

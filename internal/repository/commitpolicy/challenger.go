@@ -1,6 +1,9 @@
 package commitpolicy
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // challenger is the role of an instance that races for one slot, and combines if it wins. Unlike
 // a listing by every waiting instance, a race costs the store the same however long the queue is.
@@ -44,3 +47,10 @@ func (c *challenger) chooseAction(s *step) *Action {
 }
 
 func (*challenger) handleResult(*Action, Result) {}
+
+// getTakeoverDelay staggers the challengers. Their number grows exponentially with the delay, so few write before the first one's slot is visible.
+func (s *step) getTakeoverDelay() time.Duration {
+	const crowdSize = 64
+	share := RoundTrips(math.Log1p(s.Jitter*(crowdSize-1)) / math.Log(crowdSize))
+	return share.multiply(s.Latency.toTimeoutWithoutListings(s.tuning.MaxTakeoverDelay) + s.Log.Mark.TimeoutExtension)
+}

@@ -137,6 +137,9 @@ func (s *step) getSlotInterval() time.Duration {
 // getPacingThreshold scales MinPacedUploadCount by the time that paced slots have added to the
 // window. With a fixed count, one peak would start pacing, and half the rate would sustain it.
 func (s *step) getPacingThreshold() int {
+	if s.Log.Mark.TimeoutExtension > 0 { // The store is overloaded, and unpaced slots would multiply the listings.
+		return s.tuning.MinPacedUploadCount
+	}
 	pacedShare := RoundTrips(bits.OnesCount64(s.pacedWrites>>1%(1<<WindowLength))) / WindowLength // The interval after the newest slot has not passed.
 	return int(RoundTrips(s.tuning.MinPacedUploadCount) * (1 + pacedShare*(s.tuning.MinSlotInterval-1)))
 }

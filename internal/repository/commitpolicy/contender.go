@@ -75,7 +75,7 @@ func (c *contender) handleResult(action *Action, result Result) {
 
 // isRankingOverdue detects a store on which listings queue. Until a slot names a combiner, every new push would add one.
 func (s *step) isRankingOverdue() bool {
-	timeout := s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout)
+	timeout := s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout) + s.getTakeoverDelay()
 	return s.Backlog.StoredCount > 0 && s.canWrite() &&
 		slices.ContainsFunc(s.inFlight, func(action *Action) bool { return action.Kind == Rank && s.Log.FreshAt.Sub(action.startedAt) > timeout })
 }

@@ -62,7 +62,7 @@ func (f *follower) getSlotTimeoutStart(s *step) time.Time {
 // hasTimedOut uses the time of probes and not the clock, so that a paused or overloaded follower suspects no healthy combiner.
 func (f *follower) hasTimedOut(s *step) bool {
 	hasPassed := func(timeout RoundTrips, start time.Time) bool {
-		return s.Log.FreshAt.After(start.Add(s.Latency.toTimeout(timeout) + s.getTimeoutAllowance()))
+		return s.Log.FreshAt.After(start.Add(s.Latency.toTimeout(timeout) + s.getTimeoutAllowance() + s.getTakeoverDelay()))
 	}
 	listingDelay := s.Latency.toTimeout(s.tuning.MaxListingInterval)
 	if s.Log.isBatch() {

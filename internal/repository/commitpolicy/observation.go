@@ -9,6 +9,9 @@ type Observation struct {
 	Log     Log
 	Backlog Backlog
 	Queue   Queue
+	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.
+	// It is 0 on a store where the losers of a race delay nobody.
+	Jitter float64
 }
 
 // Log describes the last slot that the instance has applied.

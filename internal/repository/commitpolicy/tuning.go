@@ -39,6 +39,8 @@ type Tuning struct {
 	// A follower takes over once a probe finds no slot SlotTimeout after the last one was
 	// written or due, and PickupTimeout after the start of the listing that should have found its upload.
 	SlotTimeout, PickupTimeout RoundTrips
+	// MaxTakeoverDelay and Mark.TimeoutExtension bound what Observation.Jitter adds to those timeouts and to RankingTimeout.
+	MaxTakeoverDelay RoundTrips
 	// Each takeover multiplies Mark.TimeoutExtension by TimeoutExtensionFactor, within these bounds.
 	TimeoutExtensionFactor int
 	MinTimeoutExtension    RoundTrips
@@ -94,7 +96,7 @@ func NewDefaultTuning() *Tuning {
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
-		SlotTimeout: 3, PickupTimeout: 2.25,
+		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 3,
 		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7, MinCombinerIdleTimeout: 100 * time.Millisecond,

@@ -163,12 +163,16 @@ func (c *committer) estimateUnseenSlots(current position) uint64 {
 }
 
 func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
-	select {
-	case <-announced.done:
-	case <-ctx.Done():
-		c.mutex.Lock()
-		c.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
-		c.mutex.Unlock()
+	for isResolved := false; !isResolved; {
+		select {
+		case <-announced.done:
+			isResolved = true
+		case <-c.prepareVerdict(announced):
+		case <-ctx.Done():
+			c.mutex.Lock()
+			c.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
+			c.mutex.Unlock()
+		}
 	}
 	if announced.err != nil {
 		return Result{}, announced.err
@@ -177,6 +181,17 @@ func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (
 		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return announced.result, nil
+}
+
+// prepareVerdict starts the reads that would otherwise follow the verdict. The result is closed when others may be due.
+func (c *committer) prepareVerdict(announced *announcement) <-chan struct{} {
+	current, changed := c.reader.watchPosition()
+	select {
+	case <-announced.done:
+	default:
+		c.reader.confirmPredecessors(current, announced.epoch, announced.storedAt)
+	}
+	return changed
 }
 
 // resolveLocked ends the wait of announced, unless it has ended.

@@ -23,6 +23,8 @@ const (
 	MaxDetachedSlotCount = 2
 	// maxWriterEvidenceAge is the age of the last slot's evidence from which an instance that may soon write renews it.
 	maxWriterEvidenceAge roundTrips = 2
+	// minBackToBackDecisionCount is the position.decisionCount from which a combiner writes a slot every round trip.
+	minBackToBackDecisionCount = 5
 	// attachmentCheckDelay lets the responses to the clients precede the check.
 	attachmentCheckDelay = 200 * time.Microsecond
 )
@@ -89,7 +91,7 @@ func (r *Reader) startEvidenceReads(slots []*slotEvidence, getMinEpoch func(*slo
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, evidence := range slots {
-		if evidence == nil || evidence.epoch >= getMinEpoch(evidence) {
+		if evidence == nil || r.isConfirmedLocked(evidence, getMinEpoch(evidence)) {
 			continue
 		}
 		if evidence.pendingRead == nil || evidence.pendingRead.epoch < getMinEpoch(evidence) {
@@ -105,6 +107,28 @@ func (r *Reader) startEvidenceReads(slots []*slotEvidence, getMinEpoch func(*slo
 		}
 		return nil
 	}
+}
+
+// isConfirmedLocked reports whether a read or the last listing has shown the slot of evidence in minEpoch or later.
+func (r *Reader) isConfirmedLocked(evidence *slotEvidence, minEpoch requestEpoch) bool {
+	if listed := r.listedSlots.Load(); listed != nil && evidence.epoch < minEpoch && listed.epoch >= minEpoch {
+		if frame := r.frames.getFrame(evidence.slot); repostate.HasStamp(frame, evidence.slot, evidence.stamp) && listed.slots[evidence.slot].HasContent(frame) {
+			evidence.epoch = listed.epoch
+		}
+	}
+	return evidence.epoch >= minEpoch || !r.mayLoseSlots()
+}
+
+// mayLoseSlots reports whether the store's profile allows that an applied slot disappears or changes.
+func (r *Reader) mayLoseSlots() bool {
+	profile := r.store.GetProfile()
+	return profile.MayLoseWrites || profile.MayOverwrite
+}
+
+// listedSlots holds the slots that a listing of epoch has shown.
+type listedSlots struct {
+	epoch requestEpoch
+	slots map[uint64]objstore.ObjectInfo
 }
 
 func (r *Reader) startEvidenceReadLocked(evidence *slotEvidence) {
@@ -166,6 +190,17 @@ func (r *Reader) startEarlyConfirmation(minEpoch requestEpoch) (awaitConfirmatio
 	return r.startConfirmation(minEpoch, current.evidence[:MaxDetachedSlotCount-min(MaxDetachedSlotCount, current.head-current.state.Slot)]...)
 }
 
+// confirmPredecessors starts the confirmation of the applied slots that may precede the verdict on an upload of storedAt.
+func (r *Reader) confirmPredecessors(current position, minEpoch requestEpoch, storedAt time.Time) {
+	// So many slots probably lie between the applied one and the verdict.
+	interveningCount := max(1, current.head-current.state.Slot) - 1
+	if r.hasActiveCombiner(current) && current.decisionCount >= minBackToBackDecisionCount {
+		slotPeriod := max(current.slotInterval, r.client.toDuration(1))
+		interveningCount = max(interveningCount, uint64(max(0, storedAt.Sub(current.writtenAt))/slotPeriod))
+	}
+	r.startConfirmation(minEpoch, current.evidence[:MaxDetachedSlotCount-min(MaxDetachedSlotCount, interveningCount)]...)
+}
+
 func (r *Reader) hasActiveCombiner(current position) bool {
 	return current.state.Combining && time.Since(current.writtenAt) < current.slotInterval+r.client.toDuration(recentAge)
 }
@@ -182,7 +217,7 @@ func (r *Reader) getMaxReaderEvidenceAge(current position) roundTrips {
 func (r *Reader) renewEvidence(maxAge roundTrips) {
 	r.mutex.Lock()
 	evidence := r.position.evidence
-	isOutdated := evidence[0] != nil && evidence[0].pendingRead == nil && r.client.getAge(evidence[0].receivedAt) > maxAge
+	isOutdated := r.mayLoseSlots() && evidence[0] != nil && evidence[0].pendingRead == nil && r.client.getAge(evidence[0].receivedAt) > maxAge
 	if isOutdated {
 		r.startEvidenceReadLocked(evidence[0])
 	}
@@ -219,7 +254,7 @@ func (r *Reader) syncDuringAttachmentCheck(ctx context.Context) error {
 	var isConfirmed bool
 	r.withPosition(func(current position) {
 		evidence := current.evidence[MaxDetachedSlotCount]
-		isConfirmed = evidence == nil || evidence.epoch >= evidence.successorEpoch
+		isConfirmed = evidence == nil || r.isConfirmedLocked(evidence, evidence.successorEpoch)
 	})
 	if isConfirmed {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -58,12 +59,20 @@ func (d *driver) newObservation(current position) *commitpolicy.Observation {
 	state, queue := current.state, d.queue.describe()
 	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled()
 	return &commitpolicy.Observation{
-		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: queue,
+		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: queue, Jitter: d.getJitter(state.Slot),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.writtenAt, FreshAt: current.freshAt, ReadAt: current.readAt, DecidedCount: state.CountDecidedUploads(),
 		},
 	}
+}
+
+// getJitter returns commitpolicy.Observation.Jitter for slot.
+func (d *driver) getJitter(slot uint64) float64 {
+	if !d.reader.store.GetProfile().LocksKeys {
+		return 0
+	}
+	return rand.New(rand.NewPCG(d.writerID, slot)).Float64()
 }
 
 func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, state *repostate.State) {
@@ -73,6 +82,7 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 	}
 	if action.Kind == commitpolicy.Rank || action.Kind == commitpolicy.List {
 		d.reader.prepareWrite()
+		d.reader.renewAbsenceProof(max(state.Slot, d.proposedSlot.Load()) + 1)
 	}
 	policy, startedAt := d.policy, time.Now()
 	// Others wait for writes and reads of slots, so those do not end with ctx.

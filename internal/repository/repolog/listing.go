@@ -45,8 +45,10 @@ type logListing struct {
 
 // listLog is readListing, and records what that shows.
 func (r *Reader) listLog(ctx context.Context) (logListing, error) {
+	epoch := r.getEpoch()
 	listing, err := r.readListing(ctx)
 	if err == nil {
+		r.listedSlots.Store(&listedSlots{epoch, listing.slots})
 		r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
 	}
 	return listing, err

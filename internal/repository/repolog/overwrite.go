@@ -20,9 +20,30 @@ const (
 	readBackLatencyCount = 2
 )
 
+// absenceProof records a read that has found no slot.
+type absenceProof struct {
+	slot   uint64
+	sentAt time.Time
+}
+
+// renewAbsenceProof reads slot in the background, so that probeBeforeWrite need not. The write of the slot before it may be in flight.
+func (r *Reader) renewAbsenceProof(slot uint64) {
+	if !r.store.GetProfile().MayOverwrite {
+		return
+	}
+	r.client.startTask(func(ctx context.Context) {
+		if proof := (&absenceProof{slot, time.Now()}); errors.Is(r.requestSlot(ctx, slot), objstore.ErrNotFound) {
+			r.absenceProof.Store(proof)
+		}
+	})
+}
+
 // probeBeforeWrite applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
 func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
 	current, _ := r.watchPosition()
+	if proof := r.absenceProof.Load(); proof != nil && proof.slot <= slot && proof.sentAt.After(current.freshAt) {
+		current.freshAt = proof.sentAt
+	}
 	if !r.store.GetProfile().MayOverwrite || current.head < slot && r.client.getAge(current.freshAt) <= maxAbsenceProofAge {
 		return nil
 	}

@@ -45,6 +45,9 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pla
 	c.proposedSlot.Store(record.Slot)
 	encoded := record.Seal()
 	c.reader.tail.publishProposal(record, encoded)
+	if c.reader.store.GetProfile().LocksKeys && state.WriterID != c.writerID { // Others race for this slot too.
+		ctx, planned.isDuplicated = objstore.DisableHedging(ctx), false
+	}
 	var duplicate errgroup.Group
 	var isDuplicateWon bool
 	if planned.isDuplicated {

@@ -47,6 +47,10 @@ type Reader struct {
 	expectedCheckpointSlot atomic.Uint64
 	// storedCheckpointSlot is expectedCheckpointSlot without the checkpoints that are only due.
 	storedCheckpointSlot atomic.Uint64
+	// listedSlots is nil until the first listing.
+	listedSlots atomic.Pointer[listedSlots]
+	// absenceProof is nil until renewAbsenceProof has found a slot absent.
+	absenceProof atomic.Pointer[absenceProof]
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
 

@@ -72,7 +72,7 @@ func (r *Reader) startSlotComparison() <-chan struct{} {
 		}
 	}
 	done := make(chan struct{})
-	if len(slots) == 0 {
+	if len(slots) == 0 || !r.mayLoseSlots() {
 		close(done)
 		return done
 	}
