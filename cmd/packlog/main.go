@@ -19,17 +19,18 @@ type commandLine struct {
 	Config  string `type:"path" help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
 	Version bool   `help:"Print the version and exit."`
 
-	Serve   serveCommand   `cmd:"" help:"Run one server instance."`
-	Repo    repoCommand    `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
-	GC      gcCommand      `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
-	Verify  verifyCommand  `cmd:"" help:"Check a repository's log, checkpoints and packs."`
-	Repair  repairCommand  `cmd:"" help:"Rebuild log slots that the store has lost."`
-	Backup  backupCommand  `cmd:"" help:"Create, list, verify, prune and restore snapshots in a second store."`
-	Recover recoverCommand `cmd:"" help:"Make an rclone copy or a lagging replica of a bucket whole."`
-	Log     logCommand     `cmd:"" help:"Show who changed which ref, when, and in which slot."`
-	Token   tokenCommand   `cmd:"" help:"Manage access tokens."`
-	Webhook webhookCommand `cmd:"" help:"Create a webhook secret, or end the delivery of webhooks."`
-	Key     keyCommand     `cmd:"" help:"Manage the keys that sign and verify tokens."`
+	Serve     serveCommand     `cmd:"" help:"Run one server instance."`
+	Repo      repoCommand      `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
+	Namespace namespaceCommand `cmd:"" help:"Remove a tenant."`
+	GC        gcCommand        `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
+	Verify    verifyCommand    `cmd:"" help:"Check a repository's log, checkpoints and packs."`
+	Repair    repairCommand    `cmd:"" help:"Rebuild log slots that the store has lost."`
+	Backup    backupCommand    `cmd:"" help:"Create, list, verify, prune and restore snapshots in a second store."`
+	Recover   recoverCommand   `cmd:"" help:"Make an rclone copy or a lagging replica of a bucket whole."`
+	Log       logCommand       `cmd:"" help:"Show who changed which ref, when, and in which slot."`
+	Token     tokenCommand     `cmd:"" help:"Manage access tokens."`
+	Webhook   webhookCommand   `cmd:"" help:"Create a webhook secret, or end the delivery of webhooks."`
+	Key       keyCommand       `cmd:"" help:"Manage the keys that sign and verify tokens."`
 
 	Doctor      doctorCommand      `cmd:"" help:"Test a bucket's permissions, conditional writes and latency."`
 	Dev         devCommand         `cmd:"" help:"Run a local cluster with an embedded store."`

@@ -37,11 +37,20 @@ type PurgeResult struct {
 	UnverifiedRelatives []reponame.Name
 }
 
-// Purge removes the objects that no ref of the repository reaches, and then searches its
+// Purge is PurgeStore, and returns only once no instance serves the objects from its cache.
+func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer Observer) (PurgeResult, error) {
+	result, err := m.PurgeStore(ctx, name, statedIDs, observer)
+	if err != nil || len(result.Holders) > 0 {
+		return result, err
+	}
+	return result, AwaitCachedStates(ctx, name, observer)
+}
+
+// PurgeStore removes the objects that no ref of the repository reaches, and then searches its
 // forks, sources and former names for them. It changes no ref, and prunes no other repository.
 // A record in the bucket makes a repeated call search for the same objects, until they are gone.
 // It also searches for statedIDs, which take the place of the objects that format version 1 has pruned.
-func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer Observer) (result PurgeResult, err error) {
+func (m *Maintainer) PurgeStore(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer Observer) (result PurgeResult, err error) {
 	initial, err := m.syncRepository(ctx, name)
 	if err != nil {
 		return result, err
@@ -87,10 +96,7 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if uploadErr != nil {
 		return result, fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: %w", uploadErr)
 	}
-	if err := m.options.Store.Delete(ctx, recordKeys...); err != nil {
-		return result, err
-	}
-	return result, awaitCachedStates(ctx, name, observer)
+	return result, m.options.Store.Delete(ctx, recordKeys...)
 }
 
 // checkSameRepository returns ErrRepositoryChanged if the name has gained a repository or a deletion since initial.
@@ -107,8 +113,8 @@ func (m *Maintainer) checkSameRepository(ctx context.Context, initial syncedRepo
 	return nil
 }
 
-// awaitCachedStates returns when no instance starts a request on a state from before the call.
-func awaitCachedStates(ctx context.Context, name reponame.Name, observer Observer) error {
+// AwaitCachedStates returns when no instance starts a request on a state from before the call.
+func AwaitCachedStates(ctx context.Context, name reponame.Name, observer Observer) error {
 	if observer.OnProgress != nil {
 		observer.OnProgress(name, CacheWaitMessage)
 	}

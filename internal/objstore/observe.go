@@ -40,6 +40,9 @@ func WithObserver(store Store, observe func(Observation)) Store {
 			byteCount = int64(len(response.Data))
 		}
 		trace.AddStoreRequest(ctx, string(request.Kind), byteCount)
+		if ctx.Value(retriedKey{}) != nil {
+			trace.AddStoreRetry(ctx)
+		}
 		observe(Observation{
 			Kind:      request.Kind,
 			Key:       request.Key,

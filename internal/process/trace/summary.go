@@ -39,6 +39,7 @@ type storeUsage struct {
 	// requestCounts holds one integer for each kind.
 	requestCounts []slog.Attr
 	byteCount     int64
+	retryCount    int64
 }
 
 func (u *storeUsage) addRequest(kind string, byteCount int64) {
@@ -55,5 +56,9 @@ func (u *storeUsage) getAttributes() []slog.Attr {
 	if len(u.requestCounts) == 0 {
 		return nil
 	}
-	return []slog.Attr{slog.GroupAttrs("store_requests", slices.Clone(u.requestCounts)...), slog.Int64("store_bytes", u.byteCount)}
+	attributes := []slog.Attr{slog.GroupAttrs("store_requests", slices.Clone(u.requestCounts)...), slog.Int64("store_bytes", u.byteCount)}
+	if u.retryCount > 0 {
+		attributes = append(attributes, slog.Int64("store_retries", u.retryCount))
+	}
+	return attributes
 }

@@ -123,6 +123,15 @@ func AddStoreRequest(ctx context.Context, kind string, byteCount int64) {
 	}
 }
 
+// AddStoreRetry notes that an attempt of a store request follows a failed one.
+func AddStoreRetry(ctx context.Context) {
+	if t := getTrace(ctx); t != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.store.retryCount++
+	}
+}
+
 // Finish ends the running phase. Work that outlives the request does not change the result.
 func (t *Trace) Finish() Summary {
 	t.mutex.Lock()

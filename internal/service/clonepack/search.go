@@ -86,7 +86,7 @@ func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, er
 	if err != nil {
 		return nil, err
 	}
-	return &Offer{URL: url, Checksum: pack.ID, Tips: tips}, nil
+	return &Offer{URL: url, Checksum: pack.ID, Size: pack.Size, Tips: tips}, nil
 }
 
 // acceptsHistoryOf reports whether the history of tips is part of the clone's, and at least half of it. This is the

@@ -107,6 +107,7 @@ type Offer struct {
 	URL string
 	// Checksum is the pack's trailer in hexadecimal.
 	Checksum string
+	Size     int64
 	Tips     []object.ID
 }
 

@@ -32,6 +32,7 @@ type Description struct {
 	ForkedFrom        reponame.Name `json:"forked_from,omitempty"`
 	RenamedFrom       reponame.Name `json:"renamed_from,omitempty"`
 	RenameTarget      reponame.Name `json:"rename_target,omitempty"`
+	Usage
 }
 
 // Describe returns the repository name. Like a list, it shows the source of a rename whose target is lost as frozen.
@@ -89,6 +90,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		ForkedFrom:    state.ForkedFrom,
 		RenamedFrom:   state.RenamedFrom,
 		RenameTarget:  state.RenameTarget,
+		Usage:         measureUsage(state),
 	}
 	if state.MissingLFSObjects == repostate.AllowMissingLFS {
 		description.MissingLFSObjects = state.MissingLFSObjects.String()

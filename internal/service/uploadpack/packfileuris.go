@@ -3,11 +3,13 @@ package uploadpack
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/service/clonepack"
@@ -47,6 +49,7 @@ func (s *session) addPackfileURIs(ctx context.Context, fetch *fetch, request *re
 	}
 	if offer != nil {
 		request.offeredTips = offer.Tips
+		trace.AddAttributes(ctx, slog.Int64("offloaded_bytes", offer.Size))
 		s.addLine(offer.Checksum, " ", offer.URL)
 	}
 	s.addControlPacket(pktline.DelimiterPacket)

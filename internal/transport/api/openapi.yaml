@@ -747,6 +747,10 @@ components:
         protected_refs: { $ref: "#/components/schemas/RefPatterns" }
         missing_lfs_objects: { type: string, enum: [reject, allow] }
         ref_rules: { $ref: "#/components/schemas/RefRules" }
+        owned_bytes: { type: integer, description: Bytes of the live packs that the repository added. }
+        shared_bytes: { type: integer, description: Bytes of the live packs that came from the source of a fork. }
+        lfs_bytes: { type: integer, description: Bytes of the Git LFS objects that the repository added. }
+        shared_lfs_bytes: { type: integer }
         ref_count: { type: integer }
         pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
