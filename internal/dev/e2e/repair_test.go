@@ -98,8 +98,32 @@ func TestRepairDiscardsOneOfTwoHistoriesOnlyOnRequest(t *testing.T) {
 	require.Len(t, report.Discarded, 2)
 	assert.Equal(t, detached.ID.String(), report.Discarded[1].Updates[0].New)
 	assert.NotContains(t, operator.RunPacklog("log", name, "--json"), detached.ID.String())
-	for _, arguments := range [][]string{{"repair", name}, {"gc", name, "--grace=0s", "--retention=0s"}, {"verify", name}} {
+	events := sendHTTPRequest(t, "GET", cluster.URL+"/api/v1/repositories/"+name+"/events", cluster.Token, "").body
+	assert.Contains(t, events, `"reset"`)
+	assert.NotContains(t, events, detached.ID.String())
+	requireRepairedLogIsUsable(t, cluster, name, map[string]string{"refs/heads/main": kept.ID.String()})
+}
+
+// requireRepairedLogIsUsable runs the commands that read the history of name, which must not change its refs.
+func requireRepairedLogIsUsable(t *testing.T, cluster *Cluster, name string, expectedRefs map[string]string) {
+	operator := cluster.NewWorkspace(t).WithEnv(startBackupStore(t)...)
+	for _, arguments := range [][]string{
+		{"repair", name},
+		{"repo", "fork", name, name + "-fork"},
+		{"repo", "restore", name, "--ref=main", "--slot=1"},
+		{"repo", "restore", name, "--ref=main", "--slot=3"},
+		{"repo", "delete", "--yes", name},
+		{"repo", "restore", name},
+		{"backup", "create"},
+		{"backup", "verify"},
+		{"backup", "restore", name, "--as", name + "-restored"},
+		{"recover"},
+		{"gc", name, "--grace=0s", "--retention=0s"},
+	} {
 		operator.RunPacklog(arguments...)
 	}
-	assert.Equal(t, kept.ID.String(), CloneRepository(t, cluster.GetRemote(name), "--mirror").RunGit("rev-parse", "main"))
+	for _, suffix := range []string{"", "-fork", "-restored"} {
+		operator.RunPacklog("verify", name+suffix)
+		assert.Subset(t, CloneRepository(t, cluster.GetRemote(name+suffix), "--mirror").ListRefs("."), expectedRefs)
+	}
 }

@@ -159,5 +159,5 @@ func (e *Event) IsUserChange() bool {
 
 // IsUserKind reports whether operations of that kind change refs, settings or the repository's existence.
 func IsUserKind(kind string) bool {
-	return slices.Contains([]string{"push", "create", "delete", "configure", "freeze"}, kind)
+	return slices.Contains([]string{"push", "create", "delete", "configure", "freeze", "reset"}, kind)
 }

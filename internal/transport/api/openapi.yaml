@@ -866,7 +866,7 @@ components:
         index: { type: integer }
         time: { type: string, format: date-time }
         actor: { type: string }
-        kind: { type: string, enum: [push, create, configure, freeze, delete] }
+        kind: { type: string, enum: [push, create, configure, freeze, delete, reset] }
         verdict: { type: string, enum: [accepted] }
         updates:
           type: array
