@@ -39,9 +39,10 @@ func (c *cluster) truncateLogs(lastSlots map[reponame.Name]uint64) {
 	c.Instance = c.startInstance()
 }
 
-// restoreCopy is truncateLogs, followed by `packlog recover`.
+// restoreCopy is truncateLogs, followed by `packlog recover`. A `packlog gc` between them may fail, but must lose nothing.
 func (c *cluster) restoreCopy(lastSlots map[reponame.Name]uint64) {
 	c.truncateLogs(lastSlots)
+	c.collectActive()
 	c.recoverBucket()
 }
 
