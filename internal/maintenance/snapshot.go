@@ -95,6 +95,9 @@ func (c *collection) maintainSnapshot(ctx context.Context, isQuiet bool) error {
 // needsSnapshot is false for a fork that has little of its own, since it must not store its source again.
 func needsSnapshot(state *repostate.State) bool {
 	head, ownCount := state.GetHeadID(), sumObjectCounts(listMergeablePacks(state))
+	if state.ForkedFrom == "" { // It inherits only from its former names.
+		ownCount = sumObjectCounts(state.Packs)
+	}
 	return !head.IsZero() && ownCount >= max(minSnapshotObjectCount, sumObjectCounts(state.Packs)/2) &&
 		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return odb.HasTreeInPrefix(pack, head) })
 }

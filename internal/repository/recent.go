@@ -28,7 +28,7 @@ type basePack struct {
 // OpenHeadObjects is OpenObjects for a request that reads trees and blobs near the default branch's tip.
 // The packs that it searches first have no bitmaps and no generation numbers.
 func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.Snapshot {
-	if len(listUsableLayerPacks(state)) == 0 {
+	if !HasSnapshot(state) {
 		return r.OpenObjects(state)
 	}
 	return r.openPreferring(state, r.listHeadPacks(state))
@@ -37,6 +37,9 @@ func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.Snapshot {
 func (r *Repository) openPreferring(state *repostate.State, preferred []*repostate.Pack) *odb.Snapshot {
 	return r.objects.OpenSnapshot(state, r.newRefreshFunc(state), preferred...)
 }
+
+// HasSnapshot reports whether OpenHeadObjects differs from OpenObjects for state.
+func HasSnapshot(state *repostate.State) bool { return len(listUsableLayerPacks(state)) > 0 }
 
 // listUsableLayerPacks returns nothing during a pruning, when only condemned packs may hold an object of a layer.
 func listUsableLayerPacks(state *repostate.State) []*repostate.Pack {

@@ -64,17 +64,6 @@ func (c *call) getAdmin() *repoadmin.Service {
 	return c.Admin.WithRequest(commit.Request{ID: c.getRequestID(), Precondition: c.precondition, CheckAccess: c.newAccessCheck()})
 }
 
-// openReader returns a reader of the repository's fresh state.
-func (c *call) openReader() (*browse.Reader, error) {
-	state, err := c.loadState()
-	if err != nil {
-		return nil, err
-	}
-	objects := c.repo.OpenObjects(state)
-	objects.ReadAhead(c.ctx, state.GetHeadID())
-	return c.newReader(state, objects), nil
-}
-
 func (c *call) newReader(state *repostate.State, objects *odb.Snapshot) *browse.Reader {
 	reader := browse.NewReader(c.repo.Log, state, objects)
 	reader.ReserveMemory = c.raiseReservation
@@ -83,12 +72,34 @@ func (c *call) newReader(state *repostate.State, objects *odb.Snapshot) *browse.
 
 // openCommit returns a reader of fresh state and the commit that revision names in it.
 func (c *call) openCommit(revision string) (*browse.Reader, *browse.Commit, error) {
-	reader, err := c.openReader()
+	return c.openRevision(revision, false)
+}
+
+// openTree is openCommit for a call that reads only the commit's trees and blobs.
+func (c *call) openTree(revision string) (*browse.Reader, *browse.Commit, error) {
+	return c.openRevision(revision, !strings.Contains(revision, "~")) // That suffix needs the commit graph.
+}
+
+func (c *call) openRevision(revision string, prefersSnapshot bool) (*browse.Reader, *browse.Commit, error) {
+	state, err := c.loadState()
 	if err != nil {
 		return nil, nil, err
 	}
+	reader := c.newReader(state, c.openObjects(state, prefersSnapshot))
 	commit, err := reader.ResolveCommit(c.ctx, revision)
 	return reader, commit, err
+}
+
+// openObjects returns the objects of state, and starts their read-ahead.
+func (c *call) openObjects(state *repostate.State, prefersSnapshot bool) *odb.Snapshot {
+	if prefersSnapshot && repository.HasSnapshot(state) {
+		objects := c.repo.OpenHeadObjects(state)
+		objects.ReadAheadCommit(c.ctx, state.GetHeadID())
+		return objects
+	}
+	objects := c.repo.OpenObjects(state)
+	objects.ReadAhead(c.ctx, state.GetHeadID())
+	return objects
 }
 
 // authorizeName returns the normalized name if the caller has scope on it.

@@ -172,8 +172,7 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, files *f
 		parsed.Source = files.filesByPlaceholder[string(parsed.Content)]
 		request.Changes = append(request.Changes, parsed)
 	}
-	objects := c.repo.OpenObjects(state)
-	objects.ReadAhead(c.ctx, state.GetHeadID())
+	objects := c.openObjects(state, true)
 	for _, revision := range body.getParents(state, oldID) {
 		parent, err := c.newReader(state, objects).ResolveCommit(c.ctx, revision)
 		if err != nil {

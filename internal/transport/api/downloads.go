@@ -29,7 +29,7 @@ const (
 
 // openEntry resolves the parameters "revision" and "path".
 func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Commit, browse.Entry, error) {
-	reader, commit, err := c.openCommit(c.query.Get("revision"))
+	reader, commit, err := c.openTree(c.query.Get("revision"))
 	if err != nil {
 		return nil, nil, browse.Entry{}, err
 	}

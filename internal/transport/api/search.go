@@ -17,7 +17,7 @@ func searchFiles(c *call) error {
 	if err := cmp.Or(pageErr, patternErr); err != nil {
 		return err
 	}
-	reader, commit, err := c.openPage(page.cursor, c.query.Get("revision"))
+	reader, commit, err := c.openTree(cmp.Or(page.To, c.query.Get("revision")))
 	if err != nil {
 		return err
 	}
