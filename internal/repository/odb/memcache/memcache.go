@@ -3,6 +3,7 @@
 package memcache
 
 import (
+	"iter"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -27,11 +28,24 @@ type Options[K comparable, V any] struct {
 // and no goroutine. It is safe for concurrent use.
 type Cache[K comparable, V any] struct {
 	options Options[K, V]
-	entries *otter.Cache[K, *entry[V]]
+	entries table[K, *entry[V]]
 
 	mutex      sync.Mutex
 	sweepTimer *time.Timer
 	isClosed   bool
+}
+
+// table hides the type *otter.Cache, whose methods Go would compile again for every package that can reach it.
+type table[K comparable, V any] interface {
+	GetIfPresent(key K) (V, bool)
+	Set(key K, value V) (V, bool)
+	SetIfAbsent(key K, value V) (V, bool)
+	Invalidate(key K) (V, bool)
+	InvalidateAll()
+	All() iter.Seq2[K, V]
+	CleanUp()
+	WeightedSize() uint64
+	EstimatedSize() int
 }
 
 type entry[V any] struct {
