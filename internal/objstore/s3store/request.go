@@ -116,7 +116,11 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 	sentAt, timer := time.Now(), time.AfterFunc(requestTimeout, func() { cancel(errStalled) })
 	defer timer.Stop()
 	if httpRequest.ContentLength > maxBufferedBody {
-		httpRequest.Body = progressReader{httpRequest.Body, func() { timer.Reset(requestTimeout) }}
+		// With GetBody, net/http takes another connection if it could write no byte to one that discardConnection has closed.
+		httpRequest.GetBody = func() (io.ReadCloser, error) {
+			return progressReader{io.NopCloser(io.NewSectionReader(r.body, 0, r.body.Size())), func() { timer.Reset(requestTimeout) }}, nil
+		}
+		httpRequest.Body, _ = httpRequest.GetBody()
 	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
