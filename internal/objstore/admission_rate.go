@@ -21,6 +21,10 @@ const (
 	integralGain            = 1.0 / 16
 	// Below negligibleThrottledCount the overload has ended, and the rate doubles in each interval.
 	negligibleThrottledCount = 1.0 / 8
+	// A lastingThrottleShare above futileThrottleShare shows that fewer admissions do not end the throttling, so the rate grows again.
+	futileThrottleShare = 3.0 / 8
+	// lastingIntervalCount is the time constant of lastingThrottleShare. It must exceed the time to finish the requests admitted before an overload was detected.
+	lastingIntervalCount = 32
 	// minAdmissionRate is in repositories per second.
 	minAdmissionRate = 0.25
 )
@@ -38,6 +42,7 @@ type admissionRate struct {
 	intervalStart time.Time
 	// The counts are halved after each interval, so they approximate those of the last second.
 	answeredCount, throttledCount, admittedCount float64
+	lastingThrottleShare                         float64
 }
 
 type waitingRepository struct {
@@ -126,6 +131,9 @@ func (a *admissionRate) getThrottledShareLocked() float64 {
 
 // getRateFactorLocked is the proportional term: 2 without throttling, and 1 at targetThrottleShare.
 func (a *admissionRate) getRateFactorLocked() float64 {
+	if a.lastingThrottleShare > futileThrottleShare {
+		return 1
+	}
 	return max(2-a.getThrottledShareLocked()/targetThrottleShare, 0)
 }
 
@@ -136,13 +144,18 @@ func (a *admissionRate) updateRateLocked() {
 	case elapsed < controlInterval:
 		return
 	case elapsed > 4*controlInterval: // The instance was idle.
-		a.rate, a.answeredCount, a.throttledCount, a.admittedCount = 0, 0, 0, 0
+		a.rate, a.answeredCount, a.throttledCount, a.admittedCount, a.lastingThrottleShare = 0, 0, 0, 0, 0
+	case a.lastingThrottleShare > futileThrottleShare && len(a.waiting) > 0:
+		a.rate *= 2
 	case a.throttledCount >= negligibleThrottledCount:
-		a.rate *= 1 + (a.getRateFactorLocked()-1)*integralGain
+		if factor := a.getRateFactorLocked(); factor < 1 || len(a.waiting) > 0 { // An unused rate would grow without bound.
+			a.rate *= 1 + (factor-1)*integralGain
+		}
 	case len(a.waiting) > 0:
 		a.rate *= 2
 	default:
 		a.rate = 0
 	}
+	a.lastingThrottleShare += (a.getThrottledShareLocked() - a.lastingThrottleShare) / lastingIntervalCount
 	a.intervalStart, a.answeredCount, a.throttledCount, a.admittedCount = time.Now(), a.answeredCount/2, a.throttledCount/2, a.admittedCount/2
 }

@@ -135,6 +135,28 @@ func TestEachClassIsDelayedOnlyAboveItsThrottledShare(t *testing.T) {
 	}
 }
 
+func TestThrottlingThatIgnoresTheLoadStopsDelayingAdmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := objstore.NewLimiter(), time.Now()
+		store := newPeriodicallyThrottledStore(limiter, 2, new(atomic.Int64))
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for ; time.Since(start) < 45*time.Second; time.Sleep(20 * time.Millisecond) {
+			requests.Go(func() {
+				arrival := time.Now()
+				assert.NoError(t, limiter.AwaitCapacity(t.Context(), fmt.Sprint("acme/", arrival.UnixNano())))
+				assert.Less(t, time.Since(arrival), 30*time.Second)
+				if arrival.Sub(start) > 35*time.Second {
+					assert.Zero(t, time.Since(arrival))
+				}
+				for range 10 {
+					_, _ = measureGet(t.Context(), store)
+				}
+			})
+		}
+	})
+}
+
 func TestThrottlingOfEveryAttemptIsAnOutageWithBoundedLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 1000
