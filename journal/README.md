@@ -79,6 +79,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [api-paging](api-paging.md) | A cursor restarts from a commit or a path | All pages of history cost 0.07-0.87 times git's CPU |
 | [malformed-trees](malformed-trees.md) | Normalize trees on reading | Right answers for unsorted and duplicate entries |
 | [access-tokens](access-tokens.md) | JWTs signed with Ed25519 | Instances hold no signing key |
+| [token-limits](token-limits.md) | A claim of the token, checked during validation | No stored state; the rate and the ref count are approximate |
 | [token-revocation](token-revocation.md) | Numbered revisions of one list | Effective in 10 s, for one GET per check |
 | [lfs](lfs.md) | Register each Git LFS object in the log | A batch of 100 needs one sync; forks copy nothing |
 | [response-timing](response-timing.md) | Send the header after the body, and before storing | No silent resend of an applied push |

@@ -139,6 +139,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 				PublicURL:      c.PublicURL,
 				SpoolDirectory: c.SpoolDirectory,
 				MaxObjectSize:  int64(c.MaxLFSObjectSize),
+				WriteRates:     running.Ingester.GetRateLimiter(),
 			}),
 		},
 		API: api.NewHandler(api.Options{

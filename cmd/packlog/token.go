@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"reflect"
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -19,9 +23,48 @@ type tokenCreateCommand struct {
 	Repository []string      `required:"" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/*, or * for all. Repeatable."`
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
 	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
+	MergeRef   []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, refs that only a merge through the API may update. Without --ref, the token can push nothing. Repeatable."`
 	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`
 	TTL        time.Duration `name:"ttl" default:"1h" positive:"" help:"Time until the token expires."`
+	tokenLimitFlags
 	outputFlags
+}
+
+type tokenLimitFlags struct {
+	MaxBlobSize        byteSize `placeholder:"SIZE" positive:"" help:"Inflated size of a new file."`
+	MaxPushSize        byteSize `placeholder:"SIZE" positive:"" help:"Size of the pack of one push, commit or merged fork."`
+	MaxLFSObjectSize   byteSize `name:"max-lfs-object-size" placeholder:"SIZE" positive:"" help:"Size of a Git LFS object. The default is the lower of --max-blob-size and --max-push-size."`
+	MaxRefs            int64    `placeholder:"COUNT" positive:"" help:"Count of the refs in a repository that the token may update, above which it creates none."`
+	MaxWritesPerMinute int64    `placeholder:"COUNT" positive:"" help:"Write requests of the subject on each instance."`
+	DenyPath           []string `sep:"none" placeholder:"PATTERN" help:"Paths that the token may not change, as in .gitignore, such as .github/workflows or *.pem. Repeatable."`
+	DenyCreate         bool     `help:"Forbid creating and forking repositories."`
+}
+
+func (f *tokenLimitFlags) getLimits() writelimit.Limits {
+	return writelimit.Limits{
+		MaxBlobSize: int64(f.MaxBlobSize), MaxPushSize: int64(f.MaxPushSize), MaxLFSObjectSize: int64(f.MaxLFSObjectSize),
+		MaxRefCount: f.MaxRefs, MaxWritesPerMinute: f.MaxWritesPerMinute, DeniedPaths: splitPatterns(f.DenyPath), DeniesCreation: f.DenyCreate,
+	}
+}
+
+// ignoreServerLimits takes the limits that share their names with flags of serve only from the command line.
+func ignoreServerLimits(parsed *kong.Context) error {
+	if create, found := reflect.TypeAssert[*tokenCreateCommand](parsed.Selected().Target.Addr()); found {
+		for name, limit := range map[string]*byteSize{"max-push-size": &create.MaxPushSize, "max-lfs-object-size": &create.MaxLFSObjectSize} {
+			if !hasFlag(parsed, name) {
+				*limit = 0
+			}
+		}
+	}
+	return nil
+}
+
+// splitPatterns splits each of lists at commas. kong's own splitting drops an empty value, and --ref "$UNSET" would allow every ref.
+func splitPatterns(lists []string) (patterns []string) {
+	for _, list := range lists {
+		patterns = append(patterns, strings.Split(list, ",")...)
+	}
+	return patterns
 }
 
 func (*tokenCreateCommand) Help() string {
@@ -36,15 +79,11 @@ func (c *tokenCreateCommand) Run(_ context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	// kong's own splitting drops an empty value, and --ref "$UNSET" would allow every ref.
-	var refs []string
-	for _, list := range c.Ref {
-		refs = append(refs, strings.Split(list, ",")...)
-	}
 	// A token holds whole seconds. Round up, so that it is valid for at least the TTL.
 	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
 	token, err := auth.SignToken(key, &auth.Grant{
-		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: refs, IssuedAt: time.Now(), ExpiresAt: expiresAt,
+		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, IssuedAt: time.Now(), ExpiresAt: expiresAt,
+		Refs: splitPatterns(c.Ref), MergeRefs: splitPatterns(c.MergeRef), Limits: c.getLimits(),
 	})
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

@@ -61,6 +61,8 @@ type IndexOptions struct {
 	// SkipCollisionDetection saves about a third of the hashing, and is only for objects
 	// that passed the detection when they were pushed; see journal/pack-indexing.md.
 	SkipCollisionDetection bool
+	// DefersBlobSizeCheck accepts whole blobs of up to maxNamedBlobSize, so that the caller can apply MaxObjectSize and name their paths.
+	DefersBlobSizeCheck bool
 	// SpoolDirectory holds the temporary file of a large pack.
 	SpoolDirectory string
 	// Concurrency limits the goroutines that resolve deltas; 0 selects GOMAXPROCS.

@@ -105,6 +105,9 @@ func (s *scanner) scanEntry(offset int64) error {
 func (s *scanner) addEntrySize(header *EntryHeader) error {
 	limitErr := checkLimit(LimitObjectSize, header.Size, s.Limits.MaxObjectSize)
 	if limitErr != nil && header.Type == object.TypeBlob && header.Size <= min(maxNamedBlobSize, s.Limits.MaxInflatedSize) {
+		if s.DefersBlobSizeCheck {
+			return checkLimit(LimitInflatedSize, s.inflatedSize.Add(header.Size), s.Limits.MaxInflatedSize)
+		}
 		hasher := object.NewHasher(s.Format)
 		hasher.BeginObject(header.Type, header.Size)
 		if s.stream.decodeChunks(header.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) }) == nil {

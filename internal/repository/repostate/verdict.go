@@ -33,6 +33,8 @@ const (
 	Unverified
 	// Duplicate means that a copy of the request has a verdict. ChangedSlot is the result of State.FindRequest.
 	Duplicate
+	// Restricted means that a limit of the requester's credential forbids the operation.
+	Restricted
 	verdictCodeCount
 )
 
@@ -40,7 +42,7 @@ const (
 func (c VerdictCode) String() string {
 	return [...]string{
 		"accepted", "fenced", "revalidate", "stale", "name_conflict", "protected",
-		"invalid", "not_found", "already_exists", "renamed", "superseded", "unverified", "duplicate",
+		"invalid", "not_found", "already_exists", "renamed", "superseded", "unverified", "duplicate", "restricted",
 	}[c]
 }
 

@@ -59,7 +59,7 @@ func (t *transaction) receivePack(ctx context.Context) (_ completePack, closePac
 	}
 	defer trace.StartWait(ctx, trace.PhaseReceive)()
 	spool := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
-	err = pack.Copy(ctx, spool, t.request.Pack, pack.IndexOptions{Format: t.request.Format, Limits: t.options.Limits.Limits})
+	err = pack.Copy(ctx, spool, t.request.Pack, pack.IndexOptions{Format: t.request.Format, Limits: t.options.Limits.Limits, DefersBlobSizeCheck: true})
 	return spool, spool.Close, classifyIndexError(err)
 }
 

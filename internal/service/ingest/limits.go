@@ -39,6 +39,7 @@ var DefaultLimits = Limits{
 
 func (l *Limits) applyDefaults() {
 	l.MaxObjectCount = cmp.Or(l.MaxObjectCount, DefaultLimits.MaxObjectCount)
+	l.MaxObjectSize = cmp.Or(l.MaxObjectSize, DefaultLimits.MaxObjectSize)
 	l.MaxInflatedSize = cmp.Or(l.MaxInflatedSize, DefaultLimits.MaxInflatedSize)
 	l.MaxDeltaBaseSize = cmp.Or(l.MaxDeltaBaseSize, DefaultLimits.MaxDeltaBaseSize)
 	l.MaxPackSize = cmp.Or(l.MaxPackSize, DefaultLimits.MaxPackSize)

@@ -50,7 +50,6 @@ func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Typ
 }
 
 func (r *objectReader) chargeRead(size int64) error {
-	const minReadCost = 4 << 10
 	if r.remainingBytes -= max(size, minReadCost); r.remainingBytes < 0 {
 		return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: r.options.Limits.MaxInflatedSize}}
 	}

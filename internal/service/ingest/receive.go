@@ -29,13 +29,14 @@ func (t *transaction) indexPack(ctx context.Context, source completePack, class 
 	}
 	var referringBaseIDs []object.ID
 	indexed, err := pack.Index(ctx, io.NewSectionReader(source, 0, source.Size()), pack.IndexOptions{
-		Format:         t.request.Format,
-		Limits:         class.limits,
-		SpoolDirectory: t.options.SpoolDirectory,
-		ReservesDisk:   true,
-		MemoryLimit:    class.indexMemory,
-		OpenLargeBase:  t.openLargeBase,
-		NewVisitor:     func() pack.ObjectVisitor { return t.graph.addObject },
+		Format:              t.request.Format,
+		Limits:              class.limits,
+		SpoolDirectory:      t.options.SpoolDirectory,
+		DefersBlobSizeCheck: true,
+		ReservesDisk:        true,
+		MemoryLimit:         class.indexMemory,
+		OpenLargeBase:       t.openLargeBase,
+		NewVisitor:          func() pack.ObjectVisitor { return t.graph.addObject },
 		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
 			return t.readBases(ctx, ids, class.limits, func(id object.ID, objectType object.Type, content []byte) error {
 				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {

@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/clientio"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // Options configures a Service. The zero value is valid.
@@ -35,7 +36,8 @@ type Options struct {
 
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
-	options Options
+	options    Options
+	writeRates *writelimit.RateLimiter
 }
 
 // NewService returns a Service.
@@ -46,11 +48,14 @@ func NewService(options Options) *Service {
 	if options.OnPhase == nil {
 		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
-	return &Service{options: options}
+	return &Service{options: options, writeRates: writelimit.NewRateLimiter()}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
 func (s *Service) GetLimits() Limits { return s.options.Limits }
+
+// GetRateLimiter returns the write budgets of the instance. A transport admits each request once, however many pushes it makes.
+func (s *Service) GetRateLimiter() *writelimit.RateLimiter { return s.writeRates }
 
 // NewSpool returns an empty spool, in which the request of ctx can write its pack. The caller closes it.
 func (s *Service) NewSpool(ctx context.Context) *pack.Spool {
@@ -58,8 +63,8 @@ func (s *Service) NewSpool(ctx context.Context) *pack.Spool {
 }
 
 // ReceivePack is for a transport on which the input ends after the pack. The caller closes the result.
-func (s *Service) ReceivePack(ctx context.Context, input io.Reader) (*pack.Spool, error) {
-	return clientio.Receive(ctx, s.options.SpoolDirectory, input, s.options.Limits.MaxPackSize)
+func (s *Service) ReceivePack(ctx context.Context, input io.Reader, policy writelimit.Policy) (*pack.Spool, error) {
+	return clientio.Receive(ctx, s.options.SpoolDirectory, input, policy.LimitPackSize(s.options.Limits.MaxPackSize))
 }
 
 // Request is one atomic push.
@@ -95,6 +100,8 @@ type Request struct {
 	OnMalformedObject func(error)
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
+	// Policy holds the limits of the sender's credential.
+	Policy writelimit.Policy
 	// RequestID, unless 0, makes the push apply at most once, and get the verdict of its first copy.
 	RequestID repostate.RequestID
 	CopyKind  CopyKind
@@ -121,6 +128,7 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	defer cancel()
 	transaction := s.newTransaction(ctx, repo, request)
 	result, err = transaction.commitPush(ctx)
+	err = attributePackSizeError(err, request.Policy)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil
 	}

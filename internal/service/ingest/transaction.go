@@ -52,7 +52,7 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 		request.ConfirmAccess = func() error { return nil }
 	}
 	t := &transaction{
-		options: &s.options, repo: repo, request: request,
+		options: s.limitOptions(request.Policy), repo: repo, request: request,
 	}
 	t.write = repo.Committer.StartWrite(ctx, commit.Request{
 		Actor: request.Actor, ID: request.RequestID, Precondition: request.Precondition, CopyHints: t.newCopyHints(),
@@ -110,6 +110,9 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.checkBasesExist(ctx); err != nil {
 		return err
 	}
+	if err := t.checkBlobSizes(ctx); err != nil {
+		return err
+	}
 	condemned, err := t.checkClosure(ctx)
 	if err != nil {
 		return err
@@ -121,6 +124,9 @@ func (t *transaction) validatePush(ctx context.Context) error {
 		return err
 	}
 	if err := t.describeUpdates(ctx); err != nil {
+		return err
+	}
+	if err := t.checkRefsAndPaths(ctx); err != nil {
 		return err
 	}
 	if err := t.checkLargeObjects(ctx); err != nil {
@@ -138,8 +144,8 @@ func (t *transaction) validatePush(ctx context.Context) error {
 // It does not wait for unloaded refs: the log decides the push again.
 func (t *transaction) evaluateOnBasis() error {
 	state, operation := t.basis.state, t.buildOperation()
-	if t.request.RequiresRepository && (state.Status == repostate.Absent || state.Status == repostate.Deleted) {
-		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
+	if err := t.checkCreation(state); err != nil {
+		return err
 	}
 	var verdict repostate.Verdict
 	missing := state.ReadRefs(func(refs repostate.RefView) { verdict = refs.EvaluateOperation(&operation) })

@@ -95,7 +95,7 @@ func (t *target) copyMissingObjects(ctx context.Context, source *repository.Repo
 	if err := t.copyLargeObjects(ctx, state, oids); err != nil || spool.Size() == 0 {
 		return err
 	}
-	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader()})
+	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader(), Policy: t.policy})
 	return err
 }
 

@@ -50,6 +50,9 @@ func (t *target) copyLargeObjects(ctx context.Context, source *repostate.State, 
 		var byteCount int64
 		for _, oid := range oids[:min(len(oids), maxCopyBatchCount)] {
 			original, _ := source.LargeObjects.Get(oid)
+			if err := t.policy.CheckLFSObjectSize(oid, original.Size); err != nil {
+				return t.newRejection(repostate.Restricted, "%v", err)
+			}
 			if len(originals) > 0 && byteCount+original.Size > t.spoolBudget.maxBytes {
 				break
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // MaxSourceCount is the largest number of sources in one request, and in one push.
@@ -60,6 +61,8 @@ type Request struct {
 	Old object.ID
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
+	// Policy applies to what the call copies from other repositories, and to the paths that it merges.
+	Policy writelimit.Policy
 	// ID, unless 0, gives the copies of a request the answer to the first.
 	ID repostate.RequestID
 	// Precondition and CheckAccess are those of the commit.Request.
@@ -107,7 +110,7 @@ func (s *Service) mergeSources(
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
-	target.checkAccess = request.CheckAccess
+	target.checkAccess, target.policy = request.CheckAccess, request.Policy
 	own, err := s.resolveRequest(ctx, target, request, write.GetObservedSlot())
 	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {
 		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
@@ -180,6 +183,9 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 	err := target.checkWritable(ctx, request.Old)
 	if err == nil {
 		resolved.Sources, err = resolveSources(ctx, target, request.Sources)
+	}
+	if err == nil {
+		err = target.checkDeniedPaths(ctx, resolved.Sources)
 	}
 	if resolved.Refusal = getRefusal(err); !resolved.Refusal.IsAccepted() {
 		return resolved, nil

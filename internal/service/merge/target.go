@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // target is the ref that a call merges into, in the newest state that the call has read.
@@ -24,6 +26,7 @@ type target struct {
 	refName      string
 	actor        string
 	isRefLimited bool
+	policy       writelimit.Policy
 	// checkCredential is that of the Request.
 	checkCredential func(context.Context, string, repostate.MergeCredential) error
 	spoolBudget     spoolBudget
@@ -77,6 +80,13 @@ func (t *target) checkWritable(ctx context.Context, expectedID object.ID) error 
 		return t.newRejection(repostate.Stale, "ref is at %s, expected %s", t.ref.ID, expectedID)
 	}
 	return nil
+}
+
+// checkDeniedPaths rejects sources that change a path which t.policy denies.
+func (t *target) checkDeniedPaths(ctx context.Context, sources []repostate.MergeSource) error {
+	state := t.repo.Log.NewCursor().State // It has the sources that were copied from forks.
+	verdict, err := ingest.CheckMergedPaths(ctx, t.repo, state, t.policy.Limits, t.ref, sources)
+	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict))
 }
 
 // confirmAccess fails if the credential of one of requests is revoked.

@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // Pusher is the authenticated sender of a push.
@@ -24,6 +25,8 @@ type Pusher struct {
 	OpenRenameTarget func(reponame.Name) *repository.Repository
 	// IsRefLimited means that AuthorizeRef refuses some refs.
 	IsRefLimited bool
+	// Policy is that of the ingest.Request.
+	Policy writelimit.Policy
 	// IdempotencyKey, unless empty, marks the pushes of Actor with equal commands as copies.
 	IdempotencyKey string
 	// MayResend means that the client repeats a request without a response, and does not tell its user.

@@ -74,7 +74,10 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 	var verdict repostate.Verdict
 	var received *pack.Spool
 	if err == nil {
-		received, err = s.ingester.ReceivePack(ctx, inputReader{input})
+		err = s.admitPush(pusher)
+	}
+	if err == nil {
+		received, err = s.ingester.ReceivePack(ctx, inputReader{input}, pusher.Policy)
 	}
 	discardInput(ctx, input)
 	if errors.Is(err, admission.ErrOverloaded) {
@@ -108,11 +111,21 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 	reporter := newReporter(stream, request)
 	var verdict repostate.Verdict
 	if err == nil {
+		err = s.admitPush(pusher)
+	}
+	if err == nil {
 		reporter.startKeepalive()
 		verdict, err = s.execute(ctx, repo, pusher, request, inputReader{input})
 	}
 	reporter.writeWarning(verdict, err)
 	return reporter.finishPush(ctx, input, verdict, err)
+}
+
+func (s *Service) admitPush(pusher Pusher) error {
+	if err := s.ingester.GetRateLimiter().AdmitWrite(pusher.Policy); err != nil {
+		return requestError{err}
+	}
+	return nil
 }
 
 func (s *Service) execute(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, input io.Reader) (repostate.Verdict, error) {
@@ -128,7 +141,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	} else {
 		push.RequiresRepository = true // It only deletes refs.
 	}
-	push.ConfirmAccess, push.Precondition = pusher.confirmAccess, pusher.Precondition
+	push.ConfirmAccess, push.Precondition, push.Policy = pusher.confirmAccess, pusher.Precondition, pusher.Policy
 	if request.observedSlot != nil {
 		push.Precondition.ObservedSlot = request.observedSlot
 	}

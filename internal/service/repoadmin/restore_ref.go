@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // RefRestoration is the update that restored a ref. Old is all zeros if the ref was absent.
@@ -28,6 +29,8 @@ type RestoreRefOptions struct {
 	Slot uint64
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
+	// Policy is that of the ingest.Request.
+	Policy writelimit.Policy
 }
 
 // RestoreRef sets a ref to a value that it had before. This is an ordinary
@@ -65,6 +68,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
 		IsRefLimited:       options.IsRefLimited,
+		Policy:             options.Policy,
 		Format:             state.Format,
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
 		Options:            []string{fmt.Sprint(repostate.RestoreOptionPrefix, slot)},

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -26,8 +27,9 @@ type errorBody struct {
 }
 
 var statusByVerdict = map[repostate.VerdictCode]int{
-	repostate.Invalid:  http.StatusBadRequest,
-	repostate.NotFound: http.StatusNotFound,
+	repostate.Invalid:    http.StatusBadRequest,
+	repostate.NotFound:   http.StatusNotFound,
+	repostate.Restricted: http.StatusForbidden,
 }
 
 var codeByStatus = map[int]string{
@@ -39,6 +41,7 @@ var codeByStatus = map[int]string{
 	http.StatusRequestTimeout:               "timeout",
 	http.StatusRequestEntityTooLarge:        "limit_exceeded",
 	http.StatusRequestedRangeNotSatisfiable: "range_not_satisfiable",
+	http.StatusTooManyRequests:              "rate_limited",
 	http.StatusServiceUnavailable:           "unavailable",
 }
 
@@ -50,7 +53,7 @@ func writeError(response http.ResponseWriter, err error) {
 	httperror.Record(response, err)
 	status, body := describeError(err)
 	response.Header().Del("ETag")
-	httperror.SetHeaders(response.Header(), status)
+	httperror.SetHeaders(response.Header(), status, err)
 	writeJSON(response, status, encodeJSON(body))
 }
 
@@ -73,6 +76,9 @@ func describeError(err error) (int, errorBody) {
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}
 	}
 	status, message := httperror.Describe(assignStatus(err))
+	if status == http.StatusForbidden && errors.Is(err, writelimit.ErrExceeded) {
+		return status, errorBody{Code: repostate.Restricted.String(), Message: message}
+	}
 	return status, errorBody{Code: cmp.Or(codeByStatus[status], "internal"), Message: message}
 }
 

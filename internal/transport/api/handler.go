@@ -121,7 +121,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := route.checkParameters(c.query); err != nil {
 		return err
 	}
-	if err := c.confirmAccess(); err != nil {
+	if err := c.admitCredential(route.method != http.MethodGet); err != nil {
 		return err
 	}
 	return c.serveWithinBudget(route.serve)

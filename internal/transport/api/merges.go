@@ -81,11 +81,11 @@ func mergeSources(c *call) error {
 func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err error) {
 	request = merge.Request{
 		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
-		IsDryRun: body.DryRun, Message: strings.TrimSpace(body.Message),
+		IsDryRun: body.DryRun, Message: strings.TrimSpace(body.Message), Policy: c.grant.GetWritePolicy(),
 		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.checkMergeCredential,
 		Credential: repostate.MergeCredential{TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix()},
 	}
-	if err := cmp.Or(body.checkFields(), c.grant.AuthorizeRef(request.Ref)); err != nil {
+	if err := cmp.Or(body.checkFields(), c.grant.AuthorizeMerge(request.Ref)); err != nil {
 		return request, err
 	}
 	if request.Old, err = body.parseOld(); err != nil {

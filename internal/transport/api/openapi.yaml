@@ -726,10 +726,10 @@ components:
           type: string
           enum:
             [invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, limit_exceeded, range_not_satisfiable, stale,
-             name_conflict, protected, already_exists, renamed, superseded, unavailable, outcome_unknown, internal]
+             name_conflict, protected, already_exists, renamed, superseded, restricted, rate_limited, unavailable, outcome_unknown, internal]
           x-statuses:
-            { invalid: 400, unauthenticated: 401, forbidden: 403, not_found: 404, method_not_allowed: 405, timeout: 408,
-              stale: 409, name_conflict: 409, protected: 409, already_exists: 409, renamed: 409, superseded: 409,
+            { invalid: 400, unauthenticated: 401, forbidden: 403, restricted: 403, not_found: 404, method_not_allowed: 405, timeout: 408,
+              stale: 409, name_conflict: 409, protected: 409, already_exists: 409, renamed: 409, superseded: 409, rate_limited: 429,
               limit_exceeded: 413, range_not_satisfiable: 416, internal: 500, unavailable: 503, outcome_unknown: 504 }
           description: x-statuses has the HTTP status of each code.
         message: { type: string }

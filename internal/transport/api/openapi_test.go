@@ -79,7 +79,7 @@ func TestOpenAPIDescribesEveryErrorCode(t *testing.T) {
 		statusByCode[code] = status
 	}
 	for _, code := range []repostate.VerdictCode{
-		repostate.Stale, repostate.NameConflict, repostate.Protected, repostate.AlreadyExists, repostate.Renamed, repostate.Superseded,
+		repostate.Stale, repostate.NameConflict, repostate.Protected, repostate.AlreadyExists, repostate.Renamed, repostate.Superseded, repostate.Restricted,
 	} {
 		status, body := describeError(&repoadmin.RejectionError{Verdict: repostate.Verdict{Code: code}})
 		statusByCode[body.Code] = status

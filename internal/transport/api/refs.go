@@ -172,7 +172,7 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 func (c *call) pushUpdates(state *repostate.State, request ingest.Request) (repolog.Result, error) {
 	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, c.grant.IsRefLimited(), c.getRequestID()
 	request.Format, request.Precondition, request.RequiresRepository = state.Format, c.precondition.WithFreshState(state), true
-	request.ConfirmAccess = c.confirmAccess
+	request.ConfirmAccess, request.Policy = c.confirmAccess, c.grant.GetWritePolicy()
 	c.reservation.Release() // The push waits for its own memory.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
 	if err != nil {
@@ -192,7 +192,7 @@ func restoreRef(c *call) error {
 	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
-	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: c.grant.IsRefLimited()}
+	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: c.grant.IsRefLimited(), Policy: c.grant.GetWritePolicy()}
 	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, options)
 	return c.writeResult(http.StatusOK, restoration, err)
 }

@@ -86,7 +86,7 @@ func (c *call) authorizeCreation(text string) (reponame.Name, error) {
 	if err == nil && c.grant.IsRefLimited() {
 		err = fmt.Errorf("%w: creating a repository requires a credential without ref patterns", auth.ErrForbidden)
 	}
-	return name, err
+	return name, cmp.Or(err, c.grant.Limits.CheckCreation(string(name)))
 }
 
 func getRepository(c *call) error {
@@ -127,11 +127,26 @@ func forkRepository(c *call) error {
 		return err
 	}
 	target, err := c.authorizeCreation(body.Name)
+	if err == nil {
+		err = c.checkForkRefCount()
+	}
 	if err != nil {
 		return err
 	}
 	description, err := c.getAdmin().Fork(c.ctx, c.grant.Subject, c.repo.Name, target)
 	return c.writeResult(http.StatusCreated, description, err)
+}
+
+// checkForkRefCount applies the credential's limit to the refs that a fork copies.
+func (c *call) checkForkRefCount() error {
+	if c.grant.Limits.MaxRefCount == 0 {
+		return nil
+	}
+	state, err := c.loadState()
+	if err != nil {
+		return err
+	}
+	return c.grant.Limits.CheckRefCount(int64(state.Refs.Len()))
 }
 
 func renameRepository(c *call) error {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 const (
@@ -26,14 +28,16 @@ const (
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
-var supportedClaims = []string{"scope", "repositories", "refs", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
+var supportedClaims = []string{"scope", "repositories", "refs", "merge_refs", "limits", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
 
 // tokenClaims is the payload of a token.
 type tokenClaims struct {
 	jwt.RegisteredClaims
-	Scope        Scope    `json:"scope"`
-	Repositories []string `json:"repositories"`
-	Refs         []string `json:"refs,omitempty"`
+	Scope        Scope             `json:"scope"`
+	Repositories []string          `json:"repositories"`
+	Refs         []string          `json:"refs,omitempty"`
+	MergeRefs    []string          `json:"merge_refs,omitempty"`
+	Limits       writelimit.Limits `json:"limits,omitzero"`
 }
 
 func newClaims(grant *Grant) tokenClaims {
@@ -48,6 +52,8 @@ func newClaims(grant *Grant) tokenClaims {
 		Scope:        grant.Scope,
 		Repositories: grant.Repositories,
 		Refs:         grant.Refs,
+		MergeRefs:    grant.MergeRefs,
+		Limits:       grant.Limits,
 	}
 	if !grant.IssuedAt.IsZero() {
 		claims.IssuedAt = jwt.NewNumericDate(grant.IssuedAt)
@@ -66,6 +72,8 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 		Scope:        c.Scope,
 		Repositories: c.Repositories,
 		Refs:         c.Refs,
+		MergeRefs:    c.MergeRefs,
+		Limits:       c.Limits,
 		ExpiresAt:    c.ExpiresAt.Time,
 		TokenID:      hex.EncodeToString(digest[:tokenIDSize]),
 	}
@@ -115,7 +123,10 @@ func (c *parsedClaims) Validate() error {
 	if _, hasRefs := c.valuesByName["refs"]; hasRefs && len(c.Refs) == 0 {
 		return errors.New(`claim "refs" is empty: expected at least one pattern, or no such claim to allow every ref`)
 	}
-	return nil
+	if _, hasMergeRefs := c.valuesByName["merge_refs"]; hasMergeRefs && len(c.MergeRefs) == 0 {
+		return errors.New(`claim "merge_refs" is empty: expected at least one pattern, or no such claim`)
+	}
+	return validateLimitsClaim(c.valuesByName["limits"])
 }
 
 // invalidValueError reports a claim that cannot be decoded. The claims after it may then be undecoded too.
@@ -126,6 +137,7 @@ func (c *parsedClaims) describeInvalidValue() error {
 	const number, list = "a number of seconds since 1970", "an array of strings"
 	expectedByName := map[string]string{
 		"scope": "one of read, write and admin", "repositories": list, "refs": list, "exp": number, "nbf": number, "iat": number,
+		"merge_refs": list, "limits": "an object of integers, with the array deny_paths and the boolean deny_create",
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.valuesByName)) {
 		if json.Unmarshal(fmt.Appendf(nil, "{%q:%s}", name, c.valuesByName[name]), new(tokenClaims)) != nil {

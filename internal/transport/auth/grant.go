@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 var (
@@ -29,8 +30,11 @@ type Grant struct {
 	Scope   Scope
 	// Repositories holds the patterns of the accessible repositories.
 	Repositories []string
-	// Refs holds the patterns of the writable refs. Empty allows every ref.
+	// Refs holds the patterns of the writable refs. Empty allows every ref, unless MergeRefs is set.
 	Refs []string
+	// MergeRefs holds the patterns of further refs, which only a merge through the API may update.
+	MergeRefs []string
+	Limits    writelimit.Limits
 	// IsLFSOnly limits a token to the Git LFS endpoints.
 	IsLFSOnly bool
 	// TransferOID, unless empty, limits the grant to one Git LFS object: to its download with ScopeRead, and to its upload with ScopeWrite.
@@ -72,12 +76,15 @@ func (g *Grant) Normalize() (*Grant, error) {
 	case g.IsRefLimited() && g.Scope != ScopeWrite:
 		// Ref patterns do not restrict reads, and an administrator can delete the whole repository.
 		return nil, fmt.Errorf("ref patterns require scope write, got scope %s", g.Scope)
+	case !g.Limits.IsZero() && g.Scope != ScopeWrite:
+		return nil, fmt.Errorf("limits require scope write, got scope %s", g.Scope)
 	}
 	normalized := *g
-	var repositoryErr, refErr error
+	var repositoryErr, refErr, mergeRefErr error
 	normalized.Repositories, repositoryErr = normalizePatterns(g.Repositories, normalizeRepositoryPattern)
 	normalized.Refs, refErr = normalizePatterns(g.Refs, normalizeRefPattern)
-	if err := errors.Join(repositoryErr, refErr); err != nil {
+	normalized.MergeRefs, mergeRefErr = normalizePatterns(g.MergeRefs, normalizeRefPattern)
+	if err := errors.Join(repositoryErr, refErr, mergeRefErr, g.Limits.Validate()); err != nil {
 		return nil, err
 	}
 	return &normalized, nil
@@ -120,12 +127,24 @@ func (g *Grant) Authorize(name reponame.Name, scope Scope) error {
 }
 
 // IsRefLimited reports whether g may update only the refs that match its patterns.
-func (g *Grant) IsRefLimited() bool { return len(g.Refs) > 0 }
+func (g *Grant) IsRefLimited() bool { return len(g.Refs)+len(g.MergeRefs) > 0 }
 
 // AuthorizeRef returns ErrForbidden if g's ref patterns exclude refName.
 func (g *Grant) AuthorizeRef(refName string) error {
-	if !g.IsRefLimited() || matchAnyPattern(g.Refs, refName) {
+	switch {
+	case !g.IsRefLimited() || matchAnyPattern(g.Refs, refName):
+		return nil
+	case len(g.Refs) == 0 || matchAnyPattern(g.MergeRefs, refName):
+		return fmt.Errorf("%w: the credential may update %s only by a merge through the API", ErrForbidden, strings.Join(g.MergeRefs, ", "))
+	default:
+		return fmt.Errorf("%w: the credential may update only %s", ErrForbidden, strings.Join(g.Refs, ", "))
+	}
+}
+
+// AuthorizeMerge returns ErrForbidden unless g may merge into refName.
+func (g *Grant) AuthorizeMerge(refName string) error {
+	if matchAnyPattern(g.MergeRefs, refName) {
 		return nil
 	}
-	return fmt.Errorf("%w: the credential may update only %s", ErrForbidden, strings.Join(g.Refs, ", "))
+	return g.AuthorizeRef(refName)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -76,6 +77,9 @@ func (a *SSHAuthenticator) ConfirmKey(key ssh.PublicKey, grant *Grant, name repo
 	if scope > ScopeRead && current.IsRefLimited() && !slices.Equal(current.Refs, grant.Refs) {
 		return fmt.Errorf("%w: the key's ref patterns changed during the command", ErrForbidden)
 	}
+	if scope > ScopeRead && !current.Limits.IsZero() && !reflect.DeepEqual(current.Limits, grant.Limits) {
+		return fmt.Errorf("%w: the key's limits changed during the command", ErrForbidden)
+	}
 	return current.Authorize(name, scope)
 }
 
@@ -124,7 +128,7 @@ func (g *Grant) setAttribute(name, value string) error {
 	case "refs":
 		g.Refs = strings.Split(value, ",")
 	default:
-		return fmt.Errorf("unsupported attribute %.40q: expected subject, scope, repositories or refs", name)
+		return g.setLimitAttribute(name, value)
 	}
 	return nil
 }

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strconv"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -36,12 +38,15 @@ func Describe(err error) (status int, message string) {
 	if explicit, found := errors.AsType[statusError](err); found {
 		return explicit.status, err.Error()
 	}
+	if _, found := errors.AsType[writelimit.RateError](err); found {
+		return http.StatusTooManyRequests, err.Error()
+	}
 	switch {
 	case errors.Is(err, repository.ErrNotFound):
 		return http.StatusNotFound, err.Error()
 	case errors.Is(err, auth.ErrUnauthenticated):
 		return http.StatusUnauthorized, err.Error()
-	case errors.Is(err, auth.ErrForbidden):
+	case errors.Is(err, auth.ErrForbidden), errors.Is(err, writelimit.ErrExceeded):
 		return http.StatusForbidden, err.Error()
 	case errors.Is(err, admission.ErrOverloaded):
 		return http.StatusServiceUnavailable, admission.DescribeRefusal(err)
@@ -62,8 +67,11 @@ func Describe(err error) (status int, message string) {
 	}
 }
 
-// SetHeaders adds the headers that a response with the error status requires.
-func SetHeaders(header http.Header, status int) {
+// SetHeaders adds the headers that the response to err, with status, requires.
+func SetHeaders(header http.Header, status int, err error) {
+	if exceeded, found := errors.AsType[writelimit.RateError](err); found {
+		header.Set("Retry-After", strconv.Itoa(exceeded.RetryAfterSeconds))
+	}
 	switch status {
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", auth.Challenge)

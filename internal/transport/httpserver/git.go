@@ -104,7 +104,7 @@ func (h *GitHandler) serve(current *exchange, request *http.Request, repositoryP
 		return
 	}
 	status, message := httperror.Describe(current.err)
-	httperror.SetHeaders(current.Header(), status)
+	httperror.SetHeaders(current.Header(), status, current.err)
 	if selected == &lfsRoute {
 		lfs.WriteError(current, request, message, status)
 	} else {

@@ -116,6 +116,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	}
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: request.grant.IsRefLimited()}
 	pusher.Precondition, pusher.IdempotencyKey = precondition, request.Header.Get(idempotencyKeyHeader)
+	pusher.Policy = request.grant.GetWritePolicy()
 	pusher.MayResend = isGitWithLibcurl(request.Request) // A proxy may defeat preventResend.
 	pusher.OpenRenameTarget = h.newAuthorizedOpener(request.grant, auth.ScopeWrite)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)

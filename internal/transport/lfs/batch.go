@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -83,7 +84,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	for index, requested := range batch.Objects {
 		answer := &result.Objects[index]
 		answer.pointer = requested
-		needsTransfer, err := h.checkObject(state, batch.Operation, requested)
+		needsTransfer, err := h.checkObject(state, batch.Operation, requested, request.Grant.Limits)
 		if err != nil {
 			answer.Error = &objectError{}
 			answer.Error.Code, answer.Error.Message = httperror.Describe(err)
@@ -161,10 +162,14 @@ func syncState(request Request, operation string) (*repostate.State, error) {
 	if operation == OperationDownload {
 		return request.Repository.SyncExisting(request.Context())
 	}
-	return request.Repository.SyncCreatable(request.Context())
+	state, err := request.Repository.SyncCreatable(request.Context())
+	if err == nil && !state.Exists() {
+		err = request.Grant.Limits.CheckCreation(string(request.Repository.Name))
+	}
+	return state, err
 }
 
-func (h *Handler) checkObject(state *repostate.State, operation string, requested pointer) (needsTransfer bool, err error) {
+func (h *Handler) checkObject(state *repostate.State, operation string, requested pointer, limits writelimit.Limits) (needsTransfer bool, err error) {
 	stored, exists := state.LargeObjects.Get(requested.OID)
 	switch {
 	case !oidSyntax.MatchString(requested.OID) || requested.Size < 0:
@@ -176,7 +181,7 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 	case operation == OperationDownload:
 		return false, errObjectNotFound
 	default:
-		return true, h.checkSize(requested.Size)
+		return true, h.checkSize(limits, requested.OID, requested.Size)
 	}
 }
 

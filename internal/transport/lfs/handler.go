@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	// SpoolDirectory holds uploads until they are verified. If empty, it is os.TempDir().
 	SpoolDirectory string
 	MaxObjectSize  int64
+	// WriteRates counts each upload as a write. Only a credential with a rate limit needs it.
+	WriteRates *writelimit.RateLimiter
 }
 
 // Handler serves the Git LFS endpoints of every repository.

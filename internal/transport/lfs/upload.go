@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -26,7 +27,10 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
 		return err
 	}
-	if err := h.checkSize(request.ContentLength); err != nil {
+	if err := h.checkSize(request.Grant.Limits, oid, request.ContentLength); err != nil {
+		return err
+	}
+	if err := h.options.WriteRates.AdmitWrite(request.Grant.GetWritePolicy()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(request.Context())
@@ -35,7 +39,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	body := precondition.WatchBody(request.Body)
 	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
-	if err := h.copyVerified(spool, body, oid); err != nil {
+	if err := h.copyVerified(spool, body, oid, request.Grant.Limits); err != nil {
 		return err
 	}
 	storeObject := func() error { return h.addObject(request, precondition, oid, spool.NewReader()) }
@@ -45,23 +49,23 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	return storeObject()
 }
 
-func (h *Handler) checkSize(size int64) error {
+func (h *Handler) checkSize(limits writelimit.Limits, oid string, size int64) error {
 	if size > h.options.MaxObjectSize {
 		return httperror.Errorf(http.StatusRequestEntityTooLarge, "the object exceeds the limit of %d bytes (max-lfs-object-size)", h.options.MaxObjectSize)
 	}
-	return nil
+	return limits.CheckLFSObjectSize(oid, size)
 }
 
 // copyVerified copies body to spool, and fails unless its SHA-256 is oid.
-func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) error {
+func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string, limits writelimit.Limits) error {
 	hash := sha256.New()
-	size, err := io.Copy(io.MultiWriter(spool, hash), io.LimitReader(body, h.options.MaxObjectSize+1))
+	size, err := io.Copy(io.MultiWriter(spool, hash), io.LimitReader(body, limits.LimitLFSObjectSize(h.options.MaxObjectSize)+1))
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return httperror.Errorf(http.StatusBadRequest, "the request body is truncated after %d bytes", size)
 	} else if err != nil {
 		return fmt.Errorf("spool the object: %w", err)
 	}
-	if err := h.checkSize(size); err != nil {
+	if err := h.checkSize(limits, oid, size); err != nil {
 		return err
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != oid {

@@ -58,7 +58,7 @@ func (h *Handler) serveVerify(request Request) error {
 	if err != nil {
 		return err
 	}
-	needsUpload, err := h.checkObject(state, OperationUpload, uploaded)
+	needsUpload, err := h.checkObject(state, OperationUpload, uploaded, request.Grant.Limits)
 	if err != nil {
 		return describeInvalid(err)
 	}

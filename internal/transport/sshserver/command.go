@@ -132,7 +132,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 		return err
 	}
 	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, ConfirmAccess: output.confirmAccess, IsRefLimited: grant.IsRefLimited()}
-	pusher.Precondition = precondition
+	pusher.Precondition, pusher.Policy = precondition, grant.GetWritePolicy()
 	return s.options.ReceivePack.ServeStateful(ctx, target, pusher, s)
 }
 

@@ -38,7 +38,7 @@ func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name repo
 	narrowed.IssuedAt = grant.IssuedAt // A revocation of grant then covers the token, even one that this instance has yet to see.
 	narrowed.IsLFSOnly, narrowed.SourceAddress = true, grant.SourceAddress
 	if scope == auth.ScopeWrite {
-		narrowed.Refs = grant.Refs
+		narrowed.Refs, narrowed.Limits = grant.Refs, grant.Limits
 	}
 	if !grant.ExpiresAt.IsZero() && grant.ExpiresAt.Before(narrowed.ExpiresAt) {
 		narrowed.ExpiresAt = grant.ExpiresAt
