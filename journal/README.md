@@ -124,6 +124,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [store-profiles](store-profiles.md) | One profile names a store's defects |
 | [store-guard](store-guard.md) | Probe again when the store changes |
 | [log-erasure](log-erasure.md) | A design for erasing a purged log, and why it is not built |
+| [search-and-blame](search-and-blame.md) | Search without an index; blame as git computes it |
 | [webhooks](webhooks.md) | The log is the queue, and receipts are a growing set |
 | [recovery](recovery.md) | One offline command makes a copy of the bucket whole |
 | [merge-renames](merge-renames.md), [merge-reservations](merge-reservations.md), [late-merges](late-merges.md) | Merges follow renames, reserve their branch, and obey the rule for late writes |

@@ -15,20 +15,27 @@ import (
 
 func TestCommandsOfTheGuideWork(t *testing.T) {
 	t.Parallel()
-	SkipUnlessInstalled(t, "curl", "jq")
+	SkipUnlessInstalled(t, "curl", "jq", "python3")
 	guide, err := os.ReadFile("../../../docs/guide.md")
 	require.NoError(t, err)
 	var script strings.Builder
-	script.WriteString("PATH=$1:$PATH; git init -b main app; git -C app commit --allow-empty -m first\n")
+	script.WriteString("PATH=$1:$PATH; trap 'kill $RECEIVER || true' EXIT; git init -b main app; git -C app commit --allow-empty -m first\n")
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script.Write(block[1])
 	}
-	description, err := json.Marshal(StartCluster(t, devcluster.Options{InstanceCount: 2}).Describe())
-	require.NoError(t, err)
 	user := NewWorkspace(t)
+	user.WriteFile("webhook.secret", user.RunPacklog("webhook", "secret"))
+	address, release, err := devcluster.ReserveLoopbackAddress()
+	require.NoError(t, err)
+	defer release()
+	variables := []string{"PACKLOG_WEBHOOK_URL=http://" + address, "PACKLOG_WEBHOOK_SECRET_FILE=" + filepath.Join(user.Directory, "webhook.secret")}
+	description, err := json.Marshal(StartCluster(t, devcluster.Options{InstanceCount: 2, Env: variables}).Describe())
+	require.NoError(t, err)
+	user = user.WithEnv(variables...)
 	user.WriteFile("cluster.json", string(description))
 
 	output := user.Run("", "bash", "-o", "pipefail", "-ec", script.String(), "guide", filepath.Dir(GetBinary(t)))
 	require.Contains(t, output, "\n+notes of agent-1\n")
-	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: merged\nagent-3/work: merged")
+	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: merged\nagent-3/work: blocked")
+	require.Contains(t, output, `"text":"notes of agent-2"`)
 }

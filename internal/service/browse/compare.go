@@ -57,8 +57,8 @@ func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after s
 		})
 	}
 	listed := wrapChanges(changes)
-	if comparison.DetectsRenames {
-		listed, err = r.pairRenames(ctx, changes)
+	if comparison.DetectsRenames && slices.ContainsFunc(changes, func(change revwalk.Change) bool { return change.OldMode == 0 }) {
+		listed, err = r.pairRenamesOnce(ctx, comparison, changes)
 	}
 	listed = slices.DeleteFunc(listed, func(change Change) bool { return change.Path <= after })
 	return listed[:min(count, len(listed))], err

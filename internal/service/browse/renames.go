@@ -5,11 +5,39 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unsafe"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/renames"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
+
+// pairRenamesOnce caches the result of pairRenames for the later pages of comparison. The caller may modify it.
+func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison, changes []revwalk.Change) ([]Change, error) {
+	return odb.RetryWithResult(ctx, r.objects, func(reader *packreader.Reader) ([]Change, error) {
+		locations, err := reader.Locator.RequireAll(ctx, []object.ID{comparison.NewTree})
+		if err != nil {
+			return nil, err
+		}
+		key := packreader.NewDerivedKey(reader.Packs, locations[0], comparison)
+		paired, isCached := packreader.GetDerived[[]Change](reader.Derived, key)
+		if isCached {
+			return slices.Clone(paired), nil
+		}
+		if paired, err = r.pairRenames(ctx, changes); err != nil {
+			return nil, err
+		}
+		byteCount := len(comparison.Path) + cap(paired)*int(unsafe.Sizeof(Change{}))
+		for _, change := range paired {
+			byteCount += len(change.Path) + len(change.OldPath)
+		}
+		reader.Derived.Set(key, paired, byteCount)
+		return slices.Clone(paired), nil
+	})
+}
 
 // pairRenames replaces a deleted and an added file by one change where "git diff --find-renames" does.
 func (r *Reader) pairRenames(ctx context.Context, changes []revwalk.Change) ([]Change, error) {
