@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/transport/api"
 	"github.com/veltrane/packlog/internal/transport/httpserver"
 	"github.com/veltrane/packlog/internal/transport/lfs"
@@ -25,8 +25,8 @@ import (
 
 type serveCommand struct {
 	storeFlags
-	ReadOnly       bool             `help:"Refuse every write, and send the store only reads and listings."`
-	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
+	ReadOnly       bool               `help:"Refuse every write, and send the store only reads and listings."`
+	CommitStrategy logwriter.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
 
 	httpFlags        `group:"HTTP"`
 	accessFlags      `group:"Access"`

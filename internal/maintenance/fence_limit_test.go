@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -42,7 +43,7 @@ func TestAnnouncementWithALongWindowStaysUntilThatHasClosed(t *testing.T) {
 				<-resumed
 			}
 			return response, err
-		}), repolog.Options{Strategy: repolog.Group})
+		}), repolog.Options{Strategy: logwriter.Group})
 		defer logs.Close()
 		deletion := startTask(t, func(ctx context.Context) {
 			_, err := logs.Open(project).Submit(ctx, repostate.Operation{ValidatedAt: validatedAt, Delete: &repostate.Delete{}}, nil)

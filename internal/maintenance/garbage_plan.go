@@ -7,7 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -27,7 +27,7 @@ type storedObject struct {
 func parseStoredObject(info objstore.ObjectInfo, policy Policy, now time.Time) (storedObject, bool) {
 	grace := policy.Grace
 	if info.Size == 0 && !policy.isPartOfPurge() { // An upload marker, which also defers every pack with a later base.
-		grace = max(grace, repolog.UploadMarkerLifetime)
+		grace = max(grace, logwriter.UploadMarkerLifetime)
 	}
 	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt, now)}
 	if upload, ok := keys.ParseUploadKey(info.Key); ok {

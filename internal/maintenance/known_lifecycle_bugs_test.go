@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -19,7 +20,7 @@ func TestSweepsFindAPausedOperationOfTheGroupStrategy(t *testing.T) {
 		c.runSweeps(4 * time.Hour)
 		author := c.startInstance()
 		pause := author.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindCreate })
-		logs := repolog.NewClient(author.Recorder, repolog.Options{Strategy: repolog.Group})
+		logs := repolog.NewClient(author.Recorder, repolog.Options{Strategy: logwriter.Group})
 		defer logs.Close()
 		var submitErr error
 		deletion := startTask(t, func(ctx context.Context) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
@@ -39,8 +40,8 @@ func TestEveryStrategyAndManifestPlacement(t *testing.T) {
 	checkCases(t, []testCase{
 		newCase("cooperative", repolog.Options{}),
 		newCase("manifest in body only", repolog.Options{ManifestInBodyOnly: true}),
-		newCase("group", repolog.Options{Strategy: repolog.Group}),
-		newCase("backoff", repolog.Options{Strategy: repolog.Backoff}),
+		newCase("group", repolog.Options{Strategy: logwriter.Group}),
+		newCase("backoff", repolog.Options{Strategy: logwriter.Backoff}),
 	})
 }
 

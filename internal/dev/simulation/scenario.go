@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -19,7 +19,7 @@ const (
 
 var (
 	repositoryNames = []reponame.Name{"team/first", "team/second", "team/third"}
-	strategies      = []repolog.Strategy{repolog.Cooperative, repolog.Group, repolog.Backoff}
+	strategies      = []logwriter.Strategy{logwriter.Cooperative, logwriter.Group, logwriter.Backoff}
 )
 
 // scenario holds the parameters of one seed. Each seed omits some operations and
@@ -29,7 +29,7 @@ type scenario struct {
 	// burstPushCount is the number of pushes to own branches that arrive within burstDuration.
 	burstPushCount int
 	// strategy is empty if each instance draws its own.
-	strategy      repolog.Strategy
+	strategy      logwriter.Strategy
 	manifestInKey bool
 	grace         time.Duration
 	retention     time.Duration
@@ -49,7 +49,7 @@ func newScenario(random *rand.Rand) scenario {
 	s := scenario{
 		instanceCount:     2 + random.IntN(7),
 		operationCount:    30 + random.IntN(60),
-		strategy:          drawElement(random, repolog.Cooperative, repolog.Cooperative, repolog.Cooperative, repolog.Group, repolog.Backoff, ""),
+		strategy:          drawElement(random, logwriter.Cooperative, logwriter.Cooperative, logwriter.Cooperative, logwriter.Group, logwriter.Backoff, ""),
 		manifestInKey:     random.IntN(2) == 0,
 		grace:             drawElement(random, 0, 0, 0, time.Second, maintenance.DefaultGrace),
 		retention:         drawElement(random, 0, 0, 0, 2*time.Second, maintenance.DefaultRetention),
@@ -62,7 +62,7 @@ func newScenario(random *rand.Rand) scenario {
 		hasManyRefs:       random.IntN(12) == 0,
 		hasLargeBlobs:     random.IntN(30) == 0,
 	}
-	if draw := random.IntN(300); draw == 0 && s.strategy == repolog.Cooperative {
+	if draw := random.IntN(300); draw == 0 && s.strategy == logwriter.Cooperative {
 		s.burstPushCount = pacedBurstPushCount
 	} else if draw < 30 {
 		s.burstPushCount = 30

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -59,7 +60,7 @@ func (p *Plan) explainReadError(ctx context.Context, err error) error {
 		return err
 	}
 	var uploadKeys []string
-	if failed, isFound := errors.AsType[*repolog.UploadReadError](err); isFound {
+	if failed, isFound := errors.AsType[*logwriter.UploadReadError](err); isFound {
 		uploadKeys = append(uploadKeys, failed.Key)
 	} else if p.state != nil {
 		uploadKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(p.state.GetProtectedKeys())), func(key string) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -31,7 +32,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 	var (
 		upload     Upload
 		operation  repostate.Operation
-		submission *repolog.Submission // It is nil while the operation needs a validation.
+		submission *logwriter.Submission // It is nil while the operation needs a validation.
 		minState   *repostate.State
 		// No slot after the observed one and up to verifiedSlot conflicts with the operation.
 		verifiedSlot uint64
@@ -43,7 +44,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			if upload, err = prepare(ctx, minState); err != nil {
 				return repolog.Result{}, err
 			}
-			operation, submission = upload.Operation, w.log.NewSubmission(repolog.SubmissionOptions{
+			operation, submission = upload.Operation, w.log.NewSubmission(logwriter.SubmissionOptions{
 				StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess,
 			})
 			operation.Actor, operation.RequestID = w.request.Actor, w.request.ID
@@ -77,7 +78,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 
 		// 5. Repeat if the outcome concerns only this attempt.
 		switch verdict := result.Verdict; {
-		case errors.Is(err, repolog.ErrExpired): // No slot of the upload's window decided it.
+		case errors.Is(err, logwriter.ErrExpired): // No slot of the upload's window decided it.
 		case err != nil:
 			return repolog.Result{}, err
 		case verdict.IsAccepted():

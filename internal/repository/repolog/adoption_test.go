@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -47,7 +48,7 @@ func TestCombinerReadsAnAnchorThatACheckpointSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, checkpointInterval-1)
 		storeUndecidedUpload(t, memory)
-		createBranches(t, openLog(t, memory, Options{Strategy: Group}), checkpointInterval, checkpointInterval)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), checkpointInterval, checkpointInterval)
 		time.Sleep(time.Second)
 		runCombiner(t, memory, Options{})
 		assert.Equal(t, 1, countDecisions(t, memory)["refs/heads/crashed"])

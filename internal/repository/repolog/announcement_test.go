@@ -17,7 +17,7 @@ import (
 
 func TestUploadsPastTheLimitWaitWithoutAKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const waitingCount = 10
+		const maxConcurrentUploads, waitingCount = 64, 10
 		var putCount, unchangedCount atomic.Int64
 		log := openLog(t, objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Kind == objstore.KindPut {

@@ -13,18 +13,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Options configures a Client. The zero value is the default. Hooks must not block.
 type Options struct {
-	Strategy Strategy
+	Strategy logwriter.Strategy
 	// Tuning is for experiments. Nil selects commitpolicy.NewDefaultTuning.
 	Tuning *commitpolicy.Tuning
 	// ManifestInBodyOnly keeps manifests out of the keys of uploads, which are then a third as long and
@@ -65,12 +64,7 @@ type Client struct {
 	interruptionCount atomic.Uint64
 	// hasDigestETags is true once a listed ETag was the MD5 digest of a slot.
 	hasDigestETags atomic.Bool
-	// uploadWrites and manifestReads wait while the store throttles them.
-	uploadWrites, manifestReads objstore.Queue
-	// verificationBytes enforces maxVerificationBytes.
-	verificationBytes *semaphore.Weighted
-	// largeManifestBytes is the size of the large manifests in the uploadQueues of all repositories.
-	largeManifestBytes atomic.Int64
+	writers        *logwriter.Client
 
 	// ctx governs the work that several requests share or that outlives a request.
 	ctx    context.Context //nolint:containedctx // It is the lifetime of the client, not of a call.
@@ -84,7 +78,7 @@ type Client struct {
 // NewClient returns a client for the logs in store.
 func NewClient(store objstore.Store, options Options) *Client {
 	options.MaxInlineRefCount = cmp.Or(options.MaxInlineRefCount, defaultMaxInlineRefCount)
-	options.Strategy = cmp.Or(options.Strategy, Cooperative)
+	options.Strategy = cmp.Or(options.Strategy, logwriter.Cooperative)
 	options.Tuning = cmp.Or(options.Tuning, commitpolicy.NewDefaultTuning())
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.StoreClock = cmp.Or(options.StoreClock, new(objstore.Clock))
@@ -98,10 +92,15 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{verificationBytes: semaphore.NewWeighted(maxVerificationBytes), options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
 	client.unmeteredStore = client.countInterruptions(store)
 	client.store = client.latency.wrapStore(client.unmeteredStore)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
+	process := logwriter.Process{StartTask: client.startTask, ReadRandom: client.readRandom, DrawRandom: client.drawRandom, GetLatency: client.latency.getMeans}
+	client.writers = logwriter.NewClient(client.unmeteredStore, process, logwriter.Options{
+		Strategy: options.Strategy, Tuning: options.Tuning, ManifestInBodyOnly: options.ManifestInBodyOnly, IsShortLived: options.IsShortLived,
+		Logger: options.Logger, ReadWallClock: options.ReadWallClock, GetStartTime: options.GetStartTime, OnResult: options.OnResult,
+	})
 	return client
 }
 
@@ -139,9 +138,4 @@ func (c *Client) drawRandom() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.random.Uint64()
-}
-
-// drawDuration returns a uniformly random duration from 0 to limit.
-func (c *Client) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(c.drawRandom() % uint64(limit+1))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -28,7 +29,7 @@ func deleteNewestSlots(t *testing.T, store objstore.Store, slotCount int) {
 func newSilentLoss(t *testing.T, lostCount int) (objstore.Store, *Log) {
 	t.Helper()
 	memory := objstore.NewMemory()
-	busy := openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: Group})
+	busy := openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: logwriter.Group})
 	createBranches(t, busy, 1, 6)
 	time.Sleep(2 * testLatency)
 	deleteNewestSlots(t, memory, lostCount)
@@ -40,7 +41,7 @@ func TestConflictingPushesAcrossASilentLossOfSlots(t *testing.T) {
 		for laterCount := 1; laterCount <= 4; laterCount++ {
 			synctest.Test(t, func(t *testing.T) {
 				memory, busy := newSilentLoss(t, lostCount)
-				createBranches(t, openLog(t, memory, Options{Strategy: Group}), 7, 6+laterCount)
+				createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 7, 6+laterCount)
 				_, err := submitPush(t.Context(), busy, newBranchUpdate(7, object.ID{}, newID("conflicting")))
 				require.ErrorContains(t, err, "has lost slot")
 				assert.Len(t, countDecisions(t, memory), 6-lostCount+laterCount)
@@ -52,7 +53,7 @@ func TestConflictingPushesAcrossASilentLossOfSlots(t *testing.T) {
 func TestReaderAppliesNoSlotOntoALostOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, busy := newSilentLoss(t, 1)
-		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 102)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 102)
 		_, err := busy.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "has lost slot 6")
 	})
@@ -64,7 +65,7 @@ func TestPolledReaderDetectsAReplacedLastSlot(t *testing.T) {
 			memory, warm := newHistory(t, 3)
 			syncLog(t, warm)
 			deleteNewestSlots(t, memory, 1)
-			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 			for range int(maxProbeAge) {
 				time.Sleep(interval)
 				_, _ = warm.ReadState(t.Context(), Fresh)
@@ -77,7 +78,7 @@ func TestPolledReaderDetectsAReplacedLastSlot(t *testing.T) {
 func TestDetachedSlotIsNotAppliedToAnotherHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 7, 7)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 7, 7)
 		})
 		_, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 		require.ErrorIs(t, err, repostate.ErrDamaged)
@@ -96,7 +97,7 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 				time.Sleep(10 * testLatency)
 			}
 			return send(ctx)
-		}), testLatency), Options{Strategy: Backoff})
+		}), testLatency), Options{Strategy: logwriter.Backoff})
 		syncLog(t, log)
 		var pushes sync.WaitGroup
 		for branch := range 4 {
@@ -121,7 +122,7 @@ func TestLogThatAnEarlierReleaseContinuedAfterADetachedSlotIsServed(t *testing.T
 func TestDetachedSlotGetsNoLatestCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		})
 		require.ErrorContains(t, busy.checkpointer.writeLatest(t.Context(), busy.getState()), "has lost slot 6")
 	})
@@ -136,7 +137,7 @@ func TestDamagedSlotThatACheckpointCoversBlocksNoPush(t *testing.T) {
 			} else {
 				require.NoError(t, store.Put(t.Context(), damagedKey, objstore.NewBody(make([]byte, 200))))
 			}
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 103)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 103)
 		})
 	}
 }
@@ -148,7 +149,7 @@ func TestPolledReaderDetectsThatItsLastSlotIsDetached(t *testing.T) {
 			warm, _ := openRecordedLog(t, memory)
 			syncLog(t, warm)
 			deleteNewestSlots(t, memory, 1)
-			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 			detached := writer.getState().Decide(nil, repostate.Stamp{WriterID: 1})
 			require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, detached.Slot), detached.Encode()))
 			for range int(maxProbeAge) {

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -51,7 +52,7 @@ func TestCheckpointOfAnotherHistoryDoesNotCoverADamagedSlot(t *testing.T) {
 			memory, warm := newHistory(t, slotCount)
 			deleteNewestSlots(t, memory, 1)
 			require.NoError(t, memory.Delete(t.Context(), append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))...))
-			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 100+slotCount, 100+checkpointInterval)
+			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 100+slotCount, 100+checkpointInterval)
 			time.Sleep(time.Second)
 			overwriteWithZeros(t, memory, keys.GetSlotKey(testRepository, uint64(slotCount)))
 			_, err := warm.ReadState(t.Context(), Fresh)
@@ -108,7 +109,7 @@ func TestReadProposalsOmitsADamagedUpload(t *testing.T) {
 func TestRepairedSlotDoesNotCountAsOneOfAnEarlierRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		})
 		repaired := busy.getState().Decide(nil, repostate.Stamp{})
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, repaired.Slot), repaired.Encode()))

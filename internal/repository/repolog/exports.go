@@ -68,17 +68,3 @@ func (s *logStore) ListSlotTimes(ctx context.Context, lastSlot uint64) iter.Seq2
 		}
 	}
 }
-
-// IsReplayed reports whether r is the result of an earlier copy of the request. It then has
-// no Previous, Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
-func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
-
-// EndsRequest reports whether the log gives every copy of the request this verdict.
-func (r Result) EndsRequest() bool {
-	return r.Record != nil && r.Record.Decisions[r.DecisionIndex].EndsRequest()
-}
-
-// GetOperation returns the operation that the log holds.
-func (r Result) GetOperation() *repostate.Operation {
-	return r.Record.Decisions[r.DecisionIndex].Operation
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -30,7 +31,7 @@ func writeSlotAcrossALoss(t *testing.T, lostCount int, afterLoss func(objstore.S
 			loseSlots()
 		}
 		return send(ctx)
-	}), testLatency), Options{Strategy: Group})
+	}), testLatency), Options{Strategy: logwriter.Group})
 	createBranches(t, busy, 1, 7)
 	return memory, busy
 }
@@ -73,7 +74,7 @@ func TestCheckpointDoesNotHideAGapThatCannotBeRefilled(t *testing.T) {
 	for name, blockRefill := range map[string]func(*testing.T, objstore.Store, *Log){
 		"another push is in the gap": func(t *testing.T, store objstore.Store, _ *Log) {
 			t.Helper()
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		},
 		"a pack is lost too": func(t *testing.T, store objstore.Store, busy *Log) {
 			t.Helper()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
 )
@@ -70,30 +69,6 @@ func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write, checkRetry fu
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
-}
-
-// confirmVerdict returns nil only if the verdict on announced is not detached, and no interruption has cost the store a slot up to it, or its pack.
-// It stores a lost or damaged pack again.
-func (c *committer) confirmVerdict(ctx context.Context, announced *announcement) error {
-	r, pack := c.reader, announced.result.Pack
-	if err := r.confirmVerdictSlots(ctx, announced); err != nil {
-		return err
-	}
-	if err := r.confirmSuspectSlots(ctx); err != nil || pack == nil {
-		return err
-	}
-	if isLost, err := r.isPackLostOrDamaged(ctx, pack, announced.packSource); err != nil || !isLost {
-		return err
-	}
-	// Collection deletes a pack only after a slot has replaced it.
-	if state, err := r.ReadState(ctx, Fresh); err != nil || !isPackLive(state, pack) {
-		return err
-	}
-	c.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged pack", "key", pack.Key)
-	if announced.packSource == nil {
-		return fmt.Errorf("%w: it has lost the pack %s", objstore.ErrUnavailable, pack.Key)
-	}
-	return r.store.Put(ctx, pack.Key, announced.packSource.body)
 }
 
 // checkNoLaterSlot returns objstore.ErrExists if the log continues after slot. A write of slot could then only fill a gap.

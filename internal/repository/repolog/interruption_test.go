@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
 // newRestartingStore returns a store with retries. In place of the first attempt that isTrigger selects, it calls restartStore and fails.
@@ -43,7 +44,7 @@ func TestPushAcrossABriefRestartConfirmsThePrecedingSlot(t *testing.T) {
 							assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3)))
 						}
 						if outcome == "replaced" {
-							createBranches(t, openLog(t, memory, Options{Strategy: Group}), 4, 4)
+							createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 4, 4)
 						}
 					}), Options{})
 					createBranches(t, log, 1, 3)
@@ -117,9 +118,9 @@ func TestRetriedSlotWriteDoesNotFillAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool { return request.Kind == objstore.KindCreate }, func() {
-			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 2, 3)
+			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 2, 3)
 			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
-		}), Options{Strategy: Group})
+		}), Options{Strategy: logwriter.Group})
 		_, err := submitPush(t.Context(), log, newBranchUpdate(3, object.ID{}, newID("conflicting")))
 		require.ErrorIs(t, err, ErrOutcomeUnknown)
 		assert.NotContains(t, listKeys(t, memory, keys.LogRoot), keys.GetSlotKey(testRepository, 2))

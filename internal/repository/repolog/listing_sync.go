@@ -22,6 +22,8 @@ const (
 	maxListingCount = 4
 	// earlyProbeCount covers the first slots of a burst, whose tail is stored late.
 	earlyProbeCount = 2
+	// busyProbeCount covers the slots that a combiner writes between a listing and the probes after it, and the absent one.
+	busyProbeCount = 3
 	// earlyProbeDelay saves those probes if the listing and the copies arrive together.
 	earlyProbeDelay = 200 * time.Microsecond
 	// maxUnprovenSlotCount is the number of slots that are read directly, rather than risk a round trip on a failed comparison.
@@ -70,6 +72,9 @@ func syncByListing(ctx context.Context, r *Reader, needsTail bool) error {
 			s.publishLatest() // A push validates on it while the later slots load.
 		}
 		if !provesHead {
+			if len(listing.slots) > 0 {
+				r.observeListedHead(listing.head, sentAt)
+			}
 			sentAt = time.Time{}
 		}
 		r.observeHead(listing.head, sentAt)
@@ -122,7 +127,11 @@ func (s *listingSync) startHeadProbe() (awaitProbe func() (isHeadUnchanged bool)
 
 // probeUntilHead applies the slots after the state until one is absent.
 func (s *listingSync) probeUntilHead(ctx context.Context) error {
-	for count := 1; ; count = min(count*widenedProbeCount, maxConcurrentReads) {
+	count := 1
+	if current, _ := s.reader.watchPosition(); s.reader.hasActiveCombiner(current) {
+		count = busyProbeCount
+	}
+	for ; ; count = min(count*widenedProbeCount, maxConcurrentReads) {
 		if reachedHead, err := s.reader.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
 			return err
 		}

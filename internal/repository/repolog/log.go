@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -13,12 +14,18 @@ import (
 // ErrNoLog is for callers that need an existing log, and find none under a name.
 var ErrNoLog = errors.New("repository does not exist")
 
+// Result is the verdict on a submitted operation.
+type Result = logwriter.Result
+
+// ErrOutcomeUnknown reports that an operation may take effect although its submission failed.
+var ErrOutcomeUnknown = logwriter.ErrOutcomeUnknown
+
 // Log is one process's access to the log of one repository. It is safe for
 // concurrent use, and runs no goroutine or timer while nothing waits on it.
 // Several Logs for one repository behave like several processes.
 type Log struct {
 	*Reader
-	committer    *committer
+	*logwriter.Writer
 	checkpointer *checkpointer
 	// recordHandler may be nil.
 	recordHandler func(*repostate.Record)
@@ -28,7 +35,8 @@ type Log struct {
 func (c *Client) Open(name reponame.Name) *Log {
 	log := &Log{}
 	log.Reader = newReader(c, name, log)
-	log.committer, log.checkpointer = newCommitter(log.Reader), &checkpointer{reader: log.Reader, tablePermit: semaphore.NewWeighted(1)}
+	log.checkpointer = &checkpointer{reader: log.Reader, tablePermit: semaphore.NewWeighted(1)}
+	log.Writer = c.writers.NewWriter(name, log.store, appender{log.Reader}, writeGuard{log.Reader, log.checkpointer})
 	return log
 }
 
@@ -57,11 +65,11 @@ func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, 
 	if l.recordHandler != nil {
 		l.recordHandler(record)
 	}
-	l.committer.deliverVerdicts(previous, record, state)
+	l.DeliverVerdicts(previous, record, state)
 	switch {
-	case record.WriterID == l.committer.writerID:
+	case l.IsOwnSlot(record.Stamp):
 		return func() { l.handleSlotWon(previous, record, state) }
-	case record.Slot == l.committer.proposedSlot.Load():
+	case record.Slot == l.GetProposedSlot():
 		return l.client.options.OnRaceLost
 	default:
 		return nil
@@ -79,11 +87,11 @@ func (l *Log) handleSlotWon(previous *repostate.State, record *repostate.Record,
 }
 
 func (l *Log) findLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) uint64 {
-	return l.committer.findLastRequiredSlot(state, target)
+	return l.FindLastRequiredSlot(state, target)
 }
 
 func (l *Log) expectsSlotAfter(state *repostate.State) bool {
-	return state.WriterID != l.committer.writerID || state.Combining || l.committer.countAnnouncements() > 0
+	return !l.IsOwnSlot(state.Stamp) || state.Combining || l.CountAnnouncements() > 0
 }
 
 func (l *Log) handleLongReplay(state *repostate.State) { l.checkpointer.startCheckpoint(state) }

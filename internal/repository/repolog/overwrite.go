@@ -57,14 +57,14 @@ func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
 	}
 }
 
-// confirmVerdictSlots returns nil only if the slot of the verdict on announced is not detached, and was not seen overwritten.
-func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcement) error {
-	awaitPredecessors := r.startConfirmation(announced.epoch, announced.evidence[1:]...)
+// confirmVerdictSlots returns nil only if the first slot of evidence, which decided an upload of epoch, is not detached, and was not seen overwritten.
+func (r *Reader) confirmVerdictSlots(ctx context.Context, epoch requestEpoch, evidence evidenceWindow) error {
+	awaitPredecessors := r.startConfirmation(epoch, evidence[1:]...)
 	if r.store.GetProfile().MayOverwrite {
 		if !ctxtime.Sleep(ctx, r.getReadBackDelay()) {
 			return context.Cause(ctx)
 		}
-		if err := r.startConfirmation(r.startReadBackEpoch(announced.evidence[0]), announced.evidence[0])(ctx); err != nil {
+		if err := r.startConfirmation(r.startReadBackEpoch(evidence[0]), evidence[0])(ctx); err != nil {
 			return err
 		}
 	}

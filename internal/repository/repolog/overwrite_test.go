@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
 // newOverwritingStore returns a store that ignores every condition, and whose listings identify it.
@@ -35,7 +36,7 @@ func racePushes(t *testing.T, startDelay, uploadDelay time.Duration) (lostBranch
 		time.Sleep(uploadDelay)
 		return send()
 	})
-	logs := map[string]*Log{"first": openLog(t, newOverwritingStore(memory), Options{Strategy: Group}), "second": openLog(t, delaying, Options{Strategy: Group})}
+	logs := map[string]*Log{"first": openLog(t, newOverwritingStore(memory), Options{Strategy: logwriter.Group}), "second": openLog(t, delaying, Options{Strategy: logwriter.Group})}
 	syncLog(t, logs["first"])
 	syncLog(t, logs["second"])
 	acknowledged := make(chan string, len(logs))

@@ -4,39 +4,28 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // packReadBackSize is the length of each GET with which an author verifies its pack.
 const packReadBackSize = 4 << 20
 
-// packSource is the author's copy of the object that holds a pack.
-type packSource struct {
-	body *io.SectionReader
-	hash [sha256.Size]byte
-	// interruptionCount is the Client's count before body was stored.
-	interruptionCount uint64
-}
-
-func (c *Client) newPackSource(body *io.SectionReader, hash [sha256.Size]byte) *packSource {
-	return &packSource{body: body, hash: hash, interruptionCount: c.interruptionCount.Load()}
-}
-
 // isPackLostOrDamaged reports whether pack is live, and an interruption has left it absent or different from source.
 // If source is nil, it checks only for absence. See journal/bug-author-acknowledges-damaged-upload.md.
-func (r *Reader) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pack, source *packSource) (bool, error) {
+func (r *Reader) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pack, source *logwriter.PackSource) (bool, error) {
 	switch count := r.client.interruptionCount.Load(); {
-	case count == 0, source != nil && count == source.interruptionCount, !isPackLive(r.getState(), pack):
+	case count == 0, source != nil && count == source.InterruptionCount, !isPackLive(r.getState(), pack):
 		return false, nil
 	case source == nil:
 		return r.isPackLost(ctx, pack)
 	}
 	hasher := sha256.New()
-	for offset := int64(0); offset < source.body.Size(); offset += packReadBackSize {
-		length := min(packReadBackSize, source.body.Size()-offset)
+	for offset := int64(0); offset < source.Body.Size(); offset += packReadBackSize {
+		length := min(packReadBackSize, source.Body.Size()-offset)
 		content, err := r.store.Get(ctx, pack.Key, objstore.Range{Offset: offset, Length: length})
 		if errors.Is(err, objstore.ErrNotFound) || err == nil && int64(len(content)) != length {
 			return true, nil
@@ -45,5 +34,21 @@ func (r *Reader) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pack, 
 		}
 		hasher.Write(content)
 	}
-	return [sha256.Size]byte(hasher.Sum(nil)) != source.hash, nil
+	return [sha256.Size]byte(hasher.Sum(nil)) != source.Hash, nil
+}
+
+// confirmPack stores pack again from source if an interruption has lost or damaged it.
+func (r *Reader) confirmPack(ctx context.Context, pack *repostate.Pack, source *logwriter.PackSource) error {
+	if isLost, err := r.isPackLostOrDamaged(ctx, pack, source); err != nil || !isLost {
+		return err
+	}
+	// Collection deletes a pack only after a slot has replaced it.
+	if state, err := r.ReadState(ctx, Fresh); err != nil || !isPackLive(state, pack) {
+		return err
+	}
+	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged pack", "key", pack.Key)
+	if source == nil {
+		return fmt.Errorf("%w: it has lost the pack %s", objstore.ErrUnavailable, pack.Key)
+	}
+	return r.store.Put(ctx, pack.Key, source.Body)
 }

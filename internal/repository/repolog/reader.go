@@ -115,6 +115,8 @@ type position struct {
 	head uint64
 	// freshAt is an instant at which no slot after head existed.
 	freshAt time.Time
+	// listedAt is when the last listing was sent that showed a slot. It may have omitted later ones.
+	listedAt time.Time
 	// firstAbsentSlot is the first slot that the Reader knew to be absent, or 0.
 	firstAbsentSlot uint64
 	// headAbsentAt is an instant at which head did not exist yet.
@@ -145,9 +147,9 @@ func (p *position) raiseHead(slot uint64) {
 	}
 }
 
-// hasRecentHead reports whether head was the newest slot within maxAge. A paced slot was that when it was written.
+// hasRecentHead reports whether head was probably the newest slot within maxAge. A paced slot was that when it was written.
 func (p *position) hasRecentHead(maxAge time.Duration) bool {
-	return time.Since(p.freshAt) < maxAge || p.isPaced() && time.Since(p.writtenAt) < maxAge
+	return time.Since(p.freshAt) < maxAge || time.Since(p.listedAt) < maxAge || p.isPaced() && time.Since(p.writtenAt) < maxAge
 }
 
 // getLastContactTime returns an instant after which the store has answered a request on the log.
@@ -200,6 +202,14 @@ func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 		restart.firstAbsentSlot.CompareAndSwap(0, r.position.head+1)
 	}
 	r.notifyLocked()
+}
+
+// observeListedHead records a head that suffices for a validation and for the base of an upload, although no probe has proven it.
+func (r *Reader) observeListedHead(head uint64, sentAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.position.raiseHead(head)
+	r.position.listedAt = sentAt
 }
 
 // observeRead leaves the last read of a push out of readAt, because that push's upload probably follows.
@@ -347,3 +357,6 @@ func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Durati
 	r.position.state, r.position.writtenAt, r.position.slotInterval = state, time.Now().Add(-age), slotInterval
 	r.notifyLocked()
 }
+
+// isPaced reports whether the last applied slot states an interval.
+func (p *position) isPaced() bool { return p.slotInterval > 0 }

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -38,7 +39,7 @@ func TestKeyedCopyIsNotAcknowledgedInADetachedSlot(t *testing.T) {
 		syncLog(t, warm)
 		state := syncLog(t, warm)
 		deleteNewestSlots(t, memory, 1)
-		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 		record := storeKeyedPush(t, memory, state)
 		syncLog(t, warm)
 		err := warm.ConfirmRecord(t.Context(), record)

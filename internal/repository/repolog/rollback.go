@@ -215,5 +215,5 @@ func (r *Reader) hasStoredStamp(ctx context.Context, applied appliedSlot) (bool,
 func (r *Reader) expirePosition() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.position.freshAt, r.position.writtenAt = time.Time{}, time.Time{}
+	r.position.freshAt, r.position.listedAt, r.position.writtenAt = time.Time{}, time.Time{}, time.Time{}
 }

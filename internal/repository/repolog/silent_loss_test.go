@@ -9,13 +9,14 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
 func TestPushInFlightDuringASilentLossStaysReadable(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		})
 		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 	})
@@ -26,7 +27,7 @@ func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, warm := newSilentLoss(t, 1)
-		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 		if state, err := warm.ReadState(t.Context(), Fresh); err == nil {
 			if _, isFound := state.MustViewRefs().Get("refs/heads/101"); !isFound {
 				violation = errors.New("the state omits refs/heads/101")
@@ -44,7 +45,7 @@ func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
 			syncLog(t, warm)
 			if lostCount > 0 {
 				deleteNewestSlots(t, memory, lostCount)
-				createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+				createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 			}
 			recorder.Reset()
 			warm.ExpectRefListing()

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -116,7 +117,7 @@ func TestSuccessiveShortLivedClientsDoNotWaitForEachOther(t *testing.T) {
 func TestAttachmentCheckDoesNotStarveAQuietInstanceOfTheGroupStrategy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStoreWithVaryingLatency()
-		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{Strategy: Group})
+		busy, quiet := openLog(t, store, Options{Strategy: logwriter.Group}), openLog(t, store, Options{Strategy: logwriter.Group})
 		startPushLoad(t, time.Millisecond, busy, busy)
 		for branch := range 3 {
 			assertCommitWithin(t, 5*time.Minute, quiet, -1-branch, 1) // Each takes about 10 s.
@@ -141,7 +142,7 @@ func TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy(t *testi
 	}
 	synctest.Test(t, func(t *testing.T) {
 		store := newStoreWithVaryingLatency()
-		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{})
+		busy, quiet := openLog(t, store, Options{Strategy: logwriter.Group}), openLog(t, store, Options{})
 		startPushLoad(t, 50*time.Millisecond, slices.Repeat([]*Log{busy}, 60)...)
 		for branch := range 12 {
 			assertCommitWithin(t, 10*time.Second, quiet, -1-branch, 1)
@@ -152,8 +153,8 @@ func TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy(t *testi
 
 // With a constant latency, no other instance wins a race against back-to-back writes.
 func TestBusyInstanceThatNeverListsLeavesSlotsToOthers(t *testing.T) {
-	for _, busyStrategy := range []Strategy{Group, Backoff} {
-		for _, quietStrategy := range []Strategy{Cooperative, Group} {
+	for _, busyStrategy := range []logwriter.Strategy{logwriter.Group, logwriter.Backoff} {
+		for _, quietStrategy := range []logwriter.Strategy{logwriter.Cooperative, logwriter.Group} {
 			synctest.Test(t, func(t *testing.T) {
 				memory := objstore.NewMemory()
 				busy := openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: busyStrategy})

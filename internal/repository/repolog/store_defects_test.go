@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
 // MinIO ignores the condition of a PUT if it fails to read the existing object. This PUT arrives after the first writer has read its slot back.
@@ -21,10 +22,10 @@ func TestPushSurvivesAStoreThatOverwritesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		overwriting := interceptOnce(newOverwritingStore(memory), objstore.KindCreate, func(send func() error) error {
-			createBranches(t, openLog(t, newOverwritingStore(memory), Options{Strategy: Group}), 2, 2)
+			createBranches(t, openLog(t, newOverwritingStore(memory), Options{Strategy: logwriter.Group}), 2, 2)
 			return send()
 		})
-		createBranches(t, openLog(t, overwriting, Options{Strategy: Group}), 3, 3)
+		createBranches(t, openLog(t, overwriting, Options{Strategy: logwriter.Group}), 3, 3)
 		if countDecisions(t, memory)["refs/heads/2"] == 0 {
 			violation = fmt.Errorf("the acknowledged push of refs/heads/2 is not in the log of %s", testRepository)
 		}

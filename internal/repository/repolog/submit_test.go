@@ -199,7 +199,7 @@ func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
 					_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
 					require.ErrorIs(t, err, ErrOutcomeUnknown)
 				}
-				time.Sleep(2 * maxAnnouncementAge)
+				time.Sleep(10 * time.Minute) // An upload is abandoned after 5 minutes.
 				pushLater(t, memory)
 				assert.NotContains(t, countDecisions(t, memory), "refs/heads/crashed")
 			})
@@ -217,9 +217,10 @@ func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
 		}
 		result, err := submitPush(t.Context(), log, updates...)
 		require.NoError(t, err)
-		upload, _ := keys.ParseUploadKey(result.UploadKey)
-		proposal, err := log.adoptUpload(t.Context(), newListedUpload(result.UploadKey, upload))
+		proposals, err := log.ReadProposals(t.Context(), result.Previous, result.Slot)
 		require.NoError(t, err)
+		require.Len(t, proposals, 1)
+		proposal := proposals[0]
 		assert.Equal(t, updates, proposal.Operation.Push.Updates)
 		assert.Equal(t, result.Pack, proposal.Operation.Pack)
 	})

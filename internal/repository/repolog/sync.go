@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -15,9 +17,7 @@ const (
 	// recentAge is the age up to which a position is good enough to validate with.
 	recentAge roundTrips = 4
 	// maxBaseAge is the age up to which a head may be the base of an upload. It covers a cold validation.
-	maxBaseAge roundTrips = cooperativeWindow / 2
-	// maxBurstBaseAge replaces that for a head that a combiner wrote. The upload's window grows with the age.
-	maxBurstBaseAge roundTrips = 2 * cooperativeWindow
+	maxBaseAge roundTrips = commitpolicy.WindowLength / 2
 	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
 	maxProbeAge roundTrips = 12
 )
@@ -58,7 +58,7 @@ func (r *Reader) getRecentHead(ctx context.Context) (uint64, error) {
 // a fence is likely to pass such a base. See journal/commit-policy.md.
 func (p *position) getMaxBaseAge() roundTrips {
 	if p.state.Combining && time.Since(p.floorRaisedAt) > time.Minute {
-		return maxBurstBaseAge
+		return logwriter.MaxBurstBaseAge
 	}
 	return maxBaseAge
 }

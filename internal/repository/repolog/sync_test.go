@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -101,7 +102,7 @@ func TestFreshCursorUsesOnlyALaterProbe(t *testing.T) {
 
 func TestOldHeadIsABaseOnlyInABurstWithoutFences(t *testing.T) {
 	burst := &repostate.State{Metadata: repostate.Metadata{Stamp: repostate.Stamp{Combining: true}}}
-	assert.InDelta(t, float64(maxBurstBaseAge), float64((&position{state: burst}).getMaxBaseAge()), 0)
+	assert.InDelta(t, float64(logwriter.MaxBurstBaseAge), float64((&position{state: burst}).getMaxBaseAge()), 0)
 	for _, current := range []position{{state: &repostate.State{}}, {state: burst, floorRaisedAt: time.Now()}} {
 		assert.InDelta(t, float64(maxBaseAge), float64(current.getMaxBaseAge()), 0)
 	}

@@ -1,9 +1,8 @@
-package repolog
+package logwriter
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +18,7 @@ import (
 // driver executes the actions of a commitpolicy.Policy. One goroutine owns it. Store
 // requests run in tasks, which pass their results to that goroutine as events.
 type driver struct {
-	*committer
+	*Writer
 	// queue outlives policy, so that a failed request discards no manifest.
 	queue  uploadQueue
 	policy commitpolicy.Policy
@@ -39,8 +38,8 @@ func (d *driver) runPolicy(ctx context.Context) error {
 		if d.failure != nil {
 			return d.failure
 		}
-		current, changed := d.reader.watchPosition()
-		d.queue.advanceTo(current.state)
+		current, changed := d.log.WatchPosition()
+		d.queue.advanceTo(current.State)
 		switch action := d.policy.ChooseAction(d.newObservation(current)); action.Kind {
 		case commitpolicy.Stop:
 			return nil
@@ -49,27 +48,27 @@ func (d *driver) runPolicy(ctx context.Context) error {
 		case commitpolicy.ReadManifests:
 			d.startManifestReads(ctx)
 		default:
-			d.startAction(ctx, action, current.state)
+			d.startAction(ctx, action, current.State)
 		}
 	}
 	return ctx.Err()
 }
 
-func (d *driver) newObservation(current position) *commitpolicy.Observation {
-	state, queue := current.state, d.queue.describe()
+func (d *driver) newObservation(current Position) *commitpolicy.Observation {
+	state, queue := current.State, d.queue.describe()
 	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled()
 	return &commitpolicy.Observation{
-		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: queue, Jitter: d.getJitter(state.Slot),
+		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue, Jitter: d.getJitter(state.Slot),
 		Log: commitpolicy.Log{
-			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
-			WrittenAt: current.writtenAt, FreshAt: current.freshAt, ReadAt: current.readAt, DecidedCount: state.CountDecidedUploads(),
+			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
+			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(),
 		},
 	}
 }
 
 // getJitter returns commitpolicy.Observation.Jitter for slot.
 func (d *driver) getJitter(slot uint64) float64 {
-	if !d.reader.store.GetProfile().LocksKeys {
+	if !d.store.GetProfile().LocksKeys {
 		return 0
 	}
 	return rand.New(rand.NewPCG(d.writerID, slot)).Float64()
@@ -81,25 +80,24 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 		planned = d.planBatch(action, state)
 	}
 	if action.Kind == commitpolicy.Rank || action.Kind == commitpolicy.List {
-		d.reader.prepareWrite()
-		d.reader.renewAbsenceProof(max(state.Slot, d.proposedSlot.Load()) + 1)
+		d.log.PrepareAppend(max(state.Slot, d.proposedSlot.Load()) + 1)
 	}
 	policy, startedAt := d.policy, time.Now()
 	// Others wait for writes and reads of slots, so those do not end with ctx.
-	d.client.startTask(func(clientContext context.Context) {
+	d.client.process.StartTask(func(clientContext context.Context) {
 		var result commitpolicy.Result
 		var err error
 		switch action.Kind {
 		case commitpolicy.Write:
 			result.IsWon, err = d.proposeSlot(clientContext, state, planned)
 		case commitpolicy.Probe:
-			err = d.probeSlot(clientContext, action.Slot)
+			err = d.log.ProbeSlot(clientContext, action.Slot)
 		case commitpolicy.Rank:
 			result.Ranking, err = d.rankUploads(ctx, action)
 		case commitpolicy.List:
 			err = d.listRanges(ctx, action, func(count int) { result.FoundCount += count })
 		default:
-			err = d.reader.readNewerSlots(ctx)
+			err = d.log.ReadNewerSlots(ctx)
 		}
 		d.events.post(func() {
 			d.handleBatchResult(planned, result.IsWon, time.Since(startedAt))
@@ -111,29 +109,13 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 	})
 }
 
-// probeSlot applies slot if it exists. Its absence shows the head only if the slot before it exists.
-func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
-	known, _ := d.reader.watchPosition()
-	fetchSlot, sentAt := d.reader.fetchSlot, time.Now()
-	if known.isPaced() {
-		fetchSlot = d.reader.fetchExpectedSlot
-	}
-	if err := fetchSlot(ctx, slot); !errors.Is(err, objstore.ErrNotFound) || slot <= known.head {
-		return reportGap(err)
-	}
-	if current, _ := d.reader.watchPosition(); slot <= current.head+1 {
-		d.reader.observeHead(slot-1, sentAt)
-	}
-	return nil
-}
-
 func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
-	query := newUploadsQueries(d.reader.name, action.Ranges, false)[0]
+	query := newUploadsQueries(d.name, action.Ranges, false)[0]
 	query.MaxKeys = action.MaxCount
 	// Many instances rank at once, so hedges would double a queue of listings. Tuning.RankingTimeout covers a slow one.
-	page, err := d.reader.store.List(objstore.DisableHedging(ctx), query)
+	page, err := d.store.List(objstore.DisableHedging(ctx), query)
 	if err != nil {
-		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.reader.name, err)
+		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.name, err)
 	}
 	candidates := d.selectCandidates(page.Objects)
 	ranking := commitpolicy.Ranking{Rank: len(candidates), IsTruncated: page.NextPageToken != ""}
@@ -150,11 +132,11 @@ func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, on
 		ctx = objstore.DisableHedging(ctx)
 	}
 	var group errgroup.Group
-	for _, query := range newUploadsQueries(d.reader.name, action.Ranges, action.IncludesShards) {
+	for _, query := range newUploadsQueries(d.name, action.Ranges, action.IncludesShards) {
 		group.Go(func() error {
-			for page, err := range objstore.ListPages(ctx, d.reader.store, query) {
+			for page, err := range objstore.ListPages(ctx, d.store, query) {
 				if err != nil {
-					return fmt.Errorf("list uploads of %s: %w", d.reader.name, err)
+					return fmt.Errorf("list uploads of %s: %w", d.name, err)
 				}
 				d.enqueueUploads(d.selectCandidates(page.Objects), onFound)
 				if d.hasForeignBatchFrom(action.Slot) { // Further pages would only delay the listings of its writer.
@@ -169,7 +151,7 @@ func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, on
 
 // hasForeignBatchFrom reports whether the last slot is another combiner's batch, and not before firstSlot.
 func (d *driver) hasForeignBatchFrom(firstSlot uint64) bool {
-	state := d.reader.getState()
+	state := d.getState()
 	return state.Slot >= firstSlot && state.Combining && !state.IsTakeover && state.WriterID != d.writerID
 }
 
@@ -180,9 +162,9 @@ func (d *driver) enqueueUploads(candidates []listedUpload, onFound func(count in
 
 func (d *driver) startManifestReads(ctx context.Context) {
 	for _, candidate := range d.queue.beginReads() {
-		d.client.startTask(func(context.Context) {
+		d.client.process.StartTask(func(context.Context) {
 			startedAt := time.Now()
-			proposal, err := d.reader.adoptUpload(ctx, candidate)
+			proposal, err := d.adoptUpload(ctx, candidate)
 			if isUnreadable(err) {
 				d.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
 			}

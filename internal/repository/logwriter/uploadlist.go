@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"context"
@@ -18,6 +18,9 @@ import (
 
 // maxAnnouncementAge keeps the upload of a crashed push from landing much later.
 const maxAnnouncementAge = 5 * time.Minute
+
+// maxConcurrentProposalReads bounds the reads of ReadProposals.
+const maxConcurrentProposalReads = 32
 
 // listedUpload is an announcement as a listing shows it.
 type listedUpload struct {
@@ -62,23 +65,23 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 }
 
 // selectCandidates returns the uploads among objects that are not decided, expired, abandoned or older than the process.
-func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
-	now, startSecond := c.client.options.ReadWallClock(), c.client.getStartSecond()
-	return slices.DeleteFunc(parseUndecidedUploads(objects, c.reader.getState()), func(candidate listedUpload) bool {
+func (w *Writer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
+	now, startSecond := w.client.options.ReadWallClock(), w.client.getStartSecond()
+	return slices.DeleteFunc(parseUndecidedUploads(objects, w.getState()), func(candidate listedUpload) bool {
 		return now.Sub(candidate.storedAt) > maxAnnouncementAge || candidate.storedAt.Before(startSecond)
 	})
 }
 
 // listUndecidedUploads returns the uploads of all shards that a slot after state may decide.
-func (r *Reader) listUndecidedUploads(ctx context.Context, state *repostate.State) ([]listedUpload, error) {
-	queries := newUploadsQueries(r.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true)
+func (w *Writer) listUndecidedUploads(ctx context.Context, state *repostate.State) ([]listedUpload, error) {
+	queries := newUploadsQueries(w.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true)
 	shards := make([][]listedUpload, len(queries))
 	var group errgroup.Group
 	for index, query := range queries {
 		group.Go(func() error {
-			for page, err := range objstore.ListPages(ctx, r.store, query) {
+			for page, err := range objstore.ListPages(ctx, w.store, query) {
 				if err != nil {
-					return fmt.Errorf("list uploads of %s: %w", r.name, err)
+					return fmt.Errorf("list uploads of %s: %w", w.name, err)
 				}
 				shards[index] = append(shards[index], parseUndecidedUploads(page.Objects, state)...)
 			}
@@ -113,8 +116,8 @@ func (c *Client) readOperationOrKey(ctx context.Context, listed listedUpload) (*
 
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 // Their operations keep their anchors, which the caller must remove. A damaged upload is omitted, like a lost one.
-func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
-	listed, err := l.listUndecidedUploads(ctx, state)
+func (w *Writer) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
+	listed, err := w.listUndecidedUploads(ctx, state)
 	if err != nil {
 		return nil, err
 	}
@@ -122,12 +125,12 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 	slices.SortStableFunc(listed, func(left, right listedUpload) int { return left.storedAt.Compare(right.storedAt) })
 	proposals := make([]repostate.Proposal, len(listed))
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(maxConcurrentProposalReads)
 	for index, candidate := range listed {
 		group.Go(func() error {
-			operation, err := l.client.readOperationOrKey(ctx, candidate)
+			operation, err := w.client.readOperationOrKey(ctx, candidate)
 			if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
-				l.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
+				w.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
 				return nil
 			}
 			if err == nil {

@@ -1,7 +1,8 @@
-package repolog
+package logwriter
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,27 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// restartedLog is a Log that has every anchor, and the Guard of a store that has restarted after every upload.
+type restartedLog struct {
+	Log
+	Guard
+}
+
+func (restartedLog) WatchPosition() (Position, <-chan struct{}) {
+	return Position{State: &repostate.State{}, FirstAbsentSlot: 1}, nil
+}
+
+func (restartedLog) LoadAnchor(slot uint64) (repostate.Position, error) {
+	return repostate.Position{Slot: slot}, nil
+}
+
+func (restartedLog) MayPrecedeRestart(time.Time, *repostate.Position) bool { return true }
+
+func newTestWriter(store objstore.Store) *Writer {
+	client := NewClient(store, Process{ReadRandom: func([]byte) {}, DrawRandom: rand.Uint64}, Options{GetStartTime: func() time.Time { return time.Time{} }})
+	return client.NewWriter("acme/app", store, restartedLog{}, restartedLog{})
+}
+
 // restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
 	packSize              int64
@@ -24,31 +46,30 @@ type restartScenario struct {
 
 func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, combiner := newHistory(t, 2)
+		memory := objstore.NewMemory()
+		combiner := newTestWriter(memory)
 		storeUpload := func(operation *repostate.Operation, packSize int64, window uint64) listedUpload {
-			operation.Position = new(combiner.getState().GetPosition())
+			operation.Position = &repostate.Position{Slot: 2}
 			body := newUploadBody(objstore.NewBody(make([]byte, packSize)), combiner.client.encodeManifest(operation))
 			hash, err := hashContent(body)
 			require.NoError(t, err)
 			upload := keys.Upload{Hash: hash, Base: 2, Expiry: 2 + window, HasPack: packSize > 0}
-			listed := newListedUpload(upload.GetKeyWithManifest(testRepository, combiner.client.encodeInlineManifest(operation, upload.HasPack)), upload)
+			listed := newListedUpload(upload.GetKeyWithManifest(combiner.name, combiner.client.encodeInlineManifest(operation, upload.HasPack)), upload)
 			listed.storedAt, listed.size = time.Now(), body.Size()
 			require.NoError(t, memory.Put(t.Context(), listed.key, body))
 			return listed
 		}
-		operation := &repostate.Operation{Pack: &repostate.Pack{Size: s.packSize}, Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(3, object.ID{}, newID(3))}}}
+		operation := &repostate.Operation{Pack: &repostate.Pack{Size: s.packSize}, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/topic", New: object.NewID([]byte("01234567890123456789"))}}}}
 		if s.packSize == 0 {
 			operation = &repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{{OID: "oid"}}}}
 		}
 		listed := storeUpload(operation, s.packSize, cooperativeWindow)
 		if s.isDamaged {
-			overwriteWithZeros(t, memory, listed.key)
+			require.NoError(t, memory.Put(t.Context(), listed.key, objstore.NewBody(make([]byte, listed.size))))
 		}
 		if s.isRepeated {
 			listed = storeUpload(listed.newProposal(operation).Operation, 0, 2*cooperativeWindow)
 		}
-		time.Sleep(2 * time.Second)
-		combiner.recordPossibleRestart()
 		_, err = combiner.adoptUpload(t.Context(), listed)
 	})
 	return err

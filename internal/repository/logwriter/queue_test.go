@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestQueueHoldsOneManifestAboveTheLimitAtATime(t *testing.T) {
-	queue := newUploadQueue(openLog(t, objstore.NewMemory(), Options{}).Reader)
+	queue := newUploadQueue(newTestWriter(objstore.NewMemory()))
 	for expiry := range uint64(3) {
 		queue.addUploads([]listedUpload{{window: repostate.UploadWindow{ID: repostate.UploadID{byte(expiry)}, Expiry: expiry + 1}}})
 	}
@@ -30,9 +30,9 @@ func TestQueueHoldsOneManifestAboveTheLimitAtATime(t *testing.T) {
 }
 
 func TestQueuesOfOneClientShareALimitOnLargeManifests(t *testing.T) {
-	reader := openLog(t, objstore.NewMemory(), Options{}).Reader
+	writer := newTestWriter(objstore.NewMemory())
 	newQueueWithManifest := func(size int) *uploadQueue {
-		queue := newUploadQueue(reader)
+		queue := newUploadQueue(writer)
 		queue.addUploads([]listedUpload{{window: repostate.UploadWindow{Expiry: 1}}})
 		queue.endRead(queue.beginReads()[0], repostate.Proposal{}, 0, &largeManifestError{size})
 		return &queue

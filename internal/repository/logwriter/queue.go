@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"cmp"
@@ -46,9 +46,9 @@ type uploadQueue struct {
 	chargedByteCount int
 }
 
-func newUploadQueue(reader *Reader) uploadQueue {
+func newUploadQueue(writer *Writer) uploadQueue {
 	return uploadQueue{
-		adoptFromKey: reader.adoptFromKey, state: &repostate.State{}, found: map[repostate.UploadID]uint64{}, clientByteCount: &reader.client.largeManifestBytes,
+		adoptFromKey: writer.adoptFromKey, state: &repostate.State{}, found: map[repostate.UploadID]uint64{}, clientByteCount: &writer.client.largeManifestBytes,
 	}
 }
 

@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"context"
@@ -22,21 +22,21 @@ const (
 )
 
 // startUploadMarker stores an upload marker at the head, and renews it until the call of stop.
-func (l *Log) startUploadMarker(ctx context.Context) (stop func()) {
+func (w *Writer) startUploadMarker(ctx context.Context) (stop func()) {
 	var nonce [sha256.Size]byte
-	l.client.readRandom(nonce[:])
-	key := keys.GetPackKey(l.name, l.getState().Slot, nonce)
-	_ = l.store.Put(ctx, key, objstore.NewBody(nil))
+	w.client.process.ReadRandom(nonce[:])
+	key := keys.GetPackKey(w.name, w.getState().Slot, nonce)
+	_ = w.store.Put(ctx, key, objstore.NewBody(nil))
 	renewalContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		for ctxtime.Sleep(renewalContext, UploadMarkerLifetime/3) {
-			_ = l.store.Put(renewalContext, key, objstore.NewBody(nil))
+			_ = w.store.Put(renewalContext, key, objstore.NewBody(nil))
 		}
 	})
 	return func() {
 		cancel()
 		renewal.Wait()
-		l.StartTask(func(ctx context.Context) { _ = l.store.Delete(ctx, key) })
+		w.client.process.StartTask(func(ctx context.Context) { _ = w.store.Delete(ctx, key) })
 	}
 }

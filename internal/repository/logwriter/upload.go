@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ const (
 
 func (c *Client) encodeManifest(operation *repostate.Operation) []byte {
 	manifest := repostate.Manifest{Operation: operation}
-	c.readRandom(manifest.Nonce[:])
+	c.process.ReadRandom(manifest.Nonce[:])
 	return manifest.Encode()
 }
 

@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"context"
@@ -11,18 +11,18 @@ import (
 // Submit appends operation to the log and returns its verdict, which is never
 // Fenced. storedPack holds the bytes of operation.Pack, and is nil if that is.
 // They are stored under uploads/, in one object with the manifest.
-func (l *Log) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
-	return l.submitUntilUnfenced(ctx, operation, SubmissionOptions{StoredPack: storedPack})
+func (w *Writer) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	return w.submitUntilUnfenced(ctx, operation, SubmissionOptions{StoredPack: storedPack})
 }
 
 // SubmitDurable is Submit, but stores the pack under packs/, where it may stay for good.
-func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
-	return l.submitUntilUnfenced(ctx, operation, SubmissionOptions{StoredPack: storedPack, IsDurable: true})
+func (w *Writer) SubmitDurable(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	return w.submitUntilUnfenced(ctx, operation, SubmissionOptions{StoredPack: storedPack, IsDurable: true})
 }
 
 // submitUntilUnfenced repeats the attempt while its upload expires or collection fences its pack.
-func (l *Log) submitUntilUnfenced(ctx context.Context, operation repostate.Operation, options SubmissionOptions) (Result, error) {
-	for submission := l.NewSubmission(options); ; {
+func (w *Writer) submitUntilUnfenced(ctx context.Context, operation repostate.Operation, options SubmissionOptions) (Result, error) {
+	for submission := w.NewSubmission(options); ; {
 		result, err := submission.Attempt(ctx, operation)
 		if errors.Is(err, ErrExpired) || result.Verdict.Code == repostate.Fenced {
 			continue

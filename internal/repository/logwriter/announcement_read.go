@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"context"
@@ -10,11 +10,11 @@ import (
 
 // ReadAnnouncement returns the operation of the upload without a pack at key,
 // or nil if that is deleted or unreadable. It sends no request if key holds the manifest.
-func (l *Log) ReadAnnouncement(ctx context.Context, key string) (*repostate.Operation, error) {
+func (w *Writer) ReadAnnouncement(ctx context.Context, key string) (*repostate.Operation, error) {
 	listed := listedUpload{key: key}
 	operation, err := listed.decodeInlineOperation()
 	if err != nil {
-		operation, err = l.client.readOperation(ctx, listed)
+		operation, err = w.client.readOperation(ctx, listed)
 	}
 	if errors.Is(err, objstore.ErrNotFound) || isUnreadable(err) {
 		return nil, nil

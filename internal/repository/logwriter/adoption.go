@@ -1,9 +1,8 @@
-package repolog
+package logwriter
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -15,89 +14,54 @@ import (
 // be adopted. Refusing an upload is always safe: a live author commits it itself.
 // See journal/bug-restore-commits-dependent-push.md.
 
-// anchorCacheSize covers the validation of a push on a busy log. An older anchor costs a slot read.
-const anchorCacheSize = 128
-
 // maxRequiredKeyCount bounds the sequential reads for one upload, during which a combiner may be unable to write a slot.
 const maxRequiredKeyCount = 8
 
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
-// anchorCache holds the anchors of recent slots by their number modulo its size.
-type anchorCache map[uint64]repostate.Position
-
-func (c anchorCache) addAnchor(anchor repostate.Position) { c[anchor.Slot%anchorCacheSize] = anchor }
-
-// findAnchor returns the anchor of slot if it is cached.
-func (r *Reader) findAnchor(slot uint64) (anchor repostate.Position, isCached bool) {
-	if slot == 0 {
-		return repostate.Position{}, true
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	anchor = r.anchors[slot%anchorCacheSize]
-	return anchor, anchor.Slot == slot
-}
-
-// loadAnchor returns the anchor of slot, or objstore.ErrNotFound.
-func (r *Reader) loadAnchor(slot uint64) (repostate.Position, error) {
-	if anchor, isCached := r.findAnchor(slot); isCached {
-		return anchor, nil
-	}
-	record, err, _ := r.reads.Do(fmt.Sprint("anchor ", slot), func() (any, error) { return r.ReadRecord(r.client.ctx, slot) })
-	if err != nil {
-		return repostate.Position{}, err
-	}
-	anchor := record.(*repostate.Record).GetPosition()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.anchors.addAnchor(anchor)
-	return anchor, nil
-}
-
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
-func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
+func (w *Writer) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
-	if err != nil || r.client.mayBeRestored(listed, operation) ||
-		r.mayBeDamaged(listed, operation) || operation.Position == nil {
+	if err != nil || w.client.mayBeRestored(listed, operation) ||
+		w.mayBeDamaged(listed, operation) || operation.Position == nil {
 		return repostate.Proposal{}, false
 	}
-	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
+	if requiredKeys, err := w.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
 		return repostate.Proposal{}, false
 	}
-	if anchor, _ := r.findAnchor(operation.Position.Slot); anchor != *operation.Position {
+	if anchor, _ := w.log.FindAnchor(operation.Position.Slot); anchor != *operation.Position {
 		return repostate.Proposal{}, false
 	}
 	return listed.newProposal(operation), true
 }
 
 // adoptUpload returns the proposal for listed, or errForeignHistory.
-func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+func (w *Writer) adoptUpload(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
 	operation, err := listed.decodeInlineOperation()
 	if err != nil {
-		if operation, err = r.client.readOperation(ctx, listed); err != nil {
+		if operation, err = w.client.readOperation(ctx, listed); err != nil {
 			return repostate.Proposal{}, err
 		}
 	}
-	if operation.Position == nil || r.client.mayBeRestored(listed, operation) {
+	if operation.Position == nil || w.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
 	}
-	if r.mayBeDamaged(listed, operation) {
-		if err := r.verifyUploadContent(ctx, listed, operation); err != nil {
+	if w.mayBeDamaged(listed, operation) {
+		if err := w.verifyUploadContent(ctx, listed, operation); err != nil {
 			return repostate.Proposal{}, err
 		}
 	}
-	if err := r.checkRequiredKeys(ctx, listed, operation); err != nil {
+	if err := w.checkRequiredKeys(ctx, listed, operation); err != nil {
 		return repostate.Proposal{}, err
 	}
-	return listed.newProposal(operation), r.checkAnchor(operation.Position)
+	return listed.newProposal(operation), w.checkAnchor(operation.Position)
 }
 
 // listRequiredKeys returns the keys that operation names and that a backup may lack, or errForeignHistory if it relies on
-// more than that. An anchor in a slot that the Reader has seen absent proves that the upload is from no backup.
-func (r *Reader) listRequiredKeys(listed listedUpload, operation *repostate.Operation) (requiredKeys []string, err error) {
-	current, _ := r.watchPosition()
-	if current.firstAbsentSlot > 0 && operation.Position.Slot >= current.firstAbsentSlot {
+// more than that. An anchor in a slot that the Log has seen absent proves that the upload is from no backup.
+func (w *Writer) listRequiredKeys(listed listedUpload, operation *repostate.Operation) (requiredKeys []string, err error) {
+	current, _ := w.log.WatchPosition()
+	if current.FirstAbsentSlot > 0 && operation.Position.Slot >= current.FirstAbsentSlot {
 		return nil, nil
 	}
 	if requiresLiveAuthor(operation) {
@@ -124,10 +88,10 @@ func requiresLiveAuthor(operation *repostate.Operation) bool {
 }
 
 // checkRequiredKeys returns errForeignHistory unless the store has every key of listRequiredKeys.
-func (r *Reader) checkRequiredKeys(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
-	requiredKeys, err := r.listRequiredKeys(listed, operation)
+func (w *Writer) checkRequiredKeys(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
+	requiredKeys, err := w.listRequiredKeys(listed, operation)
 	for index := 0; err == nil && index < len(requiredKeys); index++ {
-		_, err = r.client.unmeteredStore.Get(ctx, requiredKeys[index], objstore.Range{Length: 1})
+		_, err = w.client.unmeteredStore.Get(ctx, requiredKeys[index], objstore.Range{Length: 1})
 	}
 	if errors.Is(err, objstore.ErrNotFound) {
 		return errForeignHistory
@@ -136,11 +100,11 @@ func (r *Reader) checkRequiredKeys(ctx context.Context, listed listedUpload, ope
 }
 
 // checkAnchor returns errForeignHistory unless the log has the slot of expected.
-func (r *Reader) checkAnchor(expected *repostate.Position) error {
+func (w *Writer) checkAnchor(expected *repostate.Position) error {
 	if expected == nil {
 		return errForeignHistory
 	}
-	actual, err := r.loadAnchor(expected.Slot)
+	actual, err := w.log.LoadAnchor(expected.Slot)
 	if errors.Is(err, objstore.ErrNotFound) || err == nil && actual != *expected {
 		return errForeignHistory
 	}

@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"context"

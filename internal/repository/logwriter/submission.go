@@ -1,4 +1,4 @@
-package repolog
+package logwriter
 
 import (
 	"cmp"
@@ -41,6 +41,20 @@ func (r Result) GetStateAfterOperation() *repostate.State {
 	return r.Previous.Apply(&prefix)
 }
 
+// IsReplayed reports whether r is the result of an earlier copy of the request. It then has
+// no Previous, Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
+func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
+
+// EndsRequest reports whether the log gives every copy of the request this verdict.
+func (r Result) EndsRequest() bool {
+	return r.Record != nil && r.Record.Decisions[r.DecisionIndex].EndsRequest()
+}
+
+// GetOperation returns the operation that the log holds.
+func (r Result) GetOperation() *repostate.Operation {
+	return r.Record.Decisions[r.DecisionIndex].Operation
+}
+
 // SubmissionOptions holds what all attempts of a Submission share.
 type SubmissionOptions struct {
 	// StoredPack holds the bytes of the operation's pack, and is nil if the submission stores none.
@@ -53,7 +67,7 @@ type SubmissionOptions struct {
 
 // Submission carries what one attempt to commit an operation leaves for the next. It is not safe for concurrent use.
 type Submission struct {
-	log     *Log
+	writer  *Writer
 	options SubmissionOptions
 	// expired is the upload of the last attempt if that ended with ErrExpired.
 	expired     *announcement
@@ -62,19 +76,19 @@ type Submission struct {
 }
 
 // NewSubmission returns a Submission. It sends no request.
-func (l *Log) NewSubmission(options SubmissionOptions) *Submission {
-	return &Submission{log: l, options: options}
+func (w *Writer) NewSubmission(options SubmissionOptions) *Submission {
+	return &Submission{writer: w, options: options}
 }
 
 // Attempt stores one upload of operation and waits for its verdict. After ErrExpired, the next attempt has twice the
 // window and names the pack that is already stored. After a verdict, the next attempt stores the pack under a new key.
 func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation) (Result, error) {
-	l, storedPack := s.log, s.options.StoredPack
+	w, storedPack := s.writer, s.options.StoredPack
 	if s.fencedCount >= unmarkedUploadCount && s.expired == nil {
-		defer l.startUploadMarker(ctx)()
+		defer w.startUploadMarker(ctx)()
 	}
-	var source *packSource
-	window := l.client.options.Strategy.getInitialWindow(operation.Pack != nil)
+	var source *PackSource
+	window := w.client.options.Strategy.getInitialWindow(operation.Pack != nil)
 	if s.expired != nil {
 		operation.Pack, storedPack, source = s.expired.proposal.Operation.Pack, nil, s.expired.packSource
 		window = min(2*s.window, maxWindow)
@@ -83,37 +97,31 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 		if err != nil {
 			return Result{}, err
 		}
-		base, err := l.getRecentHead(ctx)
+		base, err := w.log.ReadRecentHead(ctx)
 		if err != nil {
 			return Result{}, err
 		}
-		operation, source = *withPackKey(operation, keys.GetPackKey(l.name, base, hash), base), l.client.newPackSource(storedPack, hash)
-		if err := l.store.Put(ctx, operation.Pack.Key, storedPack); err != nil {
+		operation, source = *withPackKey(operation, keys.GetPackKey(w.name, base, hash), base), w.newPackSource(storedPack, hash)
+		if err := w.store.Put(ctx, operation.Pack.Key, storedPack); err != nil {
 			return Result{}, fmt.Errorf("store pack %s: %w", operation.Pack.Key, err)
 		}
 		storedPack = nil
 	}
 	s.expired, s.window = nil, window
-	var comparison <-chan struct{}
-	if operation.Push != nil {
-		comparison = l.startSlotComparison()
-	}
-	announced, err := l.committer.announceOperation(ctx, operation, storedPack, window, s.options.CheckAccess)
+	announced, err := w.announceOperation(ctx, operation, storedPack, window, s.options.CheckAccess)
 	if err != nil {
 		return Result{}, err
 	}
 	announced.packSource = cmp.Or(source, announced.packSource)
-	result, err := l.committer.awaitVerdict(ctx, announced)
+	result, err := w.awaitVerdict(ctx, announced)
 	switch {
 	case errors.Is(err, ErrExpired):
 		s.expired = announced
 	case result.Verdict.Code == repostate.Fenced:
 		s.fencedCount++
-	case err == nil && comparison != nil:
-		l.checkpointer.coverDamagedSlots(ctx, result.State, comparison)
 	}
-	if onResult := l.client.options.OnResult; onResult != nil && err == nil && result.Verdict.Code != repostate.Fenced {
-		onResult(l.name, result)
+	if onResult := w.client.options.OnResult; onResult != nil && err == nil && result.Verdict.Code != repostate.Fenced {
+		onResult(w.name, result)
 	}
 	return result, err
 }

@@ -1,0 +1,56 @@
+package logwriter
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// proposeSlot is the commit step of every strategy. It decides planned on
+// state and tries to create the next slot with the verdicts.
+//
+// Only a success proves what the slot holds. After any other reply the slot
+// may be another writer's, this attempt's, or still empty, so the caller reads
+// the log, and verdicts come only from there. A crash at any point leaves the
+// slot whole or absent.
+func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planned batch) (isWon bool, err error) {
+	needsSync := w.client.options.Strategy != Cooperative && state.WriterID != w.writerID
+	if err := w.log.AwaitWritableSlot(ctx, state, needsSync); err != nil || w.getState().Slot > state.Slot {
+		return false, err
+	}
+	var record *repostate.Record
+	if err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), w.newStamp(planned.mark)) }); err != nil {
+		return false, err
+	}
+	if len(record.Decisions) == 0 && !planned.precedesSlowSlot {
+		return false, nil
+	}
+	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
+	w.proposedSlot.Store(record.Slot)
+	return w.log.AppendRecord(ctx, state, record, planned.isDuplicated)
+}
+
+func (w *Writer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
+	return repostate.Stamp{
+		Time: repostate.NewTimestamp(w.client.options.ReadWallClock()), WriterID: w.writerID, Combining: mark.IsCombining, IsTakeover: mark.IsTakeover,
+		ListingIntervalMilliseconds: toMilliseconds(mark.ListingInterval), TimeoutExtensionMilliseconds: toMilliseconds(mark.TimeoutExtension),
+		LastShardedSlot: mark.LastShardedSlot,
+	}
+}
+
+// getMark is the inverse of newStamp, for the last applied slot.
+func getMark(current Position) commitpolicy.Mark {
+	stamp := current.State.Stamp
+	return commitpolicy.Mark{
+		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.SlotInterval, LastShardedSlot: stamp.LastShardedSlot,
+		ListingInterval:  time.Duration(stamp.ListingIntervalMilliseconds) * time.Millisecond,
+		TimeoutExtension: time.Duration(stamp.TimeoutExtensionMilliseconds) * time.Millisecond,
+	}
+}
+
+func toMilliseconds(duration time.Duration) uint16 {
+	return uint16(min(duration.Milliseconds(), math.MaxUint16))
+}

@@ -1,0 +1,113 @@
+package logwriter
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// maxFailureCount is the number of failed actions without a new slot after
+	// which waiting operations fail. A count, unlike a deadline, survives a pause of the process.
+	maxFailureCount            = 3
+	failureDelay    roundTrips = 4
+)
+
+// Writer gets the operations of one Log into slots.
+type Writer struct {
+	client   *Client
+	name     reponame.Name
+	store    objstore.Store
+	log      Log
+	guard    Guard
+	writerID uint64
+	// proposedSlot is the last slot that this Writer tried to create. Only its record shows who won.
+	proposedSlot atomic.Uint64
+	// lastBatchSize is the number of decisions in the last applied record.
+	lastBatchSize atomic.Int64
+	events        *eventQueue
+	// uploadPermits admits maxConcurrentUploads small uploads.
+	uploadPermits *semaphore.Weighted
+
+	// mutex is acquired after the Log's.
+	mutex         sync.Mutex
+	announcements map[repostate.UploadID]*announcement
+	isCommitting  bool
+}
+
+// NewWriter returns the Writer of log. The caller passes each applied record to DeliverVerdicts, and skips none up to FindLastRequiredSlot.
+func (c *Client) NewWriter(name reponame.Name, store objstore.Store, log Log, guard Guard) *Writer {
+	return &Writer{
+		client: c, name: name, store: store, log: log, guard: guard, writerID: c.process.DrawRandom(),
+		events: newEventQueue(), announcements: map[repostate.UploadID]*announcement{},
+		uploadPermits: semaphore.NewWeighted(maxConcurrentUploads),
+	}
+}
+
+// IsOwnSlot reports whether w wrote the slot with stamp.
+func (w *Writer) IsOwnSlot(stamp repostate.Stamp) bool { return stamp.WriterID == w.writerID }
+
+// GetProposedSlot returns the last slot that w tried to create.
+func (w *Writer) GetProposedSlot() uint64 { return w.proposedSlot.Load() }
+
+func (w *Writer) getState() *repostate.State {
+	current, _ := w.log.WatchPosition()
+	return current.State
+}
+
+// startCommitterLocked ensures that one goroutine works for the stored announcements.
+func (w *Writer) startCommitterLocked() {
+	w.events.endWait()
+	if !w.isCommitting {
+		w.isCommitting = true
+		w.client.process.StartTask(w.runCommitter)
+	}
+}
+
+// runCommitter runs the strategy's policy until no announcement waits.
+func (w *Writer) runCommitter(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	driver := &driver{Writer: w, queue: newUploadQueue(w)}
+	defer driver.queue.setCharge(0)
+	failureCount, failedSlot := 0, uint64(0)
+	for w.continueCommitting() {
+		err := driver.runPolicy(ctx)
+		if err == nil {
+			continue
+		}
+		if slot := w.getState().Slot; slot != failedSlot {
+			failureCount, failedSlot = 0, slot
+		}
+		failureCount++
+		if failureCount >= maxFailureCount {
+			w.failAnnouncements(err)
+			failureCount = 0
+		} else {
+			ctxtime.Sleep(ctx, w.client.drawDuration(w.client.process.GetLatency().ToDuration(failureDelay)))
+		}
+	}
+}
+
+func (w *Writer) continueCommitting() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isCommitting = len(w.listStoredLocked()) > 0
+	return w.isCommitting
+}
+
+func (w *Writer) failAnnouncements(cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, announced := range w.listStoredLocked() {
+		w.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause))
+	}
+}
