@@ -73,6 +73,7 @@ func formatDescription(description *repoadmin.Description) string {
 	addField("refs", description.RefCount)
 	addField("packs", description.PackCount)
 	addField("size", humanize.IBytes(uint64(description.Size)))
+	addField("unoptimized", humanize.IBytes(uint64(description.UnoptimizedSize)))
 	addField("owned", formatByteCount(description.OwnedBytes)+", Git LFS "+formatByteCount(description.LFSBytes))
 	addField("shared", formatByteCount(description.SharedBytes)+", Git LFS "+formatByteCount(description.SharedLFSBytes))
 	addField("slot", description.Slot)

@@ -129,7 +129,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 		return err
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
-	rewriteErr := c.rewritePacks(ctx, isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested())
+	rewriteErr := c.rewritePacks(ctx, c.shouldSettle(ctx, isQuiet))
 	if rewriteErr == nil && !c.policy.IsPurge() {
 		rewriteErr = c.maintainSnapshot(ctx, isQuiet || c.policy.Exhaustive)
 	}

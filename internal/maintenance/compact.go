@@ -31,7 +31,11 @@ func (m *Maintainer) ObserveWonSlot(name reponame.Name, state *repostate.State) 
 }
 
 func (m *Maintainer) scheduleOwnedMerges(name reponame.Name, state *repostate.State, role owner) {
-	for _, group := range planOwnedMerges(state, role, m.getMaxJobSize()) {
+	groups := m.planMerges(state)
+	if group, isDue := findRepack(groups); isDue {
+		m.watchRepack(name, state, group)
+	}
+	for _, group := range selectOwnedMerges(groups, state.Slot, role) {
 		m.scheduleMerge(name, group)
 	}
 }
@@ -78,7 +82,7 @@ func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
 	if err != nil {
 		return err
 	}
-	for _, group := range partitionPacks(listMergeablePacks(state), m.getMaxJobSize()) {
+	for _, group := range m.planMerges(state) {
 		if err := ignoreSuperseded(m.runMerge(ctx, repo, group)); err != nil {
 			return err
 		}

@@ -64,10 +64,12 @@ type Maintainer struct {
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
 	background        sync.WaitGroup
-	// mutex orders additions to background before Close, and guards scheduledKeys.
+	// mutex orders additions to background before Close, and guards scheduledKeys and backlogs.
 	mutex sync.Mutex
 	// scheduledKeys holds the key of the first input of each background merge.
 	scheduledKeys map[string]bool
+	// backlogs holds the unoptimized bytes of each repository whose repack the process waits for.
+	backlogs map[reponame.Name]int64
 }
 
 // New returns a Maintainer. It starts no goroutine.
@@ -86,6 +88,7 @@ func New(options Options) *Maintainer {
 		nonce:             rand.Uint64(),
 		backgroundContext: ctx,
 		cancelBackground:  cancel,
+		backlogs:          make(map[reponame.Name]int64),
 		scheduledKeys:     make(map[string]bool),
 	}
 }

@@ -32,6 +32,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 	output, err := queue.buildPack(ctx, measureJob(group.packs), func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
 	if err == nil {
 		defer output.Close()
+		m.stats.writtenBytes.Add(output.Pack.Size)
 		err = m.submitMergedPack(ctx, repo, group, output)
 	}
 	switch {

@@ -25,11 +25,10 @@ const (
 	// backlogDivisor divides the limits of a segment to give those of the unoptimized packs.
 	backlogDivisor = 12
 
-	// A group that is still live after minTakeoverSlots, plus one slot for
+	// A merge that is still due after minTakeoverSlots, plus one slot for
 	// every so many input bytes, passes to another instance.
-	minTakeoverSlots           = 64
-	mergeBytesPerTakeoverSlot  = 256 << 10
-	repackBytesPerTakeoverSlot = 8 << 10
+	minTakeoverSlots          = 64
+	mergeBytesPerTakeoverSlot = 256 << 10
 )
 
 // mergeGroup is a set of live packs, oldest first, that one pack is to replace.
@@ -39,6 +38,8 @@ type mergeGroup struct {
 	optimize bool
 	// isSplit means that the only pack is oversized, and that several segments replace it.
 	isSplit bool
+	// completedSlot, if it is later than the slots of packs, is the one in which a preceding repack ended.
+	completedSlot uint64
 	// isTemporary means that a later merge is expected to replace the output, which is stored under uploads/.
 	isTemporary bool
 }
@@ -54,24 +55,26 @@ const (
 	lastSubmitter
 )
 
-// planOwnedMerges returns the merges that fall to role in the last slot of
-// state. Groups are disjoint, so merges never invalidate each other.
-func planOwnedMerges(state *repostate.State, role owner, maxSize jobSize) []mergeGroup {
-	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxSize), func(group mergeGroup) bool {
-		return group.getOwner(state.Slot) != role
-	})
+// planMerges returns the merges that are due in state. Groups are disjoint, so merges never invalidate each other.
+func (m *Maintainer) planMerges(state *repostate.State) []mergeGroup {
+	return partitionPacks(listMergeablePacks(state), m.getMaxJobSize())
+}
+
+// selectOwnedMerges returns those of groups that fall to role in slot.
+func selectOwnedMerges(groups []mergeGroup, slot uint64, role owner) []mergeGroup {
+	return slices.DeleteFunc(slices.Clone(groups), func(group mergeGroup) bool { return group.getOwner(slot) != role })
 }
 
 // getOwner returns who starts the merge in slot. The winner only takes over, since all pushes wait for it.
+// A repack is taken over after TakeoverPeriod instead.
 func (g mergeGroup) getOwner(slot uint64) owner {
-	age := slot - g.getLastSlot()
-	switch {
-	case age%g.getTakeoverSlots() != 0:
-		return noOwner
-	case age > 0:
+	switch age := slot - g.getLastSlot(); {
+	case age == 0:
+		return lastSubmitter
+	case !g.optimize && age%g.getTakeoverSlots() == 0:
 		return slotWinner
 	default:
-		return lastSubmitter
+		return noOwner
 	}
 }
 
@@ -139,6 +142,7 @@ func (p *partition) completeRepack(slot uint64) {
 	group.packs = addSmallSegments(group.packs, p.optimized, p.maxSize, func(segmentSize, inputSize int64) bool {
 		return segmentSize/repackSizeRatio <= inputSize
 	})
+	group.completedSlot = slot
 	p.groups, p.hasRepack = append(p.groups, group), true
 }
 
@@ -156,13 +160,9 @@ func getSizeClass(size int64) int {
 }
 
 // getLastSlot returns the slot that completed the group.
-func (g mergeGroup) getLastSlot() uint64 { return g.packs[len(g.packs)-1].Slot }
+func (g mergeGroup) getLastSlot() uint64 { return max(g.completedSlot, g.packs[len(g.packs)-1].Slot) }
 
 // getTakeoverSlots returns the number of slots after which the group's owner is presumed to have failed.
 func (g mergeGroup) getTakeoverSlots() uint64 {
-	bytesPerSlot := int64(mergeBytesPerTakeoverSlot)
-	if g.optimize {
-		bytesPerSlot = repackBytesPerTakeoverSlot
-	}
-	return uint64(minTakeoverSlots + sumSizes(g.packs)/bytesPerSlot)
+	return uint64(minTakeoverSlots + sumSizes(g.packs)/mergeBytesPerTakeoverSlot)
 }

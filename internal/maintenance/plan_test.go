@@ -37,6 +37,7 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		state := &repostate.State{}
 		var running []mergeGroup
+		maxSize := rapid.SampledFrom([]jobSize{unlimitedSize, {1 << 30, 8 << 20}, {1 << 30, 48 << 20}}).Draw(t, "segment limit")
 		addPack := func(pack repostate.Pack) {
 			state.Sequence++
 			pack.Key, pack.Slot, pack.AddedAt = fmt.Sprint(state.Sequence), state.Slot, state.Sequence
@@ -60,8 +61,9 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				addPack(output)
 				return true
 			})
-			running = slices.Concat(running, planOwnedMerges(state, slotWinner, unlimitedSize), planOwnedMerges(state, lastSubmitter, unlimitedSize))
-			require.ElementsMatch(t, running, partitionPacks(state.Packs, unlimitedSize))
+			groups := partitionPacks(state.Packs, maxSize)
+			running = slices.Concat(running, selectOwnedMerges(groups, state.Slot, slotWinner), selectOwnedMerges(groups, state.Slot, lastSubmitter))
+			require.ElementsMatch(t, running, groups)
 		}
 	})
 }
@@ -82,7 +84,7 @@ func TestMergesStayWithinObjectLimit(t *testing.T) {
 		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1}
 	}
 	assert.Len(t, partitionPacks(packs, jobSize{800, unlimitedBytes}), 1)
-	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true}}, partitionPacks(packs, jobSize{799, unlimitedBytes}))
+	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true, completedSlot: 1}}, partitionPacks(packs, jobSize{799, unlimitedBytes}))
 }
 
 func TestPlanSettlement(t *testing.T) {
@@ -124,4 +126,45 @@ func TestOnlyUnprotectedPacksBelowFloorAreDeletable(t *testing.T) {
 	}}
 	objects := []storedObject{{key: "garbage", base: 4}, {key: "live"}, {key: "pinned"}, {key: "unfenced", base: 5}}
 	assert.Equal(t, objects[:1], listDeletable(objects, state))
+}
+
+// A repository that is never quiet grows by 2 GiB in pushes of 64 KiB, and each merge ends before the next push.
+func TestBusyRepositoryStaysOptimizedWithBoundedWriteAmplification(t *testing.T) {
+	const pushSize, growth = 64 << 10, 2 << 30
+	summary, maxSize := newGraphSummary(t), jobSize{maxSegmentObjectCount, maxSegmentSize}
+	var packs []*repostate.Pack
+	var slot uint64
+	writtenBytes := map[bool]float64{}
+	addPack := func(size int64, summary []byte) {
+		slot++
+		packs = append(packs, &repostate.Pack{Key: fmt.Sprint(slot), Slot: slot, AddedAt: slot, Size: size, Summary: summary})
+	}
+	for range growth / pushSize {
+		addPack(pushSize, nil)
+		for groups := partitionPacks(packs, maxSize); len(groups) > 0; groups = partitionPacks(packs, maxSize) {
+			group := groups[0]
+			require.True(t, measureJob(group.packs).isWithin(maxSize))
+			_, packs = splitPacks(packs, newPackMatcher(group.packs))
+			addPack(sumSizes(group.packs), map[bool][]byte{true: summary}[group.optimize])
+			writtenBytes[group.optimize] += float64(sumSizes(group.packs))
+		}
+		segments, unoptimized := splitPacks(packs, odb.IsOptimized)
+		_, small := splitPacks(segments, maxSize.isFull)
+		require.True(t, measureJob(unoptimized).isWithin(maxSize.getMaxBacklog()) && len(small) <= 3)
+	}
+	t.Logf("write amplification: merges %.2f, repacks %.2f", writtenBytes[false]/growth, writtenBytes[true]/growth)
+	assert.Less(t, writtenBytes[false]/growth, 3.0)
+	assert.Less(t, writtenBytes[true]/growth, 3.0)
+}
+
+func TestOnlyPacksAboveTheLimitThatAreNoSegmentsAreSplit(t *testing.T) {
+	maxSize := jobSize{1000, 1 << 20}
+	segment, err := trailer.Write(t.Context(), new(bytes.Buffer), trailer.Input{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &trailer.GraphInput{IsSegment: true}})
+	require.NoError(t, err)
+	for _, summary := range [][]byte{nil, newGraphSummary(t)} {
+		assert.False(t, maxSize.isOversized(&repostate.Pack{ObjectCount: 1000, Size: 1 << 20, Summary: summary}))
+		assert.True(t, maxSize.isOversized(&repostate.Pack{ObjectCount: 1001, Size: 1 << 20, Summary: summary}))
+		assert.True(t, maxSize.isOversized(&repostate.Pack{ObjectCount: 1000, Size: 1<<20 + 1, Summary: summary}))
+	}
+	assert.False(t, maxSize.isOversized(&repostate.Pack{ObjectCount: 1001, Size: 2 << 20, Summary: segment.Summary}))
 }

@@ -173,6 +173,9 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	if err != nil {
 		return nil, err
 	}
+	if c.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked, roots) {
+		return nil, nil
+	}
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)

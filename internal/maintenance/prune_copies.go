@@ -69,3 +69,16 @@ func (c *collection) subtractIfIntact(ctx context.Context, state *repostate.Stat
 		needed.Subtract(members)
 	}
 }
+
+// hasCopiesOfAllCondemnedObjects reports whether nothing needs a rescue, as after a split. It needs no walk of the
+// history, which may not have a commit graph yet. After a read error it returns false, so that the walk decides.
+func (c *collection) hasCopiesOfAllCondemnedObjects(ctx context.Context, state *repostate.State, unchecked uncheckedObjects, refValues []object.ID) bool {
+	condemned, _ := splitPacks(state.Packs, isCondemned)
+	objects := c.repository.OpenObjects(state)
+	members := reach.NewSet(objects)
+	if len(unchecked.ids) > 0 || members.AddPacks(ctx, condemned...) != nil || members.SelectCondemned().Len() > 0 {
+		return false
+	}
+	withoutIntactCopy, err := c.findObjectsWithoutIntactCopy(ctx, state, packSurvey{objects, members}, unchecked, refValues)
+	return err == nil && withoutIntactCopy.Len() == 0
+}

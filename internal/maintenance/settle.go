@@ -47,6 +47,9 @@ func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) e
 
 // replaceGroup returns errSuperseded if a pack of group stops being live first.
 func (c *collection) replaceGroup(ctx context.Context, group mergeGroup) error {
+	if group.isSplit || c.queues.chooseQueue(group) == c.queues.largeRepacks {
+		defer c.startRenewingClaim(ctx, c.repository.Name)()
+	}
 	if !group.isSplit {
 		return c.mergePacks(ctx, c.repository, group)
 	}
@@ -81,6 +84,17 @@ func (m *Maintainer) RequestFirstRepack(ctx context.Context, name reponame.Name)
 	return m.putDueMarker(ctx, m.options.OpenRepository(name), m.readTime())
 }
 
-func (c *collection) isFirstRepackRequested() bool {
-	return len(c.dueMarkers) > 0 && !slices.ContainsFunc(c.getState().Packs, odb.IsOptimized)
+// shouldSettle reports whether the run repacks. A sweep leaves a large backlog to the instance that has claimed it.
+func (c *collection) shouldSettle(ctx context.Context, isQuiet bool) bool {
+	state := c.getState()
+	group, isDue := findRepack(c.planMerges(state))
+	if c.policy.Exhaustive || c.policy.DryRun || !isDue || measureJob(group.packs).isWithin(c.getMaxJobSize().getMaxBacklog()) {
+		return c.policy.Exhaustive || isQuiet || len(c.dueMarkers) > 0 && !slices.ContainsFunc(state.Packs, odb.IsOptimized)
+	}
+	if !isQuiet && len(c.dueMarkers) == 0 {
+		return false
+	}
+	isClaimed, err := c.tryClaimRepack(ctx, c.repository.Name)
+	c.watchRepack(c.repository.Name, state, group)
+	return isClaimed || err != nil
 }

@@ -11,6 +11,8 @@ type Stats struct {
 	// PendingRepositoryCount is the backlog of sweeps: the repositories that
 	// this process has claimed and not yet collected.
 	PendingRepositoryCount int64
+	// UnoptimizedBytes is the size of the unoptimized packs of the repositories in which this process has seen a repack due.
+	UnoptimizedBytes int64
 
 	// The other fields are totals since the process started.
 	MergeCount           int64
@@ -20,17 +22,21 @@ type Stats struct {
 	PrunedObjectCount    int64
 	DeletedKeyCount      int64
 	DeletedBytes         int64
+	// WrittenBytes is the size of the packs that merges, repacks and prunings have built.
+	WrittenBytes int64
 }
 
 type counters struct {
 	pendingMergeCount, pendingPackCount, pendingRepositoryCount     atomic.Int64
 	mergeCount, supersededMergeCount, collectionCount, failureCount atomic.Int64
-	prunedObjectCount, deletedKeyCount, deletedBytes                atomic.Int64
+	prunedObjectCount, deletedKeyCount, deletedBytes, writtenBytes  atomic.Int64
 }
 
 // GetStats returns the current statistics.
 func (m *Maintainer) GetStats() Stats {
 	return Stats{
+		UnoptimizedBytes:       m.sumBacklogs(),
+		WrittenBytes:           m.stats.writtenBytes.Load(),
 		PendingMergeCount:      m.stats.pendingMergeCount.Load(),
 		PendingPackCount:       m.stats.pendingPackCount.Load(),
 		PendingRepositoryCount: m.stats.pendingRepositoryCount.Load(),
@@ -42,4 +48,13 @@ func (m *Maintainer) GetStats() Stats {
 		DeletedKeyCount:        m.stats.deletedKeyCount.Load(),
 		DeletedBytes:           m.stats.deletedBytes.Load(),
 	}
+}
+
+func (m *Maintainer) sumBacklogs() (byteCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, backlog := range m.backlogs {
+		byteCount += backlog
+	}
+	return byteCount
 }

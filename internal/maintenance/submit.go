@@ -105,5 +105,6 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 		return repolog.Result{}, classifyReadError(ctx, c.repository, state, state.Packs, err)
 	}
 	defer output.Close()
+	c.stats.writtenBytes.Add(output.Pack.Size)
 	return c.submitDurable(ctx, c.repository, operation, output, slices.ContainsFunc(c.dueMarkers, c.isMarkerDue))
 }

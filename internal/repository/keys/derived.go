@@ -42,6 +42,9 @@ const LFSWrite DerivedKind = "lfs-write"
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
+// RepackClaim marks a period in which an instance repacks the repository.
+const RepackClaim DerivedKind = "repack"
+
 // UnpinnedPacks lists the packs whose grace period began with the release of a pin.
 const UnpinnedPacks DerivedKind = "unpinned"
 
@@ -55,6 +58,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	LogCopy:              regexp.MustCompile(`^tail$`),
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
+	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 

@@ -78,3 +78,13 @@ func HasTreeInPrefix(stored *repostate.Pack, head object.ID) bool {
 	summary, err := storedpack.ParseSummary(stored.Summary)
 	return err == nil && summary.HasTreeInPrefix(head)
 }
+
+// SumUnoptimizedSizes returns the bytes of the repository's own live packs that no repack has optimized yet.
+func SumUnoptimizedSizes(state *repostate.State) (size int64) {
+	for _, stored := range state.Packs {
+		if !IsOptimized(stored) && !state.IsInherited(stored) {
+			size += stored.Size
+		}
+	}
+	return size
+}

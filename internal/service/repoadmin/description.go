@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,15 +24,17 @@ type Description struct {
 	ProtectedRefs []string            `json:"protected_refs"`
 	RefRules      []repostate.RefRule `json:"ref_rules,omitempty"`
 	// MissingLFSObjects is "allow", or empty for the default.
-	MissingLFSObjects string        `json:"missing_lfs_objects,omitempty"`
-	RefCount          int           `json:"ref_count"`
-	PackCount         int           `json:"pack_count"`
-	Size              int64         `json:"size"`
-	Slot              uint64        `json:"slot"`
-	CreatedAt         time.Time     `json:"created_at"`
-	ForkedFrom        reponame.Name `json:"forked_from,omitempty"`
-	RenamedFrom       reponame.Name `json:"renamed_from,omitempty"`
-	RenameTarget      reponame.Name `json:"rename_target,omitempty"`
+	MissingLFSObjects string `json:"missing_lfs_objects,omitempty"`
+	RefCount          int    `json:"ref_count"`
+	PackCount         int    `json:"pack_count"`
+	// UnoptimizedSize is the part of Size that awaits a repack.
+	UnoptimizedSize int64         `json:"unoptimized_size"`
+	Size            int64         `json:"size"`
+	Slot            uint64        `json:"slot"`
+	CreatedAt       time.Time     `json:"created_at"`
+	ForkedFrom      reponame.Name `json:"forked_from,omitempty"`
+	RenamedFrom     reponame.Name `json:"renamed_from,omitempty"`
+	RenameTarget    reponame.Name `json:"rename_target,omitempty"`
 	Usage
 }
 
@@ -77,20 +80,21 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		return nil, err
 	}
 	description := &Description{
-		Name:          name,
-		Status:        state.Status.String(),
-		DefaultBranch: refname.ShortenBranch(state.Head),
-		ObjectFormat:  state.Format.String(),
-		ProtectedRefs: append([]string{}, state.Protected...),
-		RefRules:      state.RefRules,
-		RefCount:      state.Refs.Len(),
-		PackCount:     len(state.Packs),
-		Slot:          state.Slot,
-		CreatedAt:     state.CreatedAt.ToTime(),
-		ForkedFrom:    state.ForkedFrom,
-		RenamedFrom:   state.RenamedFrom,
-		RenameTarget:  state.RenameTarget,
-		Usage:         measureUsage(state),
+		Name:            name,
+		Status:          state.Status.String(),
+		DefaultBranch:   refname.ShortenBranch(state.Head),
+		ObjectFormat:    state.Format.String(),
+		ProtectedRefs:   append([]string{}, state.Protected...),
+		RefRules:        state.RefRules,
+		RefCount:        state.Refs.Len(),
+		PackCount:       len(state.Packs),
+		UnoptimizedSize: odb.SumUnoptimizedSizes(state),
+		Slot:            state.Slot,
+		CreatedAt:       state.CreatedAt.ToTime(),
+		ForkedFrom:      state.ForkedFrom,
+		RenamedFrom:     state.RenamedFrom,
+		RenameTarget:    state.RenameTarget,
+		Usage:           measureUsage(state),
 	}
 	if state.MissingLFSObjects == repostate.AllowMissingLFS {
 		description.MissingLFSObjects = state.MissingLFSObjects.String()

@@ -738,7 +738,7 @@ components:
     Repository:
       type: object
       additionalProperties: false
-      required: [name, status, default_branch, object_format, protected_refs, ref_count, pack_count, size, slot, created_at]
+      required: [name, status, default_branch, object_format, protected_refs, ref_count, pack_count, size, unoptimized_size, slot, created_at]
       properties:
         name: { $ref: "#/components/schemas/RepositoryName" }
         status: { type: string, enum: [active, frozen, unreadable], description: "A frozen repository is read-only until its rename ends. Only a list has unreadable ones, whose log is damaged and whose other fields are empty." }
@@ -752,6 +752,7 @@ components:
         lfs_bytes: { type: integer, description: Bytes of the Git LFS objects that the repository added. }
         shared_lfs_bytes: { type: integer }
         ref_count: { type: integer }
+        unoptimized_size: { type: integer, format: int64, description: "Bytes of the repository's own packs that await a repack, which starts at 32 MiB at the latest." }
         pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
         slot: { $ref: "#/components/schemas/Slot" }

@@ -155,19 +155,11 @@ func (w *walk) finish(ctx context.Context, walkErr error) error {
 	if err := cmp.Or(w.set.err, walkErr); err != nil {
 		return err
 	}
-	var mutex sync.Mutex
-	err := ComputeChanges(ctx, w.reader, w.uncompared, func(index int, changes ChangeList) error {
-		if changes.IsIncomplete {
-			return packreader.NewNotFoundError(changes.absentID)
+	slices.Sort(w.uncompared)
+	for commits := range slices.Chunk(w.uncompared, commitsPerComparison) {
+		if err := w.addComputedChanges(ctx, commits); err != nil {
+			return err
 		}
-		w.reader.Derived.Set(packreader.NewDerivedKey(w.reader.Packs, w.uncompared[index], changesVariant{}), changes.IDs, cap(changes.IDs)*packreader.IDBytes)
-		mutex.Lock()
-		defer mutex.Unlock()
-		w.leaves.addIDs(changes.IDs...)
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	if err := w.addLeaves(ctx); err != nil {
 		return err
@@ -177,4 +169,25 @@ func (w *walk) finish(ctx context.Context, walkErr error) error {
 		w.addMembers(lowest)
 	}
 	return err
+}
+
+// commitsPerComparison bounds the commits whose computed change lists are in memory at once.
+const commitsPerComparison = 1 << 16
+
+func (w *walk) addComputedChanges(ctx context.Context, commits []packlist.Location) error {
+	var mutex sync.Mutex
+	err := ComputeChanges(ctx, w.reader, commits, func(index int, changes ChangeList) error {
+		if changes.IsIncomplete {
+			return packreader.NewNotFoundError(changes.absentID)
+		}
+		w.reader.Derived.Set(packreader.NewDerivedKey(w.reader.Packs, commits[index], changesVariant{}), changes.IDs, cap(changes.IDs)*packreader.IDBytes)
+		mutex.Lock()
+		defer mutex.Unlock()
+		w.leaves.addIDs(changes.IDs...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return w.addLeaves(ctx)
 }
