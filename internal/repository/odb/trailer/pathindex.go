@@ -2,11 +2,14 @@ package trailer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
@@ -23,15 +26,30 @@ func (b *graphBuilder) addPathIndex(ctx context.Context, commits []packlist.Loca
 	if len(commits) < MinPathIndexCommits || input.UsesOnlyMemory {
 		return nil
 	}
+	if !input.IsMerge || input.Objects == nil {
+		return b.buildPathIndex(ctx, b.reader, commits)
+	}
+	objects, err := input.Objects.OpenFreshSnapshot(ctx) // A merge sees only the newest packs.
+	if err != nil {
+		return err
+	}
+	err = objects.Retry(ctx, func() error { return b.buildPathIndex(ctx, objects.GetReader().PrependPack(b.stored), commits) })
+	if odb.NeedsOtherPack(err) || errors.Is(err, odb.ErrDamaged) { // The merge does not depend on that pack.
+		return nil
+	}
+	return err
+}
+
+func (b *graphBuilder) buildPathIndex(ctx context.Context, reader *packreader.Reader, commits []packlist.Location) error {
 	indexed := make([]pathindex.Commit, len(commits))
-	err := b.reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) (err error) {
+	err := reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) (err error) {
 		parents := b.graph.Commits[commits[index]].Parents
 		if len(parents) == 0 || len(parents) > 2 {
 			return nil
 		}
 		trees := make([]object.ID, 1+len(parents))
 		for treeIndex, reference := range append([]storedpack.Reference{commits[index]}, parents...) {
-			if trees[treeIndex], err = b.readTreeID(access, reference); err != nil || trees[treeIndex].IsZero() {
+			if trees[treeIndex], err = b.readTreeID(reader, access, reference); err != nil || trees[treeIndex].IsZero() {
 				return err
 			}
 		}
@@ -39,23 +57,23 @@ func (b *graphBuilder) addPathIndex(ctx context.Context, commits []packlist.Loca
 		return nil
 	})
 	if err == nil {
-		b.graph.PathIndex, err = pathindex.Build(ctx, b.reader, slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil }))
+		b.graph.PathIndex, err = pathindex.Build(ctx, reader, slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil }))
 	}
 	return err
 }
 
 // readTreeID returns the zero ID if no pack has the commit.
-func (b *graphBuilder) readTreeID(access *blockcache.Access, commit storedpack.Reference) (_ object.ID, err error) {
+func (b *graphBuilder) readTreeID(reader *packreader.Reader, access *blockcache.Access, commit storedpack.Reference) (_ object.ID, err error) {
 	if record := b.graph.Commits[commit]; record != nil && !b.isExternal(record.Tree) {
 		return b.entries[record.Tree].ID, nil
 	}
 	at := commit
 	if b.isExternal(commit) {
-		if at, err = b.reader.Locator.Locate(access, &b.graph.Externals[int(commit)-len(b.entries)], &storedpack.Row{}); at == packlist.NoLocation {
+		if at, err = reader.Locator.Locate(access, &b.graph.Externals[int(commit)-len(b.entries)], &storedpack.Row{}); at == packlist.NoLocation {
 			return object.ID{}, err
 		}
 	}
-	parsed, err := b.reader.Commits.Parse(access, at)
+	parsed, err := reader.Commits.Parse(access, at)
 	return parsed.Tree, err
 }
 
