@@ -39,10 +39,39 @@ func TestStoreCarriesFrequentClones(t *testing.T) {
 			cluster.NewWorkspace(t).RunPacklog("gc", name, "--grace=0s")
 			assert.True(t, usesStore(acceptsHTTP))
 			assert.True(t, usesStore(acceptsHTTP, "--single-branch"))
-			assert.False(t, usesStore(acceptsHTTP, "--depth=3"))
-			assert.False(t, usesStore(acceptsHTTP, "--filter=blob:none", "--bare"))
+			assert.False(t, usesStore(acceptsHTTP, "--filter=tree:0", "--bare"))
 			assert.False(t, usesStore("--config=fetch.uriProtocols=https"))
 			assert.False(t, usesStore())
 		}
+	})
+}
+
+func TestStoreCarriesShallowAndBloblessClones(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{InstanceCount: 2, Env: []string{"PACKLOG_PACKFILE_URI_MIN_SIZE=1"}}
+	RunOnEachStore(t, options, func(t *testing.T, cluster *Cluster) {
+		name, source := NewRepositoryName(), InitRepository(t)
+		for index := range 8 {
+			source.CommitFile(fmt.Sprint("directory", index, "/file"), fmt.Sprint(index))
+		}
+		source.RunGit("push", "--mirror", cluster.GetRemote(name))
+		for _, scope := range []string{"--depth=1", "--depth=3", "--filter=blob:none", "--depth=1 --filter=blob:none"} {
+			arguments := append(strings.Fields(scope), "--no-checkout", "--config=fetch.uriProtocols=http", "--config=transfer.fsckObjects=true",
+				"--config=http."+cluster.URL+"/.extraHeader=Authorization: Bearer "+cluster.Token)
+			waitUntil(t, "a clone uses the store", func() bool {
+				return strings.Contains(CloneRepository(t, cluster.URL+"/"+name, arguments...).RunGit("count-objects", "--verbose"), "packs: 2")
+			})
+			source.CommitFile("directory0/file", scope)
+			source.RunGit("push", "--mirror", cluster.GetRemote(name))
+
+			clone := CloneRepository(t, cluster.URL+"/"+name, arguments...)
+
+			assert.Contains(t, clone.RunGit("count-objects", "--verbose"), "packs: 2", scope)
+			assert.Equal(t, source.RunGit("grep", "", "HEAD"), clone.RunGit("grep", "", "HEAD"))
+			clone.RunGit("fetch", "--depth=100")
+			clone.RunGit("fsck")
+			assert.Equal(t, source.RunGit("log", "--patch"), clone.RunGit("log", "--patch"))
+		}
+		cluster.NewWorkspace(t).RunPacklog("verify", name)
 	})
 }

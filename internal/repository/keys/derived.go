@@ -50,7 +50,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
-	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+\.(demand|claim|pack|tips)$`),
+	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
 	FirstMergeRequest:    regexp.MustCompile(`^[0-9a-f]{16}$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),

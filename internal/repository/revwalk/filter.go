@@ -109,6 +109,9 @@ func parseScaledNumber(text string) (int64, error) {
 
 func (f Filter) omitsType(objectType object.Type) bool { return f.omittedTypes&(1<<objectType) != 0 }
 
+// OmitsOnlyAllBlobs reports whether the filter equals blob:none.
+func (f Filter) OmitsOnlyAllBlobs() bool { return f == Filter{omittedTypes: 1 << object.TypeBlob} }
+
 func (f Filter) omitsTreesAndBlobs() bool {
 	return f.omitsType(object.TypeTree) && f.omitsType(object.TypeBlob)
 }

@@ -120,6 +120,9 @@ func (w *Walker) findContent(ctx context.Context, query *Query, history *missing
 	}
 	if commits := history.commits; len(commits) == 1 && len(history.clientCommits)+len(query.Wants.Trees)+len(query.Wants.Blobs) == 0 {
 		objects, err := reach.NewCheckoutSet(ctx, w.objects, commits[0].Tree, query.Filter.omitsType(object.TypeBlob))
+		if err == nil {
+			err = objects.RemoveDuplicates(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}

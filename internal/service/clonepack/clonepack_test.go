@@ -46,6 +46,7 @@ type server struct {
 	t     *testing.T
 	store objstore.Store
 	packs *clonepack.Service
+	scope clonepack.Scope
 }
 
 func runOnServer(t *testing.T, test func(t *testing.T, s *server)) {
@@ -63,12 +64,12 @@ func startServer(t *testing.T, store objstore.Store) *server {
 		Store: instance.Recorder, Signer: keySigner{}, Clock: instance.Node.Clock, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), MinRepositorySize: 1,
 	})
 	t.Cleanup(packs.Close)
-	return &server{instance, t, store, packs}
+	return &server{instance, t, store, packs, clonepack.Scope{}}
 }
 
 func (s *server) findOffer(commit maintenancetest.Commit) *clonepack.Offer {
 	return s.packs.FindOffer(s.t.Context(), clonepack.Clone{
-		Repository: s.Open(project), State: s.Sync(project), Commits: []object.ID{commit.ID}, Schemes: []string{"https"},
+		Scope: s.scope, Repository: s.Open(project), State: s.Sync(project), Commits: []object.ID{commit.ID}, Schemes: []string{"https"},
 		Sleep: func(ctx context.Context, duration time.Duration) error {
 			ctxtime.Sleep(ctx, duration)
 			return ctx.Err()
@@ -173,5 +174,24 @@ func TestCloneDoesNotWaitForStoppedWriter(t *testing.T) {
 		assert.Nil(t, s.findOffer(secretCommit))
 		time.Sleep(11 * time.Minute)
 		assert.NotNil(t, s.createDemand(secretCommit))
+	})
+}
+
+func TestTreeIsOfferedOnlyToItsScopeAndUntilARewind(t *testing.T) {
+	runOnServer(t, func(t *testing.T, s *server) {
+		s.scope.IsShallow = true
+		require.NotNil(t, s.createDemand(secretCommit))
+		for _, s.scope = range []clonepack.Scope{{}, {OmitsBlobs: true}, {IsShallow: true, OmitsBlobs: true}} {
+			assert.Nil(t, s.findOffer(secretCommit))
+		}
+		s.scope = clonepack.Scope{IsShallow: true}
+		require.NotNil(t, s.findOffer(secretCommit))
+
+		s.Push(project, "main", secretCommit, baseCommit)
+
+		assert.Nil(t, s.findOffer(secretCommit))
+		_, err := s.Purge(t.Context(), project, nil, maintenance.Observer{})
+		require.NoError(t, err)
+		assert.Empty(t, s.listClonePacks())
 	})
 }

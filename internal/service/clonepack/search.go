@@ -8,10 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -25,7 +23,7 @@ const (
 type packSearch struct {
 	*Service
 	clone Clone
-	// files holds the unexpired keys of the last listing.
+	// files holds the unexpired keys of the clone's scope in the last listing.
 	files map[keys.CloneFileType][]listedFile
 	// isRejected holds the keys of the packs that do not suit the clone, or whose tips are damaged.
 	isRejected map[string]bool
@@ -43,20 +41,25 @@ func (s *packSearch) listFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if file, ok := keys.ParseCloneKey(info.Key); ok && file.ExpiresAt.After(s.options.Clock.ReadTime()) {
+		if file, ok := keys.ParseCloneKey(info.Key); ok && file.Scope == s.clone.getName() && file.ExpiresAt.After(s.options.Clock.ReadTime()) {
 			s.files[file.Type] = append(s.files[file.Type], listedFile{file, info})
 		}
 	}
 	return nil
 }
 
-// findOffer returns the largest stored pack that suits the clone and outlives a new URL, or nil.
+// findOffer returns the largest history, or the newest tree, that suits the clone and outlives a new URL, or nil.
 func (s *packSearch) findOffer(ctx context.Context) (*Offer, error) {
 	if err := s.listFiles(ctx); err != nil {
 		return nil, err
 	}
 	packs := s.files[keys.CloneContent]
-	slices.SortFunc(packs, func(left, right listedFile) int { return cmp.Compare(right.Size, left.Size) })
+	slices.SortFunc(packs, func(left, right listedFile) int {
+		if s.clone.IsShallow {
+			return cmp.Compare(right.Slot, left.Slot)
+		}
+		return cmp.Compare(right.Size, left.Size)
+	})
 	for _, pack := range packs {
 		if s.isRejected[pack.Key] || pack.ExpiresAt.Sub(s.options.Clock.ReadTime()) < 2*URLLifetime {
 			continue
@@ -78,7 +81,7 @@ func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, er
 	if err != nil {
 		return nil, err
 	}
-	if isSuitable, err := s.clone.acceptsHistoryOf(ctx, tips); !isSuitable {
+	if isSuitable, err := s.clone.acceptsPackOf(ctx, tips, pack.Slot); !isSuitable {
 		s.isRejected[pack.Key] = true
 		return nil, err
 	}
@@ -89,31 +92,12 @@ func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, er
 	return &Offer{URL: url, Checksum: pack.ID, Size: pack.Size, Tips: tips}, nil
 }
 
-// acceptsHistoryOf reports whether the history of tips is part of the clone's, and at least half of it. This is the
-// only access check that a pack needs: it also excludes those of rewritten history and of the name's former repository.
-func (c Clone) acceptsHistoryOf(ctx context.Context, tips []object.ID) (isAccepted bool, err error) {
-	objects := c.Repository.OpenObjects(c.State)
-	err = objects.Retry(ctx, func() error {
-		requested, offered := reach.NewSet(objects), reach.NewSet(objects)
-		if err := requested.AddHistory(ctx, c.Commits); err != nil {
-			return err
-		}
-		if isRequested, err := requested.ContainsEach(ctx, tips); err != nil || slices.Contains(isRequested, false) {
-			return err
-		}
-		err := offered.AddHistory(ctx, tips)
-		isAccepted = err == nil && 2*offered.Len() >= max(requested.Len(), 1)
-		return err
-	})
-	return isAccepted, err
-}
-
 // recordDemand counts the clone, and starts a write if enough clones have found no pack.
 // It returns when some instance last started one, or the zero time.
 func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err error) {
 	now, nonce := s.options.Clock.ReadTime(), s.clone.Repository.Log.DrawNonce()
 	if len(s.files[keys.CloneDemand]) < minDemandCount {
-		demand := keys.CloneFile{ExpiresAt: now.Add(demandPeriod), ID: hex.EncodeToString(nonce[:]), Type: keys.CloneDemand}
+		demand := keys.CloneFile{ExpiresAt: now.Add(demandPeriod), ID: hex.EncodeToString(nonce[:]), Scope: s.clone.getName(), Type: keys.CloneDemand}
 		// The second listing lets simultaneous clones count each other.
 		if err := errors.Join(s.options.Store.Put(ctx, demand.GetKey(s.clone.Repository.Name), objstore.NewBody(nil)), s.listFiles(ctx)); err != nil {
 			return time.Time{}, err
@@ -134,6 +118,6 @@ func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err
 
 // claimWrite reports whether this search is the one that writes a pack in the current demandPeriod.
 func (s *packSearch) claimWrite(ctx context.Context, now time.Time, nonce []byte) (bool, error) {
-	claim := keys.CloneFile{ExpiresAt: now.Truncate(demandPeriod).Add(demandPeriod + maxWaitTime), ID: "0", Type: keys.CloneClaim}
+	claim := keys.CloneFile{ExpiresAt: now.Truncate(demandPeriod).Add(demandPeriod + maxWaitTime), ID: "0", Scope: s.clone.getName(), Type: keys.CloneClaim}
 	return objstore.CreateOrCompare(ctx, s.options.Store, claim.GetKey(s.clone.Repository.Name), nonce)
 }

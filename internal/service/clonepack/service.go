@@ -1,5 +1,5 @@
 // Package clonepack lets the store carry the bulk of large clones. While a repository is
-// cloned often, it keeps a plain git pack of its history in the bucket, and hands out
+// cloned often, it keeps a plain git pack of its history or its tree in the bucket, and hands out
 // short-lived URLs of it. See journal/packfile-uris.md.
 package clonepack
 
@@ -84,8 +84,9 @@ func (s *Service) startWrite(clone Clone) {
 	})
 }
 
-// Clone is a request for the whole history of Commits, which State has.
+// Clone is a request for Commits, which State has, by a client without objects.
 type Clone struct {
+	Scope
 	Repository *repository.Repository
 	State      *repostate.State
 	Commits    []object.ID
@@ -102,7 +103,7 @@ func (c Clone) getRepositorySize() (size int64) {
 	return size
 }
 
-// Offer is a pack that holds exactly the history of Tips, all of which the clone has asked for.
+// Offer is a pack that holds the Scope.FindObjects of Tips.
 type Offer struct {
 	URL string
 	// Checksum is the pack's trailer in hexadecimal.
@@ -114,7 +115,7 @@ type Offer struct {
 // FindOffer returns a pack for clone, or nil if the instance must send every object.
 // It counts the clone, and may start to write a pack or wait for one. It logs its errors.
 func (s *Service) FindOffer(ctx context.Context, clone Clone) *Offer {
-	if !slices.Contains(clone.Schemes, s.options.Signer.GetScheme()) || clone.getRepositorySize() < s.options.MinRepositorySize {
+	if !slices.Contains(clone.Schemes, s.options.Signer.GetScheme()) {
 		return nil
 	}
 	offer, err := s.findOrAwaitOffer(ctx, clone)
@@ -123,6 +124,9 @@ func (s *Service) FindOffer(ctx context.Context, clone Clone) *Offer {
 }
 
 func (s *Service) findOrAwaitOffer(ctx context.Context, clone Clone) (*Offer, error) {
+	if isLarge, err := clone.reachesSize(ctx, s.options.MinRepositorySize); !isLarge {
+		return nil, err
+	}
 	search := &packSearch{Service: s, clone: clone, isRejected: make(map[string]bool)}
 	if offer, err := search.findOffer(ctx); offer != nil || err != nil {
 		return offer, err

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -13,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
-	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
@@ -39,15 +39,15 @@ func (s *Service) writePack(ctx context.Context, clone Clone) error {
 	if err := memory.Reserve(ctx, clone.Repository.EstimateReadMemory(), admission.None); err != nil {
 		return err
 	}
-	objects := clone.Repository.OpenObjects(clone.State)
+	objects := clone.openObjects()
 	tips, err := chooseTips(ctx, objects, clone, s.options.Clock.ReadTime())
 	if err != nil || clone.State.HasCondemnedPacks() {
 		return err
 	}
-	if isSuitable, err := clone.acceptsHistoryOf(ctx, tips); !isSuitable {
+	if isSuitable, err := clone.acceptsPackOf(ctx, tips, clone.State.Slot); !isSuitable {
 		return err
 	}
-	plan, err := planHistory(ctx, objects, tips)
+	plan, err := clone.planPack(ctx, objects, tips)
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,11 @@ func (s *Service) writePack(ctx context.Context, clone Clone) error {
 }
 
 // chooseTips returns those of the clone's commits that are the default branch or older than minTipAge.
+// For a shallow clone it returns the default branch.
 func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now time.Time) ([]object.ID, error) {
+	if head := clone.State.GetHeadID(); clone.IsShallow {
+		return slices.DeleteFunc([]object.ID{head}, object.ID.IsZero), nil
+	}
 	chains, err := objects.ReadCommits(ctx, clone.Commits, 0)
 	if err != nil {
 		return nil, err
@@ -85,11 +89,17 @@ func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now tim
 	return tips, nil
 }
 
-func planHistory(ctx context.Context, objects *odb.Snapshot, tips []object.ID) (plan *packgen.Plan, err error) {
-	err = objects.Retry(ctx, func() (err error) {
-		history := reach.NewSet(objects)
-		if err = history.AddHistory(ctx, tips); err == nil {
-			plan, err = packgen.PlanPack(ctx, history, packgen.Options{OffsetDeltas: true})
+func (s Scope) planPack(ctx context.Context, objects *odb.Snapshot, tips []object.ID) (plan *packgen.Plan, err error) {
+	err = objects.Retry(ctx, func() error {
+		members, err := s.FindObjects(ctx, objects, tips)
+		if err == nil && s.OmitsBlobs {
+			_, err = s.removeOmittedObjects(ctx, members)
+		}
+		if err == nil && s.IsShallow {
+			err = members.RemoveDuplicates(ctx)
+		}
+		if err == nil {
+			plan, err = packgen.PlanPack(ctx, members, packgen.Options{OffsetDeltas: true})
 		}
 		return err
 	})
@@ -104,6 +114,7 @@ func (s *Service) publishPack(ctx context.Context, clone Clone, tips []object.ID
 		return err
 	}
 	file := keys.CloneFile{ExpiresAt: s.options.Clock.ReadTime().Add(PackLifetime), ID: hex.EncodeToString(checksum), Type: keys.CloneContent}
+	file.Scope, file.Slot = clone.getName(), clone.State.Slot
 	key := file.GetKey(clone.Repository.Name)
 	if isCurrent, err := clone.isCurrent(ctx); !isCurrent {
 		return err

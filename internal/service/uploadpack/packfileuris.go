@@ -24,13 +24,15 @@ func (s *Service) getFetchCapability() string {
 	return capability + " packfile-uris"
 }
 
-// addPackfileURIs refers a full clone to a pack in the store, if there is one and the client accepts its URL.
+// addPackfileURIs refers a clone to a pack in the store, if there is one and the client accepts its URL.
 func (s *session) addPackfileURIs(ctx context.Context, fetch *fetch, request *requestV2) error {
 	packs := s.service.options.ClonePacks
-	if packs == nil || len(request.uriSchemes) == 0 || len(fetch.isCommon) > 0 || len(request.shallow) > 0 || request.limitsHistory() || request.hasFilter {
+	if packs == nil || len(request.uriSchemes) == 0 || len(fetch.isCommon) > 0 || len(request.shallow) > 0 || len(fetch.query.Wants.Commits) == 0 ||
+		request.hasFilter && !request.filter.OmitsOnlyAllBlobs() {
 		return nil
 	}
 	clone := clonepack.Clone{
+		Scope:      request.getCloneScope(),
 		Repository: fetch.repo, State: fetch.state, Commits: fetch.query.Wants.Commits, Schemes: request.uriSchemes, Sleep: s.sleepWithoutMemory,
 	}
 	stopKeepalive := s.startPackfileURIsKeepalive()
@@ -56,13 +58,22 @@ func (s *session) addPackfileURIs(ctx context.Context, fetch *fetch, request *re
 	return nil
 }
 
+func (r *fetchRequest) getCloneScope() clonepack.Scope {
+	return clonepack.Scope{IsShallow: r.limitsHistory(), OmitsBlobs: r.hasFilter}
+}
+
 var packfileURIsHeader = pktline.AppendLine(nil, "packfile-uris")
 
 // startPackfileURIsKeepalive sends one byte of packfileURIsHeader per interval: the protocol has no
-// keepalive packet before the pack. That section is the first in the response to a full clone, and may be empty.
+// keepalive packet before the pack. That section may be empty.
 func (s *session) startPackfileURIsKeepalive() (stop func() (sentByteCount int)) {
 	sentByteCount := 0
 	stopTimer := protocol.StartKeepalive(s.service.options.KeepaliveInterval, func() error {
+		if sentByteCount == 0 && len(s.pending) > 0 { // The section shallow-info comes first.
+			if err := s.writePending(); err != nil {
+				return err
+			}
+		}
 		count, err := s.output.Write(packfileURIsHeader[sentByteCount:min(sentByteCount+1, len(packfileURIsHeader))])
 		sentByteCount += count
 		if err != nil {
@@ -90,8 +101,7 @@ func (f *fetch) removeOfferedObjects(ctx context.Context, snapshot *odb.Snapshot
 	if len(f.request.offeredTips) == 0 {
 		return nil
 	}
-	offered := reach.NewSet(snapshot)
-	err := offered.AddHistory(ctx, f.request.offeredTips)
+	offered, err := f.request.getCloneScope().FindObjects(ctx, snapshot, f.request.offeredTips)
 	objects.Subtract(offered)
 	return err
 }

@@ -28,7 +28,7 @@ var errCheckoutLimit = errors.New("the tree exceeds MaxCheckoutDepth or maxCheck
 // NewCheckoutSet returns root and everything below it. With omitsBlobs it may lack blobs. It caches the result
 // for each subtree, so a similar tree costs only the directories that differ: see journal/checkouts.md.
 //
-// Members need not be at their lowest locations, so no other tree or blob may be added to the set or subtracted from it.
+// Members need not be at their lowest locations. So Subtract may leave a common object, and a pack needs RemoveDuplicates.
 func NewCheckoutSet(ctx context.Context, objects *odb.Snapshot, root object.ID, omitsBlobs bool) (*Set, error) {
 	set := NewSet(objects)
 	walk := checkoutWalk{reader: set.reader, cache: newClosureCache(set.reader, omitsBlobs), nodes: map[packlist.Location]*treeNode{}}
@@ -38,10 +38,8 @@ func NewCheckoutSet(ctx context.Context, objects *odb.Snapshot, root object.ID, 
 	} else if err != nil {
 		return nil, err
 	}
-	if set.members = closure; !walk.hasOtherCopies {
-		return set, nil
-	}
-	return set, set.removeDuplicates(ctx)
+	set.members = closure
+	return set, nil
 }
 
 type treeNode struct {
@@ -68,8 +66,6 @@ type checkoutWalk struct {
 	references   []treeReference
 	referenceIDs []object.ID
 	byteCount    int
-	// hasOtherCopies reports that two closures may hold one object at different locations.
-	hasOtherCopies bool
 }
 
 func (w *checkoutWalk) walkTree(ctx context.Context, root object.ID) (*roaring.Bitmap, error) {
@@ -93,7 +89,6 @@ func (w *checkoutWalk) walkTree(ctx context.Context, root object.ID) (*roaring.B
 
 func (w *checkoutWalk) visitTree(access *blockcache.Access, node *treeNode) error {
 	if node.closure = w.cache.getClosure(node.at); node.closure != nil {
-		w.hasOtherCopies = true
 		return w.chargeMemory(int(node.closure.GetSizeInBytes()))
 	}
 	stored, position, err := w.reader.OpenLocation(node.at)
@@ -164,8 +159,8 @@ func (w *checkoutWalk) computeClosure(node *treeNode) (*roaring.Bitmap, error) {
 	return node.closure, w.chargeMemory(int(node.closure.GetSizeInBytes()))
 }
 
-// removeDuplicates keeps the lowest member among the copies of each object.
-func (s *Set) removeDuplicates(ctx context.Context) error {
+// RemoveDuplicates keeps the lowest member among the copies of each object.
+func (s *Set) RemoveDuplicates(ctx context.Context) error {
 	firstByPrefix, ambiguous := make(map[uint64]packlist.Location, s.Len()), roaring.New()
 	err := s.visitRows(ctx, func(at packlist.Location, row *storedpack.Row) error {
 		if first, isFound := firstByPrefix[binary.BigEndian.Uint64(row.RawID)]; isFound {

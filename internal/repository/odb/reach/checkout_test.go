@@ -33,6 +33,7 @@ func TestCheckoutSetsOfOneCacheFollowChangingPacks(t *testing.T) {
 			set, err := reach.NewCheckoutSet(f.Context, snapshot, f.GetTree(commit), false)
 
 			require.NoError(t, err)
+			require.NoError(t, set.RemoveDuplicates(f.Context))
 			actual, err := set.ListIDs(f.Context)
 			require.NoError(t, err)
 			require.ElementsMatch(t, f.ListReachable([]object.ID{f.GetTree(commit)}), actual, "seed %d", seed)
@@ -56,6 +57,8 @@ func TestCheckoutSetHoldsOneOfTwoCopies(t *testing.T) {
 	after, err := reach.NewCheckoutSet(f.Context, snapshot.NewSource(packs).OpenSnapshot(), f.GetTree(second), false)
 
 	require.NoError(t, err)
+	require.Equal(t, before.Len()+1, after.Len())
+	require.NoError(t, after.RemoveDuplicates(f.Context))
 	require.Equal(t, before.Len(), after.Len())
 }
 
