@@ -74,6 +74,7 @@ type Stats struct {
 type Cache struct {
 	store            objstore.Store
 	memoryBytes      int64
+	diskBytes        int64
 	directory        string
 	chunks           *memcache.Cache[chunkKey, *chunk]
 	transient        transientQueue
@@ -90,7 +91,10 @@ type Cache struct {
 
 // New returns an empty cache of the objects of store.
 func New(store objstore.Store, options Options) *Cache {
-	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, directory: options.SpoolDirectory, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral}
+	cache := &Cache{
+		store: store, memoryBytes: options.MemoryBytes, diskBytes: options.DiskBytes,
+		directory: options.SpoolDirectory, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral,
+	}
 	cache.queue = newLoadQueue()
 	cache.closed, cache.close = context.WithCancel(context.Background())
 	cache.chunks = memcache.New(memcache.Options[chunkKey, *chunk]{
@@ -129,12 +133,13 @@ func (c *Cache) Close() {
 	c.disk.close()
 }
 
-// getChunk returns the cached chunk, or a new one without blocks. isFirstUse refers to the calling Reader.
-func (c *Cache) getChunk(key chunkKey, blockCount int, isTransientUse, isFirstUse bool) *chunk {
+// getChunk returns the cached chunk, or a new one without blocks. isFirstUse refers to reader.
+func (c *Cache) getChunk(key chunkKey, blockCount int, reader *Reader, isFirstUse bool) *chunk {
+	isTransientUse := reader.exceedsCache()
 	if cached, isFound := c.chunks.Get(key); isFound {
 		c.memoryHits.Add(1)
 		if isFirstUse {
-			cached.isReused.Store(true)
+			cached.isDiskEligible.Store(true)
 		}
 		if !isTransientUse {
 			cached.isTransient.Store(false)
@@ -144,5 +149,6 @@ func (c *Cache) getChunk(key chunkKey, blockCount int, isTransientUse, isFirstUs
 	c.memoryMisses.Add(1)
 	created := newChunk(key, blockCount)
 	created.isTransient.Store(isTransientUse)
+	created.isDiskEligible.Store(isTransientUse && reader.fitsDiskCache())
 	return c.chunks.SetIfAbsent(key, created, created.byteCount.Load())
 }

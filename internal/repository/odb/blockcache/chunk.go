@@ -29,8 +29,8 @@ type chunk struct {
 	blocks    []atomic.Pointer[[]byte]
 	byteCount atomic.Int64
 	isSeeded  atomic.Bool
-	// isReused is set when a second Reader uses the chunk.
-	isReused atomic.Bool
+	// isDiskEligible is set when a second Reader uses the chunk, or a response that fits the disk cache.
+	isDiskEligible atomic.Bool
 	// isTransient is explained at transientQueue.
 	isTransient atomic.Bool
 

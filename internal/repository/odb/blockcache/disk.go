@@ -109,9 +109,9 @@ func (d *diskCache) removeChunk(key chunkKey) {
 	delete(d.entries, d.hashKey(key))
 }
 
-// writeChunk skips a seeded or transient chunk until its second use, so that new repositories and large responses displace nothing.
+// writeChunk skips a seeded or transient chunk until isDiskEligible is set, so that new repositories and huge responses displace nothing.
 func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
-	if (evicted.isSeeded.Load() || evicted.isTransient.Load()) && !evicted.isReused.Load() {
+	if (evicted.isSeeded.Load() || evicted.isTransient.Load()) && !evicted.isDiskEligible.Load() {
 		return
 	}
 	select {

@@ -3,6 +3,7 @@ package blockcache
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -81,6 +82,27 @@ func TestResponseThatExceedsTheCacheEvictsNothing(t *testing.T) {
 		require.Equal(t, storeBytes, f.cache.GetStats().StoreBytesRead)
 		require.Zero(t, f.requireRead(0, hotSize))
 	})
+}
+
+func TestResponseUpToHalfOfTheDiskCacheIsReadOnce(t *testing.T) {
+	const size = 12 * ChunkSize
+	for diskBytes, isReadOnce := range map[int64]bool{2 * size: true, 2*size - 1: false} {
+		t.Run(fmt.Sprint(diskBytes), func(t *testing.T) {
+			runWithFile(t, size, Options{MemoryBytes: 8 * ChunkSize, DiskBytes: diskBytes, DiskDirectory: t.TempDir()}, func(t *testing.T, f *fixture) {
+				for range 2 {
+					reader := f.cache.NewReader(nil)
+					reader.SetExpectedBytes(size)
+					file := reader.OpenFile("key", f.checksums)
+					for offset := int64(0); offset < size; offset += ChunkSize {
+						_, err := reader.NewAccess(t.Context()).Read(file.GetSpan(offset, ChunkSize))
+						require.NoError(t, err)
+						synctest.Wait()
+					}
+				}
+				require.Equal(t, isReadOnce, f.cache.GetStats().StoreBytesRead < size+ChunkSize)
+			})
+		})
+	}
 }
 
 func TestRepeatedPassOfOneLargeResponseWritesNothingToDisk(t *testing.T) {

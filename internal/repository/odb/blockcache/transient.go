@@ -27,6 +27,10 @@ func (r *Reader) exceedsCache() bool {
 	return r.expectedBytes.Load() > r.cache.memoryBytes-r.cache.memoryBytes/transientShare
 }
 
+// fitsDiskCache reports whether the transient chunks of r go to the disk cache on their first use. A larger
+// response would overwrite its own start, or most other data, before the next one could read it.
+func (r *Reader) fitsDiskCache() bool { return r.expectedBytes.Load() <= r.cache.diskBytes/2 }
+
 // addLoad returns the loads that no longer fit in maxBytes.
 func (q *transientQueue) addLoad(added transientLoad, maxBytes int64) (displaced []transientLoad) {
 	q.mutex.Lock()
@@ -48,8 +52,7 @@ func (c *Cache) storeChunk(grown *chunk, byteCount int64) {
 	c.chunks.Set(grown.key, grown, grown.byteCount.Load())
 }
 
-// dropTransientChunk leaves a chunk without blocks, by which a second use is
-// recognized. Only that is worth a write to the disk cache.
+// dropTransientChunk leaves a chunk without blocks, by which a second use is recognized.
 func (c *Cache) dropTransientChunk(key chunkKey) {
 	dropped, isFound := c.chunks.Get(key)
 	if !isFound || !dropped.isTransient.Load() || dropped.getLoadedMask() == 0 {
@@ -58,7 +61,7 @@ func (c *Cache) dropTransientChunk(key chunkKey) {
 	empty := newChunk(key, len(dropped.blocks))
 	empty.isTransient.Store(true)
 	c.chunks.Set(key, empty, empty.byteCount.Load())
-	if dropped.isReused.Load() {
+	if dropped.isDiskEligible.Load() {
 		go c.disk.writeChunk(key, dropped)
 	}
 }
