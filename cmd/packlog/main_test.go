@@ -100,7 +100,7 @@ func TestExitCodesAndMessages(t *testing.T) {
 	}{
 		{"frobnicate", "unexpected argument", exitcode.Usage},
 		{"key generate key", "file exists", exitcode.Conflict},
-		{"token revoke --store s3://bucket --s3-endpoint http://127.0.0.1:1", "either a token or --subject", exitcode.Usage},
+		{"token revoke --store s3://bucket --s3-endpoint http://127.0.0.1:1", "exactly one of a token, a subject and a namespace", exitcode.Usage},
 		{"token revoke --store s3://bucket --s3-endpoint http://127.0.0.1:1 a.b.c", "malformed", exitcode.Usage},
 		{"token create", "--signing-key", exitcode.Usage},
 		{"token create --signing-key key", "--repository", exitcode.Usage},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/node"
@@ -26,7 +25,7 @@ type namespacePurgeCommand struct {
 }
 
 func (*namespacePurgeCommand) Help() string {
-	return `Revoke the namespace's tokens first, since a push creates a repository again.
+	return `Run 'packlog token revoke --namespace' first, since a push creates a repository again.
 It exits with 4 while a fork in another namespace holds objects, and can be repeated.
 
 Examples:
@@ -35,9 +34,9 @@ Examples:
 }
 
 func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error {
-	example, err := reponame.Parse(strings.TrimRight(strings.TrimSuffix(c.Namespace, "/*"), "/") + "/name")
+	namespace, err := reponame.ParseNamespace(c.Namespace)
 	if err != nil {
-		return withExitCode(exitcode.Usage, fmt.Errorf("invalid namespace %.120q: expected the part of a name before the slash", c.Namespace))
+		return withExitCode(exitcode.Usage, err)
 	}
 	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
@@ -45,7 +44,7 @@ func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error 
 	}
 	defer bucket.Close()
 	purger := offboard.Purger{
-		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: path.Dir(string(example)), Actor: c.Actor,
+		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor,
 		Concurrency: c.Concurrency, OnProgress: func(name reponame.Name, message string) { c.printProgress(output, name, message) },
 	}
 	names, err := purger.ListNames(ctx)

@@ -93,7 +93,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err := c.recordSettings(ctx, running); err != nil {
 		return err
 	}
-	if err := loaded.loadRevocations(ctx, running); err != nil {
+	if err := errors.Join(loaded.loadRevocations(ctx, running), loaded.keyRefresher.startRefreshes(ctx, running)); err != nil {
 		return err
 	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)

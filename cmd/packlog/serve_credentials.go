@@ -17,6 +17,8 @@ import (
 type credentials struct {
 	authenticator *auth.Authenticator
 	tls           *tls.Config
+	// keyRefresher is nil without --jwks-url.
+	keyRefresher *keyRefresher
 	// revocations is read later, from the store.
 	revocations *auth.Revocations
 	// webhook is nil if webhooks are off.
@@ -52,6 +54,12 @@ func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
 	}
 	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)
 	loaded.authenticator.SetTrustedProxies(c.TrustedProxy)
+	if c.JWKSURL != "" {
+		loaded.keyRefresher = &keyRefresher{authenticator: loaded.authenticator, fileKeys: keys, interval: c.JWKSRefreshInterval}
+		if loaded.keyRefresher.endpoint, err = auth.NewJWKSEndpoint(c.JWKSURL); err != nil {
+			return loaded, err
+		}
+	}
 	if c.TLSCertificate != "" {
 		if loaded.tls, err = httpserver.LoadTLSConfig(c.TLSCertificate, c.TLSKey); err != nil {
 			return loaded, err

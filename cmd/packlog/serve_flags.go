@@ -29,12 +29,14 @@ func (f *httpFlags) checkPublicURL() error {
 }
 
 type accessFlags struct {
-	VerificationKey []string   `type:"path" placeholder:"FILE" help:"PEM file of public keys that verify tokens. Repeatable, for rotation."`
-	AnonymousAccess auth.Scope `default:"none" help:"Scope of clients without a token, on every repository: none, read, write or admin."`
+	VerificationKey     []string      `type:"path" placeholder:"FILE" help:"PEM file of public keys that verify tokens. Repeatable, for rotation."`
+	JWKSURL             string        `name:"jwks-url" placeholder:"URL" help:"JSON Web Key Set whose Ed25519 keys also verify tokens."`
+	JWKSRefreshInterval time.Duration `name:"jwks-refresh-interval" default:"1m" positive:"" help:"Time between fetches of --jwks-url."`
+	AnonymousAccess     auth.Scope    `default:"none" help:"Scope of clients without a token, on every repository: none, read, write or admin."`
 }
 
 func (f *accessFlags) loadVerificationKeys() ([]ed25519.PublicKey, error) {
-	if len(f.VerificationKey) == 0 && f.AnonymousAccess == auth.ScopeNone {
+	if len(f.VerificationKey) == 0 && f.JWKSURL == "" && f.AnonymousAccess == auth.ScopeNone {
 		return nil, errors.New("no key to verify tokens with: run 'packlog key generate FILE' and pass --verification-key FILE.pub, " +
 			"or allow clients without a token with --anonymous-access read, write or admin")
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 // selectorFlagNames are the flags that describe a token in 'token create', and select the target of every other command.
-var selectorFlagNames = []string{"ref", "subject"}
+var selectorFlagNames = []string{"ref", "subject", "namespace"}
 
 // subjectRevocationFlagNames are the flags of 'token revoke' that do not apply to a token.
-var subjectRevocationFlagNames = []string{"subject", "revocation-ttl", "replace"}
+var subjectRevocationFlagNames = []string{"subject", "namespace", "revocation-ttl", "replace"}
 
 // countOccurrences returns how often the command line has flag.
 func countOccurrences(parsed *kong.Context, flag *kong.Flag) (count int) {

@@ -15,7 +15,7 @@ import (
 
 type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Print a signed, expiring access token."`
-	Revoke tokenRevokeCommand `cmd:"" help:"Revoke a token, or every credential of a subject."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Revoke a token, or every credential of a subject or a namespace."`
 }
 
 type tokenCreateCommand struct {

@@ -46,6 +46,8 @@ type MergeCredential struct {
 	// IssuedAt and ExpiresAt are in Unix seconds.
 	IssuedAt  int64 `cbor:"2,keyasint"`
 	ExpiresAt int64 `cbor:"3,keyasint"`
+	// Repositories holds the repository patterns, to which the revocation of a namespace applies.
+	Repositories []string `cbor:"4,keyasint,omitempty"`
 }
 
 // MergeRequestHeader is the part of a request that its key repeats.

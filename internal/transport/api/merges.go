@@ -83,7 +83,9 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
 		IsDryRun: body.DryRun, Message: strings.TrimSpace(body.Message), Policy: c.grant.GetWritePolicy(),
 		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.checkMergeCredential,
-		Credential: repostate.MergeCredential{TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix()},
+		Credential: repostate.MergeCredential{
+			TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix(), Repositories: c.grant.Repositories,
+		},
 	}
 	if err := cmp.Or(body.checkFields(), c.grant.AuthorizeMerge(request.Ref)); err != nil {
 		return request, err
@@ -122,6 +124,7 @@ func parseMergeMethod(text string, textSize int) (repostate.MergeMethod, error) 
 func (c *call) checkMergeCredential(ctx context.Context, actor string, credential repostate.MergeCredential) error {
 	return c.Revocations.FinishCheck(ctx, &auth.Grant{
 		Subject: actor, TokenID: credential.TokenID, IssuedAt: time.Unix(credential.IssuedAt, 0), ExpiresAt: time.Unix(credential.ExpiresAt, 0),
+		Repositories: credential.Repositories,
 	})
 }
 

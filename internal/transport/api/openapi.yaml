@@ -650,6 +650,41 @@ paths:
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /revocations:
+    post:
+      operationId: createRevocation
+      summary: Revoke a token, or the credentials that a subject or a namespace has now
+      description: |
+        Requires scope admin on every repository, and exactly one of token, subject and namespace. Every instance applies it within 10 seconds.
+        It has no idempotency key: a repeated request also revokes the credentials that were issued since the first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                token: { type: string }
+                subject: { type: string }
+                namespace: { type: string, description: Selects each credential with a repository pattern that starts with NAMESPACE/. }
+                ttl_seconds: { type: integer, minimum: 0, maximum: 4294967295, description: "Time until the revocation of a subject or a namespace ends. With 0, it never does." }
+                replace: { type: boolean, description: End the earlier revocations of the subject or the namespace. }
+      responses:
+        "201":
+          description: The stored revocation.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [revoked, revoked_at]
+                properties:
+                  revoked: { type: string, example: subject agent-7 }
+                  revoked_at: { type: string, format: date-time }
+                  expires_at: { type: string, format: date-time }
+                  replaces_earlier: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer, bearerFormat: JWT }

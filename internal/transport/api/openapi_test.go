@@ -26,10 +26,11 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	var described, served []string
 	for path, item := range description.Paths.Map() {
 		for method, operation := range item.Operations() {
+			writesToLog := method != http.MethodGet && path != "/revocations"
 			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
-			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
+			require.Equal(t, writesToLog, hasKey, "Idempotency-Key of %s %s", method, path)
 			hasSlot := operation.Parameters.GetByInAndName(openapi3.ParameterInQuery, observedSlotParameter) != nil
-			require.Equal(t, method != http.MethodGet, hasSlot, "%s of %s %s", observedSlotParameter, method, path)
+			require.Equal(t, writesToLog, hasSlot, "%s of %s %s", observedSlotParameter, method, path)
 			var names []string
 			for _, parameter := range operation.Parameters {
 				if parameter.Value.In == openapi3.ParameterInQuery && parameter.Value.Name != observedSlotParameter {

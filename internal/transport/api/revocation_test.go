@@ -123,3 +123,54 @@ func TestSubjectWithAnAddressCanBeTheAuthor(t *testing.T) {
 		}
 	})
 }
+
+func TestRevocationThroughTheAPIReachesAnotherInstance(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		publicKey, key, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		writer, other := newTokenClient(t, h, "writer").handler, newTokenClient(t, h, "other").handler
+		writer.options.Authenticator.ReplaceKeys([]ed25519.PublicKey{publicKey})
+		other.options.Authenticator.ReplaceKeys([]ed25519.PublicKey{publicKey})
+		signToken := func(subject string, scope auth.Scope, patterns ...string) string {
+			token, err := auth.SignToken(key, &auth.Grant{Subject: subject, Scope: scope, Repositories: patterns, IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour)})
+			require.NoError(t, err)
+			return token
+		}
+		requireStatus := func(expectedStatus int, handler *Handler, token, method, path, body string) {
+			t.Helper()
+			request, response := httptest.NewRequest(method, BasePath+path, strings.NewReader(body)), httptest.NewRecorder()
+			request.SetBasicAuth("user", token)
+			handler.serveAndValidate(response, request)
+			require.Equal(t, expectedStatus, response.Code, "%s: %s", body, response.Body)
+		}
+		requireAccess := func(expectedStatus int, handler *Handler, tokens ...string) {
+			t.Helper()
+			for _, token := range tokens {
+				requireStatus(expectedStatus, handler, token, http.MethodGet, "/repositories", "")
+			}
+		}
+		admin, leaked, sibling := signToken("admin", auth.ScopeAdmin, "*"), signToken("a", auth.ScopeWrite, "*"), signToken("a", auth.ScopeRead, "globex2/*")
+		tenant, agent, member := signToken("b", auth.ScopeAdmin, "globex/*"), signToken("agent", auth.ScopeRead, "*"), signToken("c", auth.ScopeRead, "a/*", "globex/app")
+		for _, token := range []string{leaked, tenant} {
+			requireStatus(http.StatusForbidden, writer, token, http.MethodPost, "/revocations", `{"namespace": "globex"}`)
+		}
+		for _, body := range []string{
+			`{}`, `{"subject": "a", "namespace": "a"}`, `{"namespace": "*"}`, `{"namespace": "a/b"}`, `{"token": "a"}`,
+			`{"subject": "a", "ttl_seconds": -1}`, `{"token": "` + leaked + `", "ttl_seconds": 1}`,
+		} {
+			requireStatus(http.StatusBadRequest, writer, admin, http.MethodPost, "/revocations", body)
+		}
+		requireAccess(http.StatusOK, other, leaked, agent, tenant, member)
+		for _, body := range []string{`{"token": "` + leaked + `"}`, `{"subject": "agent", "ttl_seconds": 60}`, `{"namespace": "Globex/"}`} {
+			requireStatus(http.StatusCreated, writer, admin, http.MethodPost, "/revocations", body)
+		}
+		later := signToken("agent", auth.ScopeRead, "globex/*")
+		requireAccess(http.StatusUnauthorized, writer, leaked, agent, tenant, member)
+		time.Sleep(revocation.MaxAge)
+		requireAccess(http.StatusUnauthorized, other, leaked, agent, tenant, member)
+		requireAccess(http.StatusOK, other, admin, sibling, later)
+		time.Sleep(time.Minute)
+		requireAccess(http.StatusOK, other, agent)
+		requireAccess(http.StatusUnauthorized, other, leaked, tenant)
+	})
+}

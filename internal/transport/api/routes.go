@@ -22,6 +22,7 @@ type route struct {
 }
 
 var routes = []route{
+	{http.MethodPost, "/revocations", auth.ScopeNone, createRevocation, ""},
 	{http.MethodGet, "/repositories", auth.ScopeNone, listRepositories, "prefix limit cursor"},
 	{http.MethodPost, "/repositories", auth.ScopeNone, createRepository, ""},
 	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository, ""},

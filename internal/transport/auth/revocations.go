@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -20,11 +21,16 @@ type Revocations struct {
 	clock *objstore.Clock
 }
 
+// NewRevocations returns the Revocations of store. It sends no request.
+func NewRevocations(store objstore.Store, clock *objstore.Clock) *Revocations {
+	return &Revocations{cache: revocation.NewCache(store), clock: clock}
+}
+
 // LoadRevocations reads the current list from store.
 func LoadRevocations(ctx context.Context, store objstore.Store, clock *objstore.Clock) (*Revocations, error) {
-	cache := revocation.NewCache(store)
-	_, err := cache.LoadRecentList(ctx)
-	return &Revocations{cache: cache, clock: clock}, err
+	revocations := NewRevocations(store, clock)
+	_, err := revocations.cache.LoadRecentList(ctx)
+	return revocations, err
 }
 
 // ReadTime returns the time by which credentials expire. If that differs from the system's, it also
@@ -75,6 +81,12 @@ func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
 	}
 	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 		return fmt.Errorf("%w: the credentials of subject %q were revoked at %s", ErrUnauthenticated, grant.Subject, entry.RevokedAt.Format(time.RFC3339))
+	}
+	for _, pattern := range grant.WithTokenRepositories().Repositories {
+		namespace, _, _ := strings.Cut(pattern, "/")
+		if entry, found := list.FindEntry(revocation.NewNamespaceTarget(namespace), now); found && grant.mayPrecede(entry.RevokedAt, now) {
+			return fmt.Errorf("%w: the credentials for namespace %s were revoked at %s", ErrUnauthenticated, namespace, entry.RevokedAt.Format(time.RFC3339))
+		}
 	}
 	return nil
 }

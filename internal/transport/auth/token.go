@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -34,16 +36,22 @@ func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 // Authenticator maps tokens to grants without I/O. It is safe for concurrent use.
 type Authenticator struct {
 	readOnlySwitch
-	keys      jwt.VerificationKeySet
+	// keys is nil if the server accepts only anonymous clients.
+	keys      atomic.Pointer[keySet]
 	parser    *jwt.Parser
 	validator *jwt.Validator
 	anonymous *Grant
 	getTime   func() time.Time
+
+	trustedProxies []AddressRange
+}
+
+// keySet is the active keys, and the tokens that they have verified.
+type keySet struct {
+	jwt.VerificationKeySet
 	// verified is keyed by the token's SHA-256, so that it retains no secret.
 	// It holds only valid tokens, so that invalid ones cannot evict them.
 	verified *otter.Cache[[sha256.Size]byte, *Grant]
-
-	trustedProxies []AddressRange
 }
 
 // NewAuthenticator accepts the tokens that any of keys verifies, and gives
@@ -57,7 +65,6 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 			Repositories: []string{AllRepositories},
 			isAnonymous:  true,
 		},
-		verified: otter.Must(&otter.Options[[sha256.Size]byte, *Grant]{MaximumSize: maxCachedTokens}),
 	}
 	options := []jwt.ParserOption{
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
@@ -67,10 +74,23 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 		jwt.WithTimeFunc(func() time.Time { return authenticator.getTime() }),
 	}
 	authenticator.parser, authenticator.validator = jwt.NewParser(options...), jwt.NewValidator(options...)
-	for _, key := range keys {
-		authenticator.keys.Keys = append(authenticator.keys.Keys, key)
+	if len(keys) > 0 {
+		authenticator.ReplaceKeys(keys)
 	}
 	return authenticator
+}
+
+// ReplaceKeys makes later calls accept only the tokens that any of keys verifies.
+func (a *Authenticator) ReplaceKeys(keys []ed25519.PublicKey) {
+	isSameKey := func(key ed25519.PublicKey, active jwt.VerificationKey) bool { return key.Equal(active) }
+	if active := a.keys.Load(); active != nil && slices.EqualFunc(keys, active.Keys, isSameKey) {
+		return
+	}
+	replacement := &keySet{verified: otter.Must(&otter.Options[[sha256.Size]byte, *Grant]{MaximumSize: maxCachedTokens})}
+	for _, key := range keys {
+		replacement.Keys = append(replacement.Keys, key)
+	}
+	a.keys.Store(replacement)
 }
 
 // SetClock replaces the system clock in the check of expiry times. It must precede every other call.
@@ -89,7 +109,8 @@ var errMissingToken = fmt.Errorf("%w: send a token as the HTTP Basic password or
 // Authenticate returns the grant of token, or the anonymous grant if token is
 // empty or there is no key to verify it with. Every error is ErrUnauthenticated.
 func (a *Authenticator) Authenticate(token string) (*Grant, error) {
-	if token == "" || len(a.keys.Keys) == 0 {
+	keys := a.keys.Load()
+	if token == "" || keys == nil {
 		if a.anonymous.Scope == ScopeNone {
 			return nil, errMissingToken
 		}
@@ -99,20 +120,20 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 		return nil, fmt.Errorf("%w: the token exceeds %d bytes", ErrUnauthenticated, maxTokenLength)
 	}
 	digest := sha256.Sum256([]byte(token))
-	if grant, found := a.verified.GetIfPresent(digest); found && a.getTime().Before(grant.ExpiresAt) {
+	if grant, found := keys.verified.GetIfPresent(digest); found && a.getTime().Before(grant.ExpiresAt) {
 		return grant, nil
 	}
-	grant, err := a.verifyToken(token)
+	grant, err := a.verifyToken(token, keys)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}
-	a.verified.Set(digest, grant)
+	keys.verified.Set(digest, grant)
 	return grant, nil
 }
 
-func (a *Authenticator) verifyToken(token string) (*Grant, error) {
+func (a *Authenticator) verifyToken(token string, keys *keySet) (*Grant, error) {
 	var claims parsedClaims
-	parsed, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
+	parsed, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return keys.VerificationKeySet, nil })
 	if invalidValue, found := errors.AsType[invalidValueError](err); found {
 		return nil, invalidValue
 	}
@@ -121,7 +142,7 @@ func (a *Authenticator) verifyToken(token string) (*Grant, error) {
 		return nil, fmt.Errorf("the token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
 	case errors.Is(err, jwt.ErrTokenInvalidClaims):
 		return nil, err
-	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid), len(keys.Keys) == 0:
 		return nil, errors.New("the token is not signed by an active Ed25519 key")
 	case err != nil:
 		return nil, errMalformedToken

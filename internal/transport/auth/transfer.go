@@ -55,7 +55,7 @@ func (a *Authenticator) verifyTransfer(credential string) (*Grant, error) {
 	}
 	message, scopeName, name, oid, expiry, signedToken := fields[1], fields[2], fields[3], fields[4], fields[5], fields[6]
 	signature, err := base64.RawURLEncoding.Strict().DecodeString(fields[7])
-	if err != nil || !slices.ContainsFunc(a.keys.Keys, func(key jwt.VerificationKey) bool {
+	if keys := a.keys.Load(); err != nil || keys == nil || !slices.ContainsFunc(keys.Keys, func(key jwt.VerificationKey) bool {
 		return verifyDelegated(key.(ed25519.PublicKey), []byte(signedToken), []byte(message), signature)
 	}) {
 		return nil, errInvalidTransferCredential

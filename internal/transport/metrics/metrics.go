@@ -96,3 +96,8 @@ func (m *Metrics) observeRequest(transport, operation, status string, duration t
 func (m *Metrics) ObservePushPhase(phase trace.Phase, duration time.Duration) {
 	m.pushPhaseDuration.WithLabelValues(string(phase)).Observe(duration.Seconds())
 }
+
+// NewJWKSFailureCounter returns the function that counts one failed refresh of the token keys.
+func (m *Metrics) NewJWKSFailureCounter() func() {
+	return m.newCounter("jwks_refresh_failures_total", "Failed fetches of --jwks-url.").WithLabelValues().Inc
+}

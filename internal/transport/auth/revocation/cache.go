@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -23,6 +24,8 @@ type Cache struct {
 	store     objstore.Store
 	current   atomic.Pointer[snapshot]
 	refreshes singleflight.Group
+	// writer keeps the calls of AddEntry from racing for each revision.
+	writer *semaphore.Weighted
 }
 
 // snapshot is a list that has every entry that was stored before readAt.
@@ -38,7 +41,7 @@ func (s *snapshot) getAge(now time.Time) time.Duration {
 
 // NewCache returns an empty Cache. It sends no request.
 func NewCache(store objstore.Store) *Cache {
-	cache := &Cache{store: store}
+	cache := &Cache{store: store, writer: semaphore.NewWeighted(1)}
 	cache.current.Store(&snapshot{})
 	return cache
 }
@@ -75,6 +78,16 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 		}
 	}
 	return c.current.Load().list, nil
+}
+
+// AddEntry stores a revision in which target has entry, and starts a refresh.
+func (c *Cache) AddEntry(ctx context.Context, target Target, entry Entry) error {
+	if err := c.writer.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.writer.Release(1)
+	defer c.startRefresh()
+	return AddEntry(ctx, c.store, target, entry)
 }
 
 // startRefresh starts or joins a refresh. It outlives the request that needs it;

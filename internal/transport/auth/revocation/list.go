@@ -32,6 +32,9 @@ func NewTokenTarget(tokenID string) Target { return Target("token " + tokenID) }
 // Each byte that is not UTF-8 becomes U+FFFD, as it does in the JSON of a list or a token.
 func NewSubjectTarget(subject string) Target { return Target("subject " + string([]rune(subject))) }
 
+// NewNamespaceTarget returns the Target of every credential with a repository pattern that names namespace.
+func NewNamespaceTarget(namespace string) Target { return Target("namespace " + namespace) }
+
 // Entry is one revocation.
 type Entry struct {
 	RevokedAt time.Time `json:"revoked_at"`
