@@ -7,3 +7,13 @@ import _ "embed"
 //
 //go:embed haproxy.cfg
 var HAProxyConfig string
+
+// AlertRules is the content of prometheus-alerts.yaml.
+//
+//go:embed prometheus-alerts.yaml
+var AlertRules []byte
+
+// Dashboard is the content of grafana-dashboard.json.
+//
+//go:embed grafana-dashboard.json
+var Dashboard []byte

@@ -125,7 +125,7 @@ func TestLogsAndMetricsDescribeAPush(t *testing.T) {
 
 	metrics := sendHTTPRequest(t, "GET", server.URL+"/metrics", "", "").body
 	for _, expected := range []string{
-		`packlog_requests_total{operation="push",status="200",transport="http"} 1`,
+		`packlog_requests_total{operation="push",route="",status="200",transport="http"} 1`,
 		`packlog_push_phase_duration_seconds_count{phase="commit"} 1`,
 		`packlog_operations_decided_total{kind="push",verdict="accepted"} 1`,
 		`packlog_slot_batch_size_count`, `packlog_slot_races_lost_total 0`,

@@ -58,7 +58,11 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range routes {
+		label := route.method + " " + strings.ReplaceAll(route.path, "...}", "}")
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
+			if recorder, found := response.(interface{ RecordRoute(route string) }); found {
+				recorder.RecordRoute(label)
+			}
 			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), eventPageReads: &h.eventPageReads}
 			if err := h.authorizeAndServe(current, route); err != nil {
 				writeError(response, err)

@@ -25,7 +25,7 @@ func TestFetchByIDFailsRightAfterADeletion(t *testing.T) {
 		writer.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
 		server := httpserver.New(httpserver.Options{
 			Git: &httpserver.GitHandler{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: reader.Repositories, UploadPack: reader.UploadPack},
-			API: http.NotFoundHandler(), Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, int, time.Duration) {},
+			API: http.NotFoundHandler(), Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, string, int, time.Duration) {},
 		})
 		fetchCommit := func() string {
 			body := pktline.AppendLine(append(pktline.AppendLine(nil, "want ", baseCommit.ID.String()), pktline.FlushPacket...), "done")

@@ -68,7 +68,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 			current.status, _ = httperror.Describe(current.err)
 		}
 		summary := recorded.Finish()
-		s.options.OnRequest(current.getReportedOperation(), current.status, summary.GetDuration())
+		s.options.OnRequest(current.getReportedOperation(), current.apiRoute, current.status, summary.GetDuration())
 		s.logRequest(current, request, summary)
 	}()
 	s.routeLimitedRequest(current, request)
@@ -137,6 +137,9 @@ func (s *Server) logRequest(current *exchange, request *http.Request, summary tr
 		slog.Int64("bytes_written", current.bytesWritten),
 		slog.String("remote_address", request.RemoteAddr),
 	)
+	if current.apiRoute != "" {
+		attributes = append(attributes, slog.String("route", current.apiRoute))
+	}
 	if current.actor != "" {
 		attributes = append(attributes, slog.String("repository", current.repository), slog.String("actor", current.actor))
 	}

@@ -31,6 +31,7 @@ type exchange struct {
 	charge       responseCharge
 
 	operation  string
+	apiRoute   string
 	repository string
 	actor      string
 	err        error
@@ -57,6 +58,9 @@ func (e *exchange) RecordError(err error) { e.err = err }
 
 // RecordAccess lets the API name the repository and the actor in the access log.
 func (e *exchange) RecordAccess(repository, actor string) { e.repository, e.actor = repository, actor }
+
+// RecordRoute lets the API name the route in the metrics and the access log.
+func (e *exchange) RecordRoute(route string) { e.apiRoute = route }
 
 // hasResponded reports whether the status can no longer change.
 func (e *exchange) hasResponded() bool { return e.status != 0 }

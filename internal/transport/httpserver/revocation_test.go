@@ -43,7 +43,7 @@ func newServerWithToken(t *testing.T, instance *node.Node, subject string) (serv
 			Authenticator: authenticator, Revocations: revocations, Repositories: instance.Repositories,
 			Admin: instance.Admin, Ingester: instance.Ingester, Merger: instance.Merger, MaxRequestSize: 1 << 20,
 		}),
-		Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, int, time.Duration) {},
+		Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, string, int, time.Duration) {},
 	}), token
 }
 

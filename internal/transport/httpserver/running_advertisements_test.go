@@ -54,7 +54,7 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration)
 		}
 		var finishedCount, successCount atomic.Int64
 		server := newTestServer(nil)
-		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, int, time.Duration) { finishedCount.Add(1) }
+		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, string, int, time.Duration) { finishedCount.Add(1) }
 		server.options.MemoryLimit, server.options.TLS = memoryLimit, &tls.Config{Certificates: template.TLS.Certificates}
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Requests: {Capacity: memoryLimit / 6}}})
 		result := make(chan error, 1)

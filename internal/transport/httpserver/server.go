@@ -54,8 +54,8 @@ type Options struct {
 	DrainTimeout time.Duration
 
 	Logger *slog.Logger
-	// OnRequest is called after each response. operation is one of a few fixed strings.
-	OnRequest func(operation string, status int, duration time.Duration)
+	// OnRequest is called after each response. operation and route are each one of a few fixed strings.
+	OnRequest func(operation, route string, status int, duration time.Duration)
 }
 
 // Server is an HTTP server that stops without failing a request.

@@ -65,7 +65,7 @@ func newTestServer(api http.HandlerFunc) *Server {
 		DrainDelay:    2 * time.Second,
 		DrainTimeout:  time.Hour,
 		Logger:        slog.New(slog.NewJSONHandler(io.Discard, nil)),
-		OnRequest:     func(string, int, time.Duration) {},
+		OnRequest:     func(string, string, int, time.Duration) {},
 	})
 }
 
@@ -215,7 +215,7 @@ func TestNoNamespaceIsReserved(t *testing.T) {
 
 func TestPanicBeforeTheResponseCountsAsAServerError(t *testing.T) {
 	server, countedStatus := newTestServer(func(http.ResponseWriter, *http.Request) { panic("defect") }), 0
-	server.options.OnRequest = func(_ string, status int, _ time.Duration) { countedStatus = status }
+	server.options.OnRequest = func(_, _ string, status int, _ time.Duration) { countedStatus = status }
 	require.Panics(t, func() { server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/api/", nil)) })
 	assert.Equal(t, http.StatusInternalServerError, countedStatus)
 }

@@ -40,7 +40,7 @@ func newAnonymousServer(t *testing.T, instance *node.Node) *httpserver.Server {
 	apiOptions := api.Options{Authenticator: git.Authenticator, Revocations: revocations, Repositories: instance.Repositories, MaxRequestSize: 1 << 20}
 	apiOptions.Admin, apiOptions.Ingester, apiOptions.Merger = instance.Admin, instance.Ingester, instance.Merger
 	return httpserver.New(httpserver.Options{
-		Git: git, API: api.NewHandler(apiOptions), Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, int, time.Duration) {},
+		Git: git, API: api.NewHandler(apiOptions), Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, string, int, time.Duration) {},
 	})
 }
 

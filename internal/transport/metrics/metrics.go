@@ -41,8 +41,8 @@ func New(version string) *Metrics {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m := &Metrics{registry: registry, factory: promauto.With(prometheus.WrapRegistererWithPrefix("packlog_", registry))}
 	m.addGauge("build_info", "Always 1.", prometheus.Labels{"version": version}, func() int64 { return 1 })
-	m.requests = m.newCounter("requests_total", "Completed client requests.", "transport", "operation", "status")
-	m.requestDuration = m.newDuration("request_duration_seconds", "Duration of client requests.", "transport", "operation")
+	m.requests = m.newCounter("requests_total", "Completed client requests.", "transport", "operation", "route", "status")
+	m.requestDuration = m.newDuration("request_duration_seconds", "Duration of client requests.", "transport", "operation", "route")
 	m.pushPhaseDuration = m.newDuration("push_phase_duration_seconds", "Duration of each phase of a push.", "phase")
 	m.storeRequests = m.newCounter("store_requests_total", "Requests sent to the object store.", "kind", "attempt", "result")
 	m.storeDuration = m.newDuration("store_request_duration_seconds", "Duration of requests to the object store.", "kind")
@@ -73,9 +73,9 @@ func (m *Metrics) NewHandler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
-// ObserveHTTPRequest counts one HTTP request.
-func (m *Metrics) ObserveHTTPRequest(operation string, status int, duration time.Duration) {
-	m.observeRequest("http", operation, strconv.Itoa(status), duration)
+// ObserveHTTPRequest counts one HTTP request. route is empty outside the API.
+func (m *Metrics) ObserveHTTPRequest(operation, route string, status int, duration time.Duration) {
+	m.observeRequest("http", operation, route, strconv.Itoa(status), duration)
 }
 
 // ObserveSSHCommand counts one SSH command.
@@ -84,12 +84,12 @@ func (m *Metrics) ObserveSSHCommand(operation string, succeeded bool, duration t
 	if succeeded {
 		status = "ok"
 	}
-	m.observeRequest("ssh", operation, status, duration)
+	m.observeRequest("ssh", operation, "", status, duration)
 }
 
-func (m *Metrics) observeRequest(transport, operation, status string, duration time.Duration) {
-	m.requests.WithLabelValues(transport, operation, status).Inc()
-	m.requestDuration.WithLabelValues(transport, operation).Observe(duration.Seconds())
+func (m *Metrics) observeRequest(transport, operation, route, status string, duration time.Duration) {
+	m.requests.WithLabelValues(transport, operation, route, status).Inc()
+	m.requestDuration.WithLabelValues(transport, operation, route).Observe(duration.Seconds())
 }
 
 // ObservePushPhase records the duration of one phase of a push.
