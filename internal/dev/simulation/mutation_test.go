@@ -52,7 +52,7 @@ var mutations = []struct {
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
 		{"repository/repolog/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
-		"r.joinRoundAfter(c.earlierRoundCount)", "r.joinAnyRound()"}}},
+		"r.joinRoundAfter(c.earlierRoundCount, r.canDeferSync(current))", "r.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",

@@ -62,6 +62,8 @@ type Client struct {
 	latency               latencyMeter
 	// interruptionCount only rises. See countInterruptions.
 	interruptionCount atomic.Uint64
+	// listedInterruptionCount is interruptionCount at the last successful listing of a log, or nil before the first.
+	listedInterruptionCount atomic.Pointer[uint64]
 	// hasDigestETags is true once a listed ETag was the MD5 digest of a slot.
 	hasDigestETags atomic.Bool
 	writers        *logwriter.Client

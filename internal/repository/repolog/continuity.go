@@ -244,6 +244,9 @@ func (r *Reader) scheduleAttachmentCheck(predecessor *slotEvidence) {
 // limitDetachedSlots enforces MaxDetachedSlotCount before the next slot is written, and starts the check for the one after it.
 func (r *Reader) limitDetachedSlots(ctx context.Context) error {
 	current, _ := r.watchPosition()
+	if current.state.Slot == 0 && r.completedRoundNumber.Load() == 0 { // Otherwise the write could replace a lost first slot.
+		return r.readNewerSlots(ctx)
+	}
 	r.startAttachmentCheck(current.evidence[1:]...)
 	return r.startAttachmentCheck(current.evidence[MaxDetachedSlotCount])(ctx)
 }

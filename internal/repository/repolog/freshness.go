@@ -52,6 +52,19 @@ func (r *Reader) ReadState(ctx context.Context, freshness Freshness) (*repostate
 	return cursor.State, err
 }
 
+// AssumeAbsence makes the empty state of a cold Reader count as Loaded, and as the base of an upload that starts within a
+// round trip. That upload overlaps the first sync. If the log exists, it may expire or be fenced, and is then stored again.
+// It does nothing unless the store has listed a log since its last failure, because a failure after the upload leaves the outcome unknown.
+func (c *Cursor) AssumeAbsence() {
+	if count := c.reader.client.listedInterruptionCount.Load(); count == nil || *count != c.reader.client.interruptionCount.Load() {
+		return
+	}
+	c.freshness = max(c.freshness, Loaded)
+	c.reader.mutex.Lock()
+	defer c.reader.mutex.Unlock()
+	c.reader.position.creationAt = time.Now()
+}
+
 // IsFresh reports whether State is known to be Fresh.
 func (c *Cursor) IsFresh() bool { return c.freshness == Fresh }
 
@@ -121,5 +134,5 @@ func (c *Cursor) readStateSince(ctx context.Context, instant time.Time) (*repost
 		return current.state, nil
 	}
 	defer trace.StartWait(ctx, trace.PhaseSync)()
-	return r.awaitRound(ctx, r.joinRoundAfter(c.earlierRoundCount))
+	return r.awaitRound(ctx, r.joinRoundAfter(c.earlierRoundCount, r.canDeferSync(current)))
 }

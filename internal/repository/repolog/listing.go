@@ -66,6 +66,7 @@ func (c *checkpointReader) readListing(ctx context.Context) (listing logListing,
 			break
 		}
 	}
+	c.client.listedInterruptionCount.Store(new(c.client.interruptionCount.Load()))
 	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return c.isUnreadableKey(name.GetKey(c.name)) })
 	return listing, nil
 }

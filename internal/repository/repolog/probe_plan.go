@@ -109,3 +109,9 @@ func (p *syncPlanner) prefersTail(current position, age roundTrips) bool {
 		return age > minTailAge && (p.isBusy(current) || p.isUrgent(current))
 	}
 }
+
+// canDeferSync reports whether readers should wait to share a round: the store throttles the busy log, and no push is in progress here.
+func (p *syncPlanner) canDeferSync(current position) bool {
+	client := p.reader.client
+	return p.isBusy(current) && p.reader.wasThrottledWithin(unhedgedPeriod) && !p.isUrgent(current) && client.getAge(current.uploadAt) > maxBaseAge
+}

@@ -135,6 +135,8 @@ type position struct {
 	sharedAt time.Time
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
+	// uploadAt is the time of the last ExpectUpload, and creationAt that of the last Cursor.AssumeAbsence.
+	uploadAt, creationAt time.Time
 	// refListingAt is when a fetch or API read last asked for the refs.
 	refListingAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
@@ -241,6 +243,9 @@ func (r *Reader) ExpectRefListing() {
 
 // ExpectUpload starts a sync for the request with the pack, which waits for it only if the head is too old for a base.
 func (r *Reader) ExpectUpload() {
+	r.mutex.Lock()
+	r.position.uploadAt = time.Now()
+	r.mutex.Unlock()
 	if current, _ := r.watchPosition(); !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
 		r.ExpectPush()
 	} else if current.isPaced() { // The log's rate has no room for a second probe per push.

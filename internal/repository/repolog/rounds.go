@@ -14,6 +14,8 @@ const (
 	// maxConcurrentRounds and minRoundInterval bound the requests of one Reader, however many callers sync.
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
+	// deferredRoundInterval replaces minRoundInterval while every caller of the next round can wait.
+	deferredRoundInterval roundTrips = 4
 	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
 	backgroundSyncInterval roundTrips = 0.5
 )
@@ -22,8 +24,10 @@ const (
 type syncRound struct {
 	// number counts the rounds of the Reader in the order of their start.
 	number uint64
-	done   chan struct{}
-	err    error
+	// isDeferred is true until a caller that cannot wait joins the round, and closes expedited.
+	isDeferred      bool
+	expedited, done chan struct{}
+	err             error
 }
 
 // roundScheduler lets concurrent callers share the rounds of a Reader. It is safe for concurrent use.
@@ -45,24 +49,36 @@ type roundScheduler struct {
 
 // joinAnyRound returns a round in flight, or else a new one. It suits callers
 // that want newer slots but need no proof that they have the newest.
-func (s *roundScheduler) joinAnyRound() *syncRound { return s.joinRoundAfter(0) }
+func (s *roundScheduler) joinAnyRound() *syncRound { return s.joinRoundAfter(0, false) }
 
 // scheduleRound starts a round that sends its first request after this call.
-func (s *roundScheduler) scheduleRound() { s.joinRoundAfter(math.MaxUint64) }
+func (s *roundScheduler) scheduleRound() { s.joinRoundAfter(math.MaxUint64, false) }
 
 // joinRoundAfter returns the round in flight if that follows the first roundCount, and otherwise the next one.
 // The reply to an earlier round may predate a push that the caller knows of.
-func (s *roundScheduler) joinRoundAfter(roundCount uint64) *syncRound {
+func (s *roundScheduler) joinRoundAfter(roundCount uint64, canWait bool) *syncRound {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.running != nil && s.running.number > roundCount {
 		return s.running
 	}
 	if s.next == nil {
-		round := &syncRound{done: make(chan struct{})}
-		delay := s.runner.toDuration(minRoundInterval) - time.Since(s.lastStartAt)
+		round, lastStartAt := &syncRound{isDeferred: canWait, expedited: make(chan struct{}), done: make(chan struct{})}, s.lastStartAt
 		s.next = round
-		s.runner.startTask(func(ctx context.Context) { s.runRound(ctx, round, delay) })
+		s.runner.startTask(func(ctx context.Context) {
+			if canWait {
+				select {
+				case <-time.After(s.runner.toDuration(deferredRoundInterval) - time.Since(lastStartAt)):
+				case <-round.expedited:
+				case <-ctx.Done():
+				}
+			}
+			ctxtime.Sleep(ctx, s.runner.toDuration(minRoundInterval)-time.Since(lastStartAt))
+			s.runRound(ctx, round)
+		})
+	} else if s.next.isDeferred && !canWait {
+		s.next.isDeferred = false
+		close(s.next.expedited)
 	}
 	return s.next
 }
@@ -84,8 +100,7 @@ func (s *roundScheduler) isFirstRoundPending() bool {
 	return s.completedRoundNumber.Load() == 0 && (s.running != nil || s.next != nil)
 }
 
-func (s *roundScheduler) runRound(ctx context.Context, round *syncRound, delay time.Duration) {
-	ctxtime.Sleep(ctx, delay)
+func (s *roundScheduler) runRound(ctx context.Context, round *syncRound) {
 	s.permits <- struct{}{}
 	s.mutex.Lock()
 	round.number = s.startedRoundCount.Add(1)

@@ -49,7 +49,7 @@ func (r *Reader) awaitRound(ctx context.Context, round *syncRound) (*repostate.S
 // a stale Reader it returns with the listing, a round trip before the state is there.
 func (r *Reader) getRecentHead(ctx context.Context) (uint64, error) {
 	current, err := r.waitForPosition(ctx, func(current position) bool {
-		return current.hasRecentHead(r.client.toDuration(current.getMaxBaseAge()))
+		return current.hasRecentHead(r.client.toDuration(current.getMaxBaseAge())) || current.head == 0 && r.client.getAge(current.creationAt) < 1
 	})
 	return current.head, err
 }

@@ -242,3 +242,16 @@ func TestHistoryIsReadableInBothDirectionsAndAtAnySlot(t *testing.T) {
 		}
 	})
 }
+
+func TestAssumedCreationNeverReplacesALostFirstSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 12)
+		firstKey := keys.GetSlotKey(testRepository, 1)
+		require.NoError(t, memory.Delete(t.Context(), firstKey))
+		log, _ := openRecordedLog(t, delayRequests(memory, objstore.KindList, time.Second))
+		syncLog(t, log.client.Open("acme/other"))
+		log.NewCursor().AssumeAbsence()
+		createBranches(t, log, 13, 13)
+		assert.NotContains(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), firstKey)
+	})
+}

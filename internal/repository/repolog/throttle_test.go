@@ -59,3 +59,23 @@ func TestProbeOfAppliedSlotIsNotRetried(t *testing.T) {
 		assert.Len(t, recorder.GetStats().Requests, 1)
 	})
 }
+
+func TestReadersOfAThrottledLogShareRoundsAndAPushDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startTimes []time.Duration
+		startedAt := time.Now()
+		client := openLog(t, objstore.NewMemory(), Options{}).client
+		rounds := &roundScheduler{runner: client, permits: make(chan struct{}, 1), findHead: func(context.Context) error {
+			startTimes = append(startTimes, time.Since(startedAt))
+			return nil
+		}}
+		interval := client.toDuration(deferredRoundInterval)
+		<-rounds.joinRoundAfter(0, true).done
+		<-rounds.joinRoundAfter(1, true).done
+		deferred := rounds.joinRoundAfter(2, true)
+		time.Sleep(interval / 2)
+		assert.Same(t, deferred, rounds.joinRoundAfter(2, false))
+		<-deferred.done
+		assert.Equal(t, []time.Duration{0, interval, interval * 3 / 2}, startTimes)
+	})
+}

@@ -18,6 +18,8 @@ type validationBasis struct {
 	firstUpdate repostate.RefUpdate
 	state       *repostate.State
 	objects     *repository.ValidationReader
+	// assumesAbsence is set by assumeAbsence.
+	assumesAbsence bool
 	// recentStateLoaded is closed when the background read of a recent state has ended.
 	recentStateLoaded chan struct{}
 }
@@ -58,10 +60,18 @@ func (b *validationBasis) setState(state *repostate.State) {
 	}
 }
 
+// assumeAbsence lets a cold instance validate and upload the push during its first sync.
+func (b *validationBasis) assumeAbsence() {
+	if b.repo.Log.GetState().Slot == 0 {
+		b.assumesAbsence = true
+		b.cursor.AssumeAbsence()
+	}
+}
+
 // runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
-		if b.state.Slot == 0 { // The hint may lead to a newer state than the first one that a cold instance has loaded.
+		if b.state.Slot == 0 && !b.assumesAbsence { // The hint may lead to a newer state than the first one that a cold instance has loaded.
 			b.repo.AwaitTip(ctx, b.cursor.State)
 			b.setState(b.repo.Log.NewCursor().State)
 		}

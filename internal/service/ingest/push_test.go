@@ -317,3 +317,36 @@ func TestDangerousGitmodulesIsRejected(t *testing.T) {
 		})
 	}
 }
+
+// startInstanceAfterListing returns an instance that has synced only another repository.
+func startInstanceAfterListing(t *testing.T, store objstore.Store) *instance {
+	server := startInstance(t, store, ingest.Options{})
+	_, err := server.repo.ReadFormerState(t.Context(), "test/other")
+	require.NoError(t, err)
+	return server
+}
+
+func TestCreationUploadsDuringItsFirstSync(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstanceAfterListing(t, store)
+		first, startedAt := newSnapshot("first"), time.Now()
+		server.updateRef(mainBranch, zeroID, first[0].id, first...)
+		require.Less(t, time.Since(startedAt), 3*storeLatency, "sync and upload, slot")
+	})
+}
+
+func TestPushThatOnlyResemblesACreationIsCommitted(t *testing.T) {
+	for _, slotCount := range []int{1, 100} { // The window of its first upload ends between them.
+		runWithStore(t, func(t *testing.T, store objstore.Store) {
+			first, writer := newSnapshot("first"), startInstance(t, store, ingest.Options{})
+			for index := range slotCount {
+				writer.updateRef(fmt.Sprint("refs/heads/", index), zeroID, first[0].id, first...)
+			}
+			unrelated := newSnapshot("unrelated")
+			result := startInstanceAfterListing(t, store).updateRef(mainBranch, zeroID, unrelated[0].id, unrelated...)
+			require.Equal(t, slotCount+1, result.State.Refs.Len())
+			_, err := store.Get(t.Context(), result.Pack.Key, objstore.Range{})
+			require.NoError(t, err)
+		})
+	}
+}

@@ -71,12 +71,26 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	if err != nil {
 		return repolog.Result{}, err
 	}
+	if t.isProbableCreation() {
+		t.basis.assumeAbsence()
+	}
 	result, err := t.write.Commit(ctx, t.preparePush)
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
 		_, stored := t.upload.getStoredPack()
 		t.repo.SeedCache(result.Pack, stored)
 	}
 	return result, err
+}
+
+// isProbableCreation reports whether the push creates a usual default branch with a small pack that needs no stored object.
+func (t *transaction) isProbableCreation() bool {
+	request := &t.request
+	if t.received == nil || t.received.size > admission.MaxSmallRequestSize || len(t.externalReferences) > 0 || request.RequiresRepository || len(request.Policy.DeniedPaths) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(request.Updates, func(update repostate.RefUpdate) bool {
+		return update.Old.IsZero() && (update.Name == "refs/heads/main" || update.Name == "refs/heads/master")
+	})
 }
 
 // preparePush is the commit.PrepareFunc of the push.
