@@ -3,9 +3,9 @@ package repair
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -25,7 +25,9 @@ var ErrPlanOutdated = errors.New("the log has changed since the repair was plann
 // the gap, and copies of packs, which are collected. A crash after it leaves a repaired log,
 // which incremental backups see after its next write or repair.
 func (p *Plan) Execute(ctx context.Context) error {
-	logs := repolog.NewClient(p.store, repolog.Options{ReadWallClock: p.stored.log.ReadWallClock})
+	options := p.LogOptions
+	options.ReadWallClock = p.stored.log.ReadWallClock
+	logs := repolog.NewClient(p.store, options)
 	defer logs.Close()
 	substitutes, err := p.fillGaps(ctx)
 	if err != nil {
@@ -111,7 +113,8 @@ func (p *Plan) appendReset(ctx context.Context, logs *repolog.Client, reset *rep
 			continue
 		}
 		reset.State = p.state.NewCheckpoint(0)
-		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.ReadWallClock()), WriterID: rand.Uint64()})
+		hash := p.state.GetPosition().Hash // As a writer ID, it gives the Resets of different histories different stamps.
+		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.ReadWallClock()), WriterID: binary.BigEndian.Uint64(hash[:])})
 		frame := record.Seal()
 		switch isStored, err := p.createSlot(ctx, record.Slot, frame); {
 		case err != nil:

@@ -15,6 +15,9 @@ const maxHiddenReplacementCount = 4
 // findHiddenReplacements looks for replacements that are followed by a gap of t, so that no hash exposes them. The uploads then do not match the
 // digests around the gap, but do match those around the gap and the replacements. It returns them together with t.replacements, or else nil.
 func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client, t *tail) (_ map[uint64]*repostate.Record, err error) {
+	if replacements, err := t.findReplacementsBeforeCopies(ctx); err != nil || len(replacements) > 0 {
+		return replacements, err
+	}
 	for _, g := range t.gaps {
 		if t.matchesDigest(g) || len(t.listCandidatesOf(g)) > maxUnknownCount {
 			continue
@@ -34,6 +37,22 @@ func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client,
 		}
 	}
 	return nil, nil //nolint:nilnil // A nil map is empty.
+}
+
+// findReplacementsBeforeCopies returns the stored slots on which the copy of their missing successor was not written.
+func (t *tail) findReplacementsBeforeCopies(ctx context.Context) (map[uint64]*repostate.Record, error) {
+	replacements := map[uint64]*repostate.Record{}
+	for _, slot := range t.missingSlots {
+		if t.records[slot] == nil || slot == 1 || t.isMissing(slot-1) || t.lastReset.InterruptsChainAt(slot) {
+			continue
+		}
+		if predecessor, err := t.log.ReadRecord(ctx, slot-1); err != nil {
+			return nil, err
+		} else if !t.records[slot].FollowsRecord(predecessor) {
+			replacements[slot-1] = predecessor
+		}
+	}
+	return replacements, nil
 }
 
 func (p *Plan) loadReplacedTail(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.Record) (*tail, error) {

@@ -35,6 +35,8 @@ type Plan struct {
 	UnreadableSlots []uint64
 	// DiscardedRecords holds the accepted operations that the Plan of a ConflictError drops, by their former slots.
 	DiscardedRecords []*repostate.Record
+	// LogOptions configures the client with which Execute writes, which shares no cache with that of NewPlan.
+	LogOptions repolog.Options
 	// ResetSlot is set by Execute, unless no Reset was needed.
 	ResetSlot uint64
 

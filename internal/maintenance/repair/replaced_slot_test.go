@@ -86,12 +86,22 @@ func TestRepairKeepsSeveralReplacements(t *testing.T) {
 		state := f.requireRepaired(2)
 		assert.Equal(t, []object.ID{commit.ID, commit.ID}, []object.ID{getBranchID(state, "first"), getBranchID(state, "second")})
 	})
-	runOnFixture(t, "before a gap", func(t *testing.T, f *fixture) {
-		commit := f.replaceSlots(7, "first", "second")
-		f.loseSlots(5)
-		require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project)))
-		assert.Equal(t, commit.ID, getBranchID(f.requireRepaired(3), "second"))
-	})
+	for _, hasTail := range []bool{true, false} {
+		runOnFixture(t, fmt.Sprint("before a gap, tail ", hasTail), func(t *testing.T, f *fixture) {
+			commit := f.replaceHistory(func() {
+				for index := range 5 {
+					f.Push(project, fmt.Sprint("branch-", index), maintenancetest.Commit{}, maintenancetest.NewCommit(fmt.Sprint("branch ", index)))
+				}
+				f.storeTail(7)
+			}, "first", "second")
+			if f.loseSlots(5); !hasTail {
+				require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project)))
+			}
+			state := f.requireRepaired(3)
+			assert.Equal(t, commit.ID, getBranchID(state, "second"))
+			assert.Equal(t, 8, state.Refs.Len())
+		})
+	}
 	runOnFixture(t, "two slots and a lost upload", func(t *testing.T, f *fixture) {
 		commit := f.replaceSlots(5, "first", "second")
 		require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[3]))
