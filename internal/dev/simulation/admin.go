@@ -107,11 +107,13 @@ func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 func (c *client) restoreRef(ctx context.Context) {
 	name, slot := drawElement(c.random, branchNames[:c.scenario.branchCount]...), c.drawSlot()
 	var restoration *repoadmin.RefRestoration
+	var cachedSequence uint64
 	request := c.sendRequest(ctx, fmt.Sprintf("restore %s to slot %d", name, slot), func(ctx context.Context, server *instance) (err error) {
+		cachedSequence = c.listKnownSequences(server)[c.repository]
 		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})
-	request.hasUnseenConflict = c.hasConflictAfter(request.versions[0].sequence, repostate.RefUpdate{Name: name})
+	request.hasUnseenConflict = c.hasConflictAfter(cachedSequence, repostate.RefUpdate{Name: name})
 	var expected *version
 	c.runLocked(func() { expected = c.getLog().slotVersions[slot] })
 	rejection := getRejection(request.err)

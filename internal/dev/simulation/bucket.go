@@ -15,11 +15,13 @@ type bucket struct {
 	*objstore.Memory
 	model *model
 	chain *chainModel
+	// lostHead is the slot that was the newest when the store lost it, or 0.
+	lostHead uint64
 }
 
 func newBucket(model *model) *bucket {
 	chain := &chainModel{
-		recorder: model.recorder, predecessors: map[repostate.Position]repostate.Position{},
+		recorder: model.recorder, acceptedSlots: map[string][]uint64{}, predecessors: map[repostate.Position]repostate.Position{},
 		uploads: map[repostate.UploadID]storedUpload{}, lastWritten: map[uint64]repostate.Position{},
 	}
 	return &bucket{Memory: objstore.NewMemory(), model: model, chain: chain}

@@ -14,7 +14,9 @@ type chainModel struct {
 	uploads      map[repostate.UploadID]storedUpload
 	// lastWritten holds the position that each slot had when it was last written.
 	lastWritten map[uint64]repostate.Position
-	hasReset    bool
+	// acceptedSlots holds the slots, of any history, that accepted an operation of each actor.
+	acceptedSlots map[string][]uint64
+	hasReset      bool
 }
 
 type storedUpload struct {
@@ -58,11 +60,15 @@ func (m *chainModel) observeRecord(sender string, record *repostate.Record) {
 	}
 	m.predecessors[record.GetPosition()] = repostate.Position{Slot: record.Slot - 1, Hash: record.PredecessorHash}
 	for _, decision := range record.Decisions {
+		if !decision.Verdict.IsAccepted() {
+			continue
+		}
+		m.acceptedSlots[decision.Operation.Actor] = append(m.acceptedSlots[decision.Operation.Actor], record.Slot)
 		expected, ancestor := m.uploads[decision.ID].position, record.GetPosition()
 		for ancestor.Slot > expected.Slot {
 			ancestor = m.predecessors[ancestor]
 		}
-		if decision.Verdict.IsAccepted() && ancestor.Slot == expected.Slot && ancestor != expected && m.lastWritten[expected.Slot] != expected && m.uploads[decision.ID].sender != sender {
+		if ancestor.Slot == expected.Slot && ancestor != expected && m.lastWritten[expected.Slot] != expected && m.uploads[decision.ID].sender != sender {
 			m.reportViolation(checkHistory, "slot %d accepts an upload of %s that relies on a lost slot %d", record.Slot, decision.Operation.Actor, expected.Slot)
 		}
 	}

@@ -118,6 +118,26 @@ var mutations = []struct {
 			}
 		}
 		state, err := LoadExisting(ctx, repo)`}}},
+	{"late write is not checked", []patch{{"repository/commit/commit.go", "w.CheckOrder(ctx, &operation)", "error(nil)"}}},
+	{"late write ignores a pause", []patch{{"repository/commit/late_write.go", "!precondition.PausedAt.IsZero() ||", ""}}},
+	{"late write ignores its age", []patch{{"repository/commit/late_write.go", "time.Since(precondition.ArrivedAt) >= maxDelay", "false"}}},
+	{"late write dates from the end of a pause", []patch{{"repository/commit/precondition.go", "return p.PausedAt", "return p.ArrivedAt"}}},
+	{"late write ignores copies", []patch{{"repository/commit/late_write.go", "return copySlot > 0, err", "return false, err"}}},
+	{"late write ignores the name", []patch{{"repository/repostate/dependency.go", "max(s.CreatedSlot, s.DeletedSlot) <= afterSlot", "true"}}},
+	{"late write ignores settings", []patch{{"repository/repostate/dependency.go", "!v.hasSetting(assignment)", "false"}}},
+	{"late write trusts whole seconds", []patch{{"repository/commit/slot_order.go", "listed.ModifiedAt.Add(storeTimeResolution)", "listed.ModifiedAt"}}},
+	{"late write refuses a new commit", []patch{{"repository/commit/displaced.go", "if lacksSharedObject {", "if lacksSharedObject && false {"}}},
+	{"lost slot: hashes are not compared", []patch{{"repository/repostate/position.go", "r.PredecessorHash == state.GetPosition().Hash", "true"}}},
+	{"lost slot: verdict is not confirmed", []patch{{"repository/repolog/interruption.go", "r.confirmVerdictSlots(ctx, announced)", "error(nil)"},
+		{"repository/repolog/announcement.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
+	{"lost slot: upload of another history is adopted", []patch{{"repository/repolog/adoption.go", "actual != *expected", "actual.Slot != expected.Slot"}}},
+	{"repair: reset keeps the state", []patch{{"repository/repostate/reset.go", "*state = *next", "if state.Sequence == 1 {\n*state = *next\n}"}}},
+	{"repair: reset ignores later slots", []patch{{"maintenance/repair/execute.go",
+		"p.state = p.state.Apply(record)\n\t}", "p.state = p.state.Apply(&repostate.Record{Slot: record.Slot})\n}"}}},
+	{"repair: reset has no substitutes", []patch{{"maintenance/repair/execute.go", "reset.State = ", "reset.Substitutes, reset.State = nil, "}}},
+	{"repair: lost upload is not reported", []patch{{"maintenance/repair/ambiguity.go", "!isEqual && !isChecked[slot]", "isEqual && false"}}},
+	{"repair: replacement is dropped", []patch{{"maintenance/repair/replaced_slot.go", "; mustKeep(decision) {", "; true {\nc.markExcluded()\n} else if false {"}}},
+	{"repair: replacement before a gap is not found", []patch{{"maintenance/repair/hidden_replacement.go", "if t.matchesDigest(g) ||", "if true ||"}}},
 	{"base-in-name", []patch{
 		{"repository/repolog/submission.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {

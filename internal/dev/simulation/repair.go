@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -110,7 +111,11 @@ func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, ti
 		return err
 	})
 	if request.err == nil && hadLostSlots == p.hasLostSlots.Load() {
-		p.runLocked(func() { p.requiredRefs[name] = tip.id })
+		p.runLocked(func() {
+			if p.requiredRefs[name] = tip.id; p.bucket.isDetached(plan.actor) {
+				p.recorder.reportViolation(checkHistory, "%s began after a loss, and was acknowledged in a detached slot", request.description)
+			}
+		})
 	}
 	return request.err
 }
@@ -121,7 +126,9 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 		return nil
 	}
 	return c.sendRequest(ctx, "repair", func(ctx context.Context, server *instance) error {
-		logs := repolog.NewClient(server.Store, server.getLogOptions(c.random))
+		options := server.getLogOptions(c.random)
+		options.Logger = slog.New(&errorHandler{instance: server})
+		logs := repolog.NewClient(server.Store, options)
 		defer logs.Close()
 		plan, err := repair.NewPlan(ctx, server.Store, logs, damagedName, nil)
 		if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict {
@@ -138,6 +145,7 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 				}
 			}
 		})
+		plan.LogOptions = options
 		if err = plan.Execute(ctx); plan.ResetSlot > 0 {
 			p.recorder.incrementCount("repair: reset")
 		}

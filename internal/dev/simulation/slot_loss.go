@@ -61,7 +61,16 @@ func (b *bucket) loseNewestSlots(random *rand.Rand, head uint64) (lostActors []s
 		b.loseKeys(keys.GetSlotKey(damagedName, slot))
 	}
 	b.loseCopies()
+	b.lostHead = head
 	return lostActors
+}
+
+// isDetached reports whether only slots after lostHead have accepted the push of actor, and no cold reader can reach them.
+func (b *bucket) isDetached(actor string) bool {
+	return b.lostHead > 0 && !slices.ContainsFunc(b.chain.acceptedSlots[actor], func(slot uint64) bool { return slot <= b.lostHead }) &&
+		!slices.ContainsFunc(b.listKeys(keys.GetPrefix(keys.LogRoot, damagedName)), func(key string) bool {
+			return !isSlotKey(key) || key == keys.GetSlotKey(damagedName, b.lostHead)
+		})
 }
 
 // loseCopies deletes the checkpoints, and all else that is derived from the slots.
