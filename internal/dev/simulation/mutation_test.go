@@ -23,34 +23,39 @@ var mutations = []struct {
 	name    string
 	patches []patch
 }{
-	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/propose.go",
-		"store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)",
-		"store.Put(ctx, keys.GetSlotKey(c.reader.name, record.Slot), objstore.NewBody(encoded))"}}},
+	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/append.go",
+		"store.Create(ctx, keys.GetSlotKey(r.name, record.Slot), encoded)",
+		"store.Put(ctx, keys.GetSlotKey(r.name, record.Slot), objstore.NewBody(encoded))"}}},
 	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint_retention.go",
 		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},
-	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/propose.go",
-		"case err == nil:\n\t\tc.reader.publishRecord", "case !errors.Is(err, objstore.ErrExists):\nc.reader.publishRecord"}}},
-	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/propose.go",
-		"case errors.Is(err, objstore.ErrExists):\n", `case errors.Is(err, objstore.ErrExists):
-			if stored, err := c.reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
-				c.mutex.Lock()
-				for _, announced := range c.listStoredLocked() {
-					c.resolveLocked(announced, Result{}, ErrExpired)
-				}
-				c.mutex.Unlock()
+	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/append.go",
+		"case err == nil:\n\t\tr.publishRecord", "case !errors.Is(err, objstore.ErrExists):\nr.publishRecord"}}},
+	{"invariant 2 own slot counts as lost", []patch{{"repository/logwriter/propose.go",
+		"w.proposedSlot.Store(record.Slot)\n", `w.proposedSlot.Store(record.Slot)
+		defer func() {
+			if isWon || err != nil {
+				return
 			}
+			if stored, err := w.log.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
+				w.mutex.Lock()
+				defer w.mutex.Unlock()
+				for _, announced := range w.listStoredLocked() {
+					w.resolveLocked(announced, Result{}, ErrExpired)
+				}
+			}
+		}()
 		`}}},
-	{"invariant 3 failed upload counts as no change", []patch{{"repository/repolog/announcement.go",
+	{"invariant 3 failed upload counts as no change", []patch{{"repository/logwriter/announcement.go",
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
-	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/committer.go",
+	{"invariant 3 failed commit counts as no change", []patch{{"repository/logwriter/writer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, `fmt.Errorf("%w", cause)`}}},
 	{"invariant 3 rejection on old state", []patch{{"repository/repolog/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
-	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/logwriter/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
-		{"repository/repolog/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
+		{"repository/logwriter/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
 		"r.joinRoundAfter(c.earlierRoundCount, r.canDeferSync(current))", "r.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
@@ -128,9 +133,9 @@ var mutations = []struct {
 	{"late write trusts whole seconds", []patch{{"repository/commit/slot_order.go", "listed.ModifiedAt.Add(storeTimeResolution)", "listed.ModifiedAt"}}},
 	{"late write refuses a new commit", []patch{{"repository/commit/displaced.go", "if lacksSharedObject {", "if lacksSharedObject && false {"}}},
 	{"lost slot: hashes are not compared", []patch{{"repository/repostate/position.go", "r.PredecessorHash == state.GetPosition().Hash", "true"}}},
-	{"lost slot: verdict is not confirmed", []patch{{"repository/repolog/interruption.go", "r.confirmVerdictSlots(ctx, announced)", "error(nil)"},
-		{"repository/repolog/announcement.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
-	{"lost slot: upload of another history is adopted", []patch{{"repository/repolog/adoption.go", "actual != *expected", "actual.Slot != expected.Slot"}}},
+	{"lost slot: verdict is not confirmed", []patch{{"repository/repolog/write_guard.go", "c.reader.confirmVerdictSlots(ctx, c.epoch, c.evidence)", "error(nil)"},
+		{"repository/logwriter/announcement.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
+	{"lost slot: upload of another history is adopted", []patch{{"repository/logwriter/adoption.go", "actual != *expected", "actual.Slot != expected.Slot"}}},
 	{"repair: reset keeps the state", []patch{{"repository/repostate/reset.go", "*state = *next", "if state.Sequence == 1 {\n*state = *next\n}"}}},
 	{"repair: reset ignores later slots", []patch{{"maintenance/repair/execute.go",
 		"p.state = p.state.Apply(record)\n\t}", "p.state = p.state.Apply(&repostate.Record{Slot: record.Slot})\n}"}}},
@@ -139,7 +144,7 @@ var mutations = []struct {
 	{"repair: replacement is dropped", []patch{{"maintenance/repair/replaced_slot.go", "; mustKeep(decision) {", "; true {\nc.markExcluded()\n} else if false {"}}},
 	{"repair: replacement before a gap is not found", []patch{{"maintenance/repair/hidden_replacement.go", "if t.matchesDigest(g) ||", "if true ||"}}},
 	{"base-in-name", []patch{
-		{"repository/repolog/submission.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
+		{"repository/logwriter/submission.go", "keys.GetPackKey(w.name, base, hash)", "keys.GetPackKey(w.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
 				stored.base = c.getState().Slot
 			}
