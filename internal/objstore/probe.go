@@ -22,6 +22,8 @@ const (
 	probeRacerCount = 4
 	// extraRaceCount detects a MinIO with several pools, on which about one race in three has two winners.
 	extraRaceCount = 32
+	// maxConcurrentRaces keeps a fleet that starts at once from overloading MinIO until its requests time out.
+	maxConcurrentRaces = 4
 	// abandonedProbeAge is the age at which the objects of a crashed probe are deleted.
 	abandonedProbeAge = 24 * time.Hour
 )
@@ -98,6 +100,7 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 // checkRaces races the writes of raceCount new keys, and deletes them.
 func checkRaces(ctx context.Context, store Store, raceCount int) error {
 	var group errgroup.Group
+	group.SetLimit(maxConcurrentRaces)
 	prefix, keys := NewProbeKeyPrefix(), make([]string, raceCount)
 	for index := range keys {
 		keys[index] = fmt.Sprint(prefix, index)
