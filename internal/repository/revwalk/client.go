@@ -46,7 +46,7 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 		return nil, err
 	}
 	walk := pathWalk{objects: w.objects, isRelevant: search.isCandidate, visit: search.visitPath}
-	if err := walk.walkTrees(ctx, getTreeIDs(commits), append(getTreeIDs(history.listComparedCommits()), query.Wants.Trees...)); err != nil {
+	if err := walk.walkTrees(ctx, getTreeIDs(commits), append(getTreeIDs(history.listTipsAndNewest(0)), query.Wants.Trees...)); err != nil {
 		return nil, err
 	}
 	return objects, objects.Add(ctx, slices.Collect(maps.Keys(search.isFound))...)

@@ -152,11 +152,11 @@ func prefetchSelectedTrees(ctx context.Context, selected *reach.Set) error {
 	return selected.PrefetchTrees(ctx)
 }
 
-// listComparedCommits returns the missing commits whose trees are compared with the client's.
-func (h *missingHistory) listComparedCommits() (commits []*Commit) {
+// listTipsAndNewest returns the tips and the first count missing commits.
+func (h *missingHistory) listTipsAndNewest(count int) (commits []*Commit) {
 	isTip := newIDSet(h.tips)
 	for index, commit := range h.commits {
-		if index < maxDeltaBaseCommits || isTip[commit.ID] {
+		if index < count || isTip[commit.ID] {
 			commits = append(commits, commit)
 		}
 	}
@@ -165,7 +165,7 @@ func (h *missingHistory) listComparedCommits() (commits []*Commit) {
 
 // listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
 func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs []Change) {
-	for _, commit := range h.listComparedCommits() {
+	for _, commit := range h.listTipsAndNewest(maxDeltaBaseCommits) {
 		if base := baseTrees[commit.ID]; !base.IsZero() {
 			pairs = append(pairs, Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: base, NewID: commit.Tree})
 		}

@@ -10,9 +10,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
-// maxExcludedSteps is the number of excluded commits after which a walk takes the rest of them from
+// maxExcludedSteps is the number of excluded commits after which a walk first tries to take the rest of them from
 // bitmaps. It would otherwise visit all that are newer than the oldest fork point of a merged branch.
 const maxExcludedSteps = 128
+
+// objectsPerExcludedStep limits the objects on the way to those bitmaps, in proportion to the walk so far.
+const objectsPerExcludedStep = 256
 
 // commitRange describes the commits that are reachable from included but not
 // from excluded.
@@ -74,6 +77,8 @@ type rangeWalk struct {
 	extraStepCount int
 	// excludedStepCount counts the visits of excluded commits that have a generation number.
 	excludedStepCount int
+	// failedAttemptCount counts the searches that found no near bitmaps.
+	failedAttemptCount int
 	// excludedHistory is nil, or holds excluded commits with all their ancestors.
 	excludedHistory *reach.Set
 }
@@ -106,7 +111,7 @@ func (r *rangeWalk) visitExcludedCommit(ctx context.Context, commit *Commit) err
 		r.excludedStepCount++
 	}
 	// A bitmap would also cover the history below a cut.
-	if r.excludedStepCount < maxExcludedSteps || r.excludedHistory != nil || len(r.bounds.excludedCuts) > 0 {
+	if r.excludedStepCount < maxExcludedSteps<<r.failedAttemptCount || r.excludedHistory != nil || len(r.bounds.excludedCuts) > 0 {
 		return r.enqueueParents(ctx, commit)
 	}
 	tips := []object.ID{commit.ID}
@@ -115,8 +120,13 @@ func (r *rangeWalk) visitExcludedCommit(ctx context.Context, commit *Commit) err
 			tips = append(tips, queued.ID)
 		}
 	}
-	r.excludedHistory = reach.NewSet(r.walker.objects)
-	return r.excludedHistory.AddHistory(ctx, tips)
+	history := reach.NewSet(r.walker.objects)
+	if isAdded, err := history.TryAddHistory(ctx, tips, objectsPerExcludedStep*r.excludedStepCount); isAdded || err != nil {
+		r.excludedHistory = history
+		return err
+	}
+	r.failedAttemptCount++
+	return r.enqueueParents(ctx, commit)
 }
 
 func (r *rangeWalk) isFinished() bool {

@@ -14,19 +14,17 @@ import (
 var errNoNearBitmap = errors.New("no bitmap within the limit of the walk")
 
 // TryAddHistory is AddHistory for commits whose history, except for at most maxObjectCount objects in the
-// stored change lists of their own packs, is covered by bitmaps. Otherwise it adds nothing and returns false.
+// stored change lists of the first pack, is covered by its bitmaps. Otherwise it adds nothing and returns false.
 func (s *Set) TryAddHistory(ctx context.Context, commits []object.ID, maxObjectCount int) (isAdded bool, _ error) {
 	locations, err := s.reader.Commits.RequireAll(ctx, commits)
-	if err != nil {
+	// Each member of a later pack's bitmap would be searched in the packs before it.
+	if err != nil || slices.ContainsFunc(locations, func(at packlist.Location) bool { return at >= s.reader.Packs.Starts[1] }) {
 		return false, err
 	}
 	history := s.Clone()
 	walk := history.newWalk(nil)
 	err = walk.walkLevels(ctx, objectList{locations: locations}, func(access *blockcache.Access, at packlist.Location) error {
-		oldCount := len(walk.leaves.locations)
-		if isFound, err := walk.addBitmap(access, at); len(walk.leaves.locations)-oldCount > maxObjectCount {
-			return errNoNearBitmap // Each member would be searched in the packs before its own.
-		} else if isFound || err != nil {
+		if isFound, err := walk.addBitmap(access, at); isFound || err != nil {
 			return err
 		}
 		if err := walk.visitCommit(access, at, &walk.next); err != nil {
