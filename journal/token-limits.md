@@ -27,4 +27,7 @@ The comparison reads only directories that differ and can match, and searches fo
 ## Approximate limits
 
 An exact ref count would be a condition in the log, for which every slot's writer would load the blocks of the counted refs. Instead, a push that
-creates refs under `max_refs` reads a fresh state, which is one round trip. An exact rate would need a shared counter, which is one PUT per write.
+creates refs under `max_refs` counts them in the recent state that every push loads. A fresh state raised a cold push of one file
+from 3 round trips to 4; with the recent one it takes 3, as with the limits on sizes and paths (`TestLimitsAddNoRoundTrip`).
+
+An exact rate would need a shared counter, which is one PUT per write.

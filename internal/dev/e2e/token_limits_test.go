@@ -73,6 +73,7 @@ func TestTokenLimitsThePackSize(t *testing.T) {
 
 func TestTokenLimitsTheCountOfItsRefs(t *testing.T) {
 	agent := newLimitedAgent(t, "--max-refs", "2", "--ref", "agent/*", "--ref", "agent/a*")
+	agent.remote = FormatRemote(GetSharedCluster(t).InstanceURLs[0], agent.api.token, agent.name) // Another instance may count on an older state.
 	agent.RunGit("push", agent.remote, "main:agent/a")
 	requireFailure(t, agent.TryGit("push", agent.remote, "main:agent/b", "main:agent/c"), "max-refs")
 	agent.RunGit("push", agent.remote, "main:agent/b")
@@ -114,6 +115,8 @@ func TestPushesAndAPIWritesShareOneRate(t *testing.T) {
 	response := agent.api.sendRequest("POST /"+agent.name+"/refs", "{}")
 	assert.Equal(t, http.StatusTooManyRequests, response.status)
 	assert.NotEmpty(t, response.header.Get("Retry-After"))
+	upload := sendHTTPRequest(t, "PUT", instanceURL+"/"+agent.name+"/info/lfs/objects/"+strings.Repeat("0", 64), agent.api.token, "")
+	assert.Equal(t, http.StatusTooManyRequests, upload.status)
 	agent.api.get("/" + agent.name)
 }
 
@@ -218,4 +221,18 @@ func TestConfiguredServerLimitIsNotATokenLimit(t *testing.T) {
 	operator := GetSharedCluster(t).NewWorkspace(t).WithEnv("PACKLOG_MAX_PUSH_SIZE=1GiB", "PACKLOG_MAX_LFS_OBJECT_SIZE=1GiB")
 	operator.RunPacklog("token", "create", "--repository", "*")
 	requireFailure(t, operator.TryRun("", GetBinary(t), "token", "create", "--repository", "*", "--max-push-size", "1GiB"), "limits require scope write")
+}
+
+func TestTokenLimitsTheLFSObjectsThatAMergeCopies(t *testing.T) {
+	SkipUnlessInstalled(t, "git-lfs")
+	agent := newLimitedAgent(t, "--max-lfs-object-size", "1000")
+	fork := agent.createFork()
+	agent.RunGit("lfs", "install")
+	agent.RunGit("remote", "add", "fork", GetSharedCluster(t).GetRemote(fork))
+	agent.CommitFile(".gitattributes", "*.bin filter=lfs -text\n")
+	allowed := agent.CommitFile("a.bin", generateRandomBytes(1000))
+	agent.CommitFile("b.bin", generateRandomBytes(1001))
+	agent.RunGit("push", "fork", "main")
+	agent.api.mergeIntoMain(agent.name, nil, fork+":"+allowed)
+	agent.requireRestricted("/merges", describeMerge("main", fork+":main"), `max-lfs-object-size: Git LFS object \w+ has 1001 bytes`)
 }

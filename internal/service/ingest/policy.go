@@ -59,7 +59,7 @@ func (t *transaction) checkRefsAndPaths(ctx context.Context) error {
 }
 
 // checkRefCount applies MaxRefCount to a push that creates more refs than it deletes. The log does
-// not repeat this check, so it needs a fresh state, and does not count concurrent pushes.
+// not repeat this check, so it does not count the pushes after a Recent state.
 func (t *transaction) checkRefCount(ctx context.Context) error {
 	policy := t.request.Policy
 	if policy.MaxRefCount == 0 {
@@ -77,11 +77,10 @@ func (t *transaction) checkRefCount(ctx context.Context) error {
 	if addedCount <= 0 {
 		return nil
 	}
-	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil {
+	if err := t.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
 		return err
 	}
-	if err := t.repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { storedCount = countWritableRefs(refs, policy) }); err != nil {
+	if err := t.repo.Log.ReadRefs(ctx, t.basis.cursor.State, func(refs repostate.RefView) { storedCount = countWritableRefs(refs, policy) }); err != nil {
 		return err
 	}
 	return newLimitRejection("", policy.CheckRefCount(storedCount+addedCount))
