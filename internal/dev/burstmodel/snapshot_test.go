@@ -142,3 +142,22 @@ func TestUnreadableLayerCostsOnlyTime(t *testing.T) {
 		})
 	}
 }
+
+func TestPushOnAnUnknownHeadSearchesNoHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newAgedCluster(t, layers.RefreshInterval)
+		recorder := storetest.NewRecorder(c.memory, roundTrip)
+		receiver := c.newNode(recorder, false)
+		outdated, err := receiver.Repositories.Open(repositoryName).Log.ReadState(t.Context(), repolog.Fresh)
+		require.NoError(t, err)
+		c.advanceHead(c.newNode(c.memory, false), 3)
+		time.Sleep(time.Minute)
+
+		c.sendPush(receiver, c.createCommit(c.getVersion(0)).GetRequest("refs/heads/new", object.ID{}))
+
+		for _, request := range recorder.GetStats().Requests {
+			assert.NotEqual(t, outdated.Packs[0].Key, request.Key)
+		}
+	})
+}

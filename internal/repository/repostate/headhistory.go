@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -33,6 +34,11 @@ func (s *State) ListFormerHeads() (ids []object.ID) {
 		ids = append(ids, object.NewID(encoded))
 	}
 	return ids
+}
+
+// WasHead reports whether id is the value of the default branch or, very probably, one of ListFormerHeads.
+func (s *State) WasHead(id object.ID) bool {
+	return id == s.GetHeadID() || bytes.Contains(s.HeadHistory.FormerIDs, id.Bytes())
 }
 
 // ListHeadUploads returns, newest first, those of HeadHistory.Uploads that collection cannot

@@ -3,7 +3,9 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -66,6 +68,20 @@ func (b *validationBasis) assumeAbsence() {
 		b.assumesAbsence = true
 		b.cursor.AssumeAbsence()
 	}
+}
+
+// catchUpWith waits for the recent state, whose read is under way, unless the default branch or the pushed ref has had each of
+// parents. Such a parent is probably newer than the state, and only a search of every segment would show its absence.
+func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) error {
+	if err := b.cursor.Advance(ctx, repolog.Loaded); err != nil {
+		return err
+	}
+	state := b.cursor.State
+	isUnknown := func(id object.ID) bool { return id != b.firstUpdate.Old && !state.WasHead(id) }
+	if repository.HasSnapshot(state) && slices.ContainsFunc(parents, isUnknown) {
+		return b.cursor.Advance(ctx, repolog.Recent)
+	}
+	return nil
 }
 
 // runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.

@@ -135,6 +135,9 @@ func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, in
 // The lookup includes the pushed commits' parents, so that the closure check finds their index blocks loaded.
 func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
 	parents := t.graph.listExternalParents()
+	if err := t.basis.catchUpWith(ctx, parents); err != nil {
+		return nil, err
+	}
 	err = t.basis.runCheck(ctx, func() error {
 		if err := t.evaluateOnBasis(); err != nil {
 			return err
