@@ -18,7 +18,9 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -26,6 +28,9 @@ import (
 )
 
 const importProgressInterval = time.Second
+
+// importCacheSize holds the lookup tables of 20 million objects. An import reads little else twice.
+const importCacheSize = 192 << 20
 
 const missingLFSWarningFormat = "warning: %s lacks %d of the Git LFS objects of this import, such as %s\n" +
 	"warning: checkouts fail until you " + ingest.UploadLFSObjectsAdvice + " in the source\n"
@@ -84,6 +89,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	}
 	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
+		Objects:     odb.CacheOptions{MemoryBytes: importCacheSize},
 		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits, MaxCommandCount: math.MaxInt32}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
 		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
 	}, nil)
@@ -91,6 +97,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer bucket.Close()
+	go heaptuner.Run(ctx, func() int64 { return bucket.Objects.GetStats().MemoryBytes })
 	result, err := c.importSource(ctx, bucket, progress)
 	if err != nil {
 		return withRejectionExitCode(err)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -24,10 +26,10 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 			}
 		}
 		if err == nil {
-			isRewritten, err = true, c.checkInheritedPacks(ctx, c.getState())
+			isRewritten, err = true, c.checkUnmergedPacks(ctx, c.getState())
 		}
 		if isRewritten && errors.Is(err, odb.ErrNotFound) {
-			c.options.Logger.WarnContext(ctx, "an inherited pack is damaged, and the other packs lack an object that a ref needs", "repository", c.repository.Name, "error", readErrors)
+			c.options.Logger.WarnContext(ctx, "a pack is damaged, and the other packs lack an object that a ref needs", "repository", c.repository.Name, "error", readErrors)
 			return nil
 		}
 		if readErrors != nil && errors.Is(err, odb.ErrNotFound) {
@@ -42,20 +44,49 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 	}
 }
 
-// checkInheritedPacks reads the content of the inherited packs, which no merge does. That is costly, so it needs
+// checkUnmergedPacks reads the content of the inherited packs and of redundant segments, which no merge does.
+// That is costly, so it needs
 // an exhaustive run without retention, and a second pack that may replace a damaged one.
-func (c *collection) checkInheritedPacks(ctx context.Context, state *repostate.State) error {
+func (c *collection) checkUnmergedPacks(ctx context.Context, state *repostate.State) error {
 	state, _ = c.omitUnreadablePacks(state)
-	inherited, _ := splitPacks(state.Packs, state.IsInherited)
+	checked, own := splitPacks(state.Packs, state.IsInherited)
 	if !c.policy.Exhaustive || c.policy.Retention > 0 || len(state.Packs) < 2 {
 		return nil
 	}
-	for _, pack := range inherited {
+	if !measureJob(own).isWithin(c.getMaxJobSize()) {
+		redundant, err := mapConcurrently(ctx, indexReadConcurrency, own, func(ctx context.Context, pack *repostate.Pack) ([]*repostate.Pack, error) {
+			if isRedundant, err := c.mayBeRedundant(ctx, state, pack); !isRedundant {
+				return nil, err
+			}
+			return []*repostate.Pack{pack}, nil
+		})
+		if checked = append(checked, slices.Concat(redundant...)...); err != nil {
+			return ignoreSuperseded(classifyReadError(ctx, c.repository, state, state.Packs, err))
+		}
+	}
+	for _, pack := range checked {
 		if err := checkPackContent(ctx, c.repository.OpenObjects(state), pack); err != nil {
-			return ignoreSuperseded(classifyReadError(ctx, c.repository, state, inherited, err))
+			return ignoreSuperseded(classifyReadError(ctx, c.repository, state, checked, err))
 		}
 	}
 	return nil
+}
+
+// mayBeRedundant reports whether the other packs of state hold a sample of the objects of pack. Otherwise they could not replace it.
+func (c *collection) mayBeRedundant(ctx context.Context, state *repostate.State, pack *repostate.Pack) (bool, error) {
+	const sampleCount = 4
+	alone, others := *state, *state
+	alone.Packs, others.Packs = splitPacks(state.Packs, newPackMatcher([]*repostate.Pack{pack}))
+	positions := roaring.New()
+	for position := uint32(0); position < pack.ObjectCount; position += pack.ObjectCount/sampleCount + 1 {
+		positions.Add(position)
+	}
+	ids, err := c.repository.OpenObjects(&alone).GetReader().ListIDs(ctx, positions)
+	if err != nil {
+		return false, err
+	}
+	infos, err := c.repository.OpenObjects(&others).Lookup(ctx, ids)
+	return err == nil && !slices.ContainsFunc(infos, odb.Info.IsAbsent), err
 }
 
 // checkStoredPack reads pack from the store, because the shared cache may hold an intact copy of a damaged pack.

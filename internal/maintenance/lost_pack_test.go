@@ -172,3 +172,27 @@ func TestPruningKeepsAnObjectWhoseNewerCopyIsDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedPushReplacesADamagedFullSegment(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		collect := func() {
+			_, err := newSmallMaintainer(t, c.startInstance()).Collect(t.Context(), project, purgePolicy, maintenance.Observer{})
+			require.NoError(t, err)
+		}
+		content := make([]byte, 5<<20) // No read of the index loads the whole pack.
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		tip := maintenancetest.NewCommit(string(content))
+		c.Push(project, "topic", noCommit, tip)
+		collect()
+		key := c.Sync(project).Packs[0].Key
+		data, err := c.store.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, c.store.Put(t.Context(), key, objstore.NewBody(slices.Concat(data[:3<<20], []byte{^data[3<<20]}, data[3<<20+1:]))))
+		c.Push(project, "topic-copy", noCommit, tip)
+		c.Push(project, "main-copy", noCommit, baseCommit)
+
+		collect()
+
+		c.requireIntact(project)
+	})
+}

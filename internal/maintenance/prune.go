@@ -120,7 +120,7 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 		return err
 	}
 	condemn := &repostate.Condemn{Inputs: listKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
-	result, err := c.submitObjects(ctx, addPacksToView(state, staged...), lastSegment, repostate.Operation{Condemn: condemn})
+	result, err := c.submitObjects(ctx, addPacksToView(state, staged...), lastSegment, repostate.Operation{Condemn: condemn}, c.listSources(plan)...)
 	if err != nil {
 		return err
 	}

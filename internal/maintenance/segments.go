@@ -62,6 +62,14 @@ func (c *collection) stageSegments(ctx context.Context, state *repostate.State, 
 	return staged, ids, nil
 }
 
+// listSources returns the inputs of plan, oldest first, if they fit one segment and most of their objects stay.
+func (c *collection) listSources(plan prunePlan) []*repostate.Pack {
+	if size := measureJob(plan.inputs); !size.isWithin(c.getMaxJobSize()) || 2*plan.keptObjects.Len() < size.objectCount || len(plan.unreadablePacks) > 0 {
+		return nil
+	}
+	return slices.SortedStableFunc(slices.Values(plan.inputs), compareAges)
+}
+
 // addPacksToView returns a copy of state that also lists packs, whose objects state already has.
 // A segment takes the generation numbers of its parents from the segments before it.
 func addPacksToView(state *repostate.State, packs ...*repostate.Pack) *repostate.State {

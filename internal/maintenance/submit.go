@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -85,7 +86,8 @@ func (c *collection) submitFinal(ctx context.Context, repo *repository.Repositor
 }
 
 // submitObjects commits operation, validated on state, with a pack of the objects with the given IDs.
-func (c *collection) submitObjects(ctx context.Context, state *repostate.State, ids []object.ID, operation repostate.Operation) (repolog.Result, error) {
+// sources, unless empty, holds all of them. The pack then keeps the deltas and change lists of sources, if those are intact.
+func (c *collection) submitObjects(ctx context.Context, state *repostate.State, ids []object.ID, operation repostate.Operation, sources ...*repostate.Pack) (repolog.Result, error) {
 	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
 		return submitUpload(ctx, c.repository, operation, nil)
 	}
@@ -94,10 +96,16 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
 			len(ids), c.options.MemoryLimit, queue.maxObjectCount)
 	}
-	output, err := queue.buildPack(ctx, jobSize{len(ids), sumSizes(state.Packs)}, func() (_ *repack.Result, err error) {
+	output, err := queue.buildPack(ctx, jobSize{max(len(ids), sumObjectCounts(sources)), min(sumSizes(state.Packs), maxSegmentSize)}, func() (_ *repack.Result, err error) {
 		options := c.getRepackOptions(state, queue)
 		if options.Tips, err = listTips(ctx, c.repository, state); err != nil {
 			return nil, err
+		}
+		if subset := options; len(sources) > 0 {
+			subset.KeptIDs = ids
+			if output, err := repack.OptimizePacks(ctx, c.repository.OpenObjects(state), sources, subset); !odb.NeedsOtherPack(err) {
+				return output, err
+			}
 		}
 		return repack.OptimizeObjects(ctx, c.repository.OpenObjects(state), ids, options)
 	})

@@ -43,6 +43,8 @@ type Options struct {
 	// Tips are the values of the refs, the default branch first. An optimizing
 	// repack puts them and that branch's snapshot first, and chooses bitmaps by them.
 	Tips []object.ID
+	// KeptIDs, unless nil, limits the output to those objects of the input packs.
+	KeptIDs []object.ID
 }
 
 // Result is a stored pack that is ready for upload. The caller must close it.
@@ -102,9 +104,7 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 	if err != nil {
 		return nil, err
 	}
-	if graph.IsMerge {
-		graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs)
-	} else {
+	if graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs); err == nil && !graph.IsMerge {
 		graph.KnownDeltas, err = readLargeDeltas(ctx, objects, packs, inputs)
 	}
 	if err != nil {
@@ -115,6 +115,9 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 
 func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *trailer.GraphInput) (*Result, error) {
 	c, err := newCatalog(staging, inputs, options)
+	if err == nil && options.KeptIDs != nil {
+		err = c.keepOnly(ctx, options.KeptIDs)
+	}
 	if err != nil {
 		return nil, err
 	}

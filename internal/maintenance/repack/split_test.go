@@ -105,3 +105,22 @@ func TestLargeSegmentsWithDuplicatesCountEachObjectOnce(t *testing.T) {
 		f.RequireMembers(f.ListReachable([]object.ID{id}), f.SelectHistory(objects, []object.ID{id}, nil))
 	}
 }
+
+func TestSubsetOfRandomPacksHoldsExactlyItsObjects(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(odbtest.ScaleCount(20, 4)) {
+		f := odbtest.NewFixture(t, object.SHA1, seed, 0)
+		f.AddRandomPacks()
+		tips := []object.ID{odbtest.PickRandom(f.Random, f.Commits)}
+		expected := f.ListReachable(tips)
+
+		result, err := repack.OptimizePacks(t.Context(), f.OpenColdSnapshot(), f.State.Packs, repack.Options{Tips: tips, KeptIDs: expected})
+
+		require.NoError(t, err, "seed %d", seed)
+		require.Len(t, expected, int(result.Pack.ObjectCount), "seed %d", seed)
+		f.StorePack(result.Pack, result.NewReader())
+		require.NoError(t, result.Close())
+		f.SetPacks(result.Pack)
+		f.RequirePack(expected, f.WritePack(f.SelectHistory(f.OpenColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}))
+	}
+}
