@@ -10,7 +10,7 @@ Agents and reviewers downloaded archives or cloned to search, to blame, or to se
   for literals that every match must contain, and runs the expression only on those lines.
 - **Myers' algorithm and the indent heuristic** for blame and line counts. Merges use the histogram algorithm, but `git blame` and `git diff --numstat` do not, and the choice changes their answers.
 - **Blame skips commits through the changed-path indexes,** which is most of its lead on small files.
-- **Renames are detected once for all pages.** At first each page repeated the detection: 6.1 s for five pages.
+- **Renames are detected once for all pages.** At first each page repeated the detection: 6.1 s for five pages, against 2.8 s. Counting equal lines instead of sorting them, and not copying them, gave 2.2 s.
 - **`exclude` cannot be combined with `path`.** Git then simplifies merges by rules that depend on which parents are excluded, and an approximation would be a wrong answer.
 - **Patches with binary files are refused,** because the parser inflates them before any limit applies.
 
@@ -22,8 +22,8 @@ CPU seconds on golang/go, on a warm instance and a loaded machine, one run each.
 |---|---:|---:|
 | Search, five patterns with literals | 0.58-0.68 | 1.57-1.81 |
 | Search for `[0-9]{17}[a-f]` | 3.36 | 4.47 |
-| Blame of `src/runtime/proc.go` | 1.65 | 1.78 |
-| Blame of 12 random files, together | 0.13 | 5.69 |
-| Renames and line counts over 100 commits | 0.38 | 0.31 |
-| The same over 3,000 commits, 4,967 files | 2.81 | 1.37 |
+| Blame of `src/runtime/proc.go` | 1.16 | 1.93 |
+| Blame of 12 random files, together | 0.14 | 5.86 |
+| Renames and line counts over 100 commits | 0.25 | 0.29 |
+| The same over 3,000 commits, 4,967 files | 2.17 | 1.59 |
 | 3,000 commits with `exclude`, with their messages; git printed only IDs | 0.10 | 0.02 |

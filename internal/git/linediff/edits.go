@@ -7,6 +7,11 @@ type Edit struct{ OldStart, OldCount, NewStart, NewCount int }
 
 // ListEdits returns the difference that "git diff" finds by default: by Myers' algorithm, with the indent heuristic.
 func ListEdits(before, after []byte) []Edit {
+	if bytes.Equal(before, after) {
+		return nil
+	} else if len(before) == 0 || len(after) == 0 {
+		return []Edit{{OldCount: CountLines(before), NewCount: CountLines(after)}}
+	}
 	c, _ := newComparison(before, after)
 	c.resetSteps()
 	c.markByMyers(c.before, c.after, hunk{span{0, c.before.getLineCount()}, span{0, c.after.getLineCount()}})
@@ -31,4 +36,9 @@ func TrimCommonTail(before, after []byte) (_, _ []byte) {
 		return before[:oldEnd+restLength], after[:newEnd+restLength]
 	}
 	return before, after
+}
+
+// CountLines also counts a last line that has no newline.
+func CountLines(content []byte) int {
+	return bytes.Count(bytes.TrimSuffix(content, []byte("\n")), []byte("\n")) + min(len(content), 1)
 }

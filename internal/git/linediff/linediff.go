@@ -5,6 +5,7 @@ package linediff
 
 import (
 	"bytes"
+	"unsafe"
 )
 
 const (
@@ -65,7 +66,7 @@ func splitText(content []byte, symbolByLine map[string]rune) *text {
 		symbol, isKnown := symbolByLine[string(line)]
 		if !isKnown {
 			symbol = rune(len(symbolByLine))
-			symbolByLine[string(line)] = symbol
+			symbolByLine[unsafe.String(&line[0], len(line))] = symbol // content does not change during the comparison.
 		}
 		t.offsets = append(t.offsets, t.offsets[len(t.symbols)]+int32(len(line)))
 		t.symbols = append(t.symbols, symbol)
@@ -93,10 +94,12 @@ type comparison struct {
 	// isApproximate means that the steps were used up: hunks is correct, but git may choose other hunks.
 	isApproximate  bool
 	remainingSteps int
+	// symbolCounts is all zeros outside selectLines.
+	symbolCounts []int32
 }
 
 func newComparison(before, after []byte) (_ *comparison, symbolCount int) {
-	symbolByLine := map[string]rune{}
+	symbolByLine := make(map[string]rune, min(bytes.Count(before, []byte{'\n'}), len(before)/16))
 	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
 	return c, len(symbolByLine)
 }

@@ -2,7 +2,6 @@ package linediff
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/aymanbagabas/go-udiff/lcs"
 )
@@ -50,8 +49,8 @@ func (c *comparison) markByMyers(before, after *text, region hunk) {
 	c.remainingSteps -= region.before.getLength() + region.after.getLength()
 	trimmed := trimCommonLines(before.symbols, after.symbols, region)
 	search := newMyersSearch(
-		selectLines(before, region.before, trimmed.before, after.getSymbols(region.after)),
-		selectLines(after, region.after, trimmed.after, before.getSymbols(region.before)),
+		c.selectLines(before, region.before, trimmed.before, after.getSymbols(region.after)),
+		c.selectLines(after, region.after, trimmed.after, before.getSymbols(region.before)),
 		&c.remainingSteps)
 	if search.markChanges(); c.remainingSteps < 0 {
 		c.markByMyers(before, after, region)
@@ -82,17 +81,24 @@ func trimCommonLines(before, after []rune, region hunk) hunk {
 func estimateSquareRoot(value int) int { return 1 << ((bits.Len(uint(value)) + 1) / 2) }
 
 // selectLines returns the lines of trimmed, a part of region, that are worth matching, and marks its other lines.
-func selectLines(t *text, region, trimmed span, otherSymbols []rune) lineSubset {
-	sorted := slices.Sorted(slices.Values(otherSymbols))
+func (c *comparison) selectLines(t *text, region, trimmed span, otherSymbols []rune) lineSubset {
+	if c.symbolCounts == nil {
+		c.symbolCounts = make([]int32, c.before.getLineCount()+c.after.getLineCount())
+	}
+	for _, symbol := range otherSymbols {
+		c.symbolCounts[symbol]++
+	}
 	threshold := min(estimateSquareRoot(region.getLength()), maxFrequentLineThreshold)
 	classes := make([]lineClass, trimmed.getLength())
 	for offset, symbol := range t.getSymbols(trimmed) {
-		if first, isFound := slices.BinarySearch(sorted, symbol); isFound {
+		if count := int(c.symbolCounts[symbol]); count >= threshold {
+			classes[offset] = frequentLine
+		} else if count > 0 {
 			classes[offset] = rareLine
-			if last := first + threshold - 1; last < len(sorted) && sorted[last] == symbol {
-				classes[offset] = frequentLine
-			}
 		}
+	}
+	for _, symbol := range otherSymbols {
+		c.symbolCounts[symbol] = 0
 	}
 	subset := lineSubset{text: t}
 	for offset, class := range classes {

@@ -47,7 +47,7 @@ func (r *Reader) BlameFile(ctx context.Context, commit object.ID, file Entry, st
 	if !isText {
 		return nil, cmp.Or(err, fmt.Errorf("%w: path %.200q is binary, or exceeds 16 MiB or 500,000 lines", ErrWrongType, file.Path))
 	}
-	if end = min(end, countLines(content)); len(content) > 0 && start < end {
+	if end = min(end, linediff.CountLines(content)); start < end {
 		err = b.addSuspect(ctx, commit, file, []BlameRange{{Index: start, OriginalIndex: start, LineCount: end - start}})
 	}
 	for err == nil && len(b.suspects) > 0 {

@@ -1,7 +1,6 @@
 package browse
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -120,8 +119,4 @@ func (r *Reader) readText(ctx context.Context, id object.ID) (content []byte, is
 		content = nil
 	}
 	return content, isText, err
-}
-
-func countLines(content []byte) int {
-	return bytes.Count(bytes.TrimSuffix(content, []byte("\n")), []byte("\n")) + 1
 }
