@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -30,6 +32,9 @@ const (
 	// defaultMaxInlineRefCount refs are about 650 KB. More are detached from their checkpoint,
 	// and cost a reader a round trip but only the blocks that it needs. See journal/many-refs.md.
 	defaultMaxInlineRefCount = 16384
+	// A sole writer stores no tail. So after minIdleLatestSlotCount slots it renews the latest checkpoint, once it is idle for idleLatestDelay.
+	minIdleLatestSlotCount = 2 * checkpointInterval
+	idleLatestDelay        = 2 * time.Second
 )
 
 // checkpointReason selects what writeCheckpoint stores and keeps.
@@ -49,12 +54,18 @@ type checkpointer struct {
 	reader *Reader
 	// isWriting is true while a background checkpoint is in progress.
 	isWriting atomic.Bool
+	// wonSlotCount counts the slots that this Log has won since it last stored the latest checkpoint.
+	wonSlotCount atomic.Int64
 	// tablePermit admits one writer of a large state at a time, so that the next finds its checkpoint.
 	tablePermit *semaphore.Weighted
 }
 
 // handleSlotWon starts the checkpoints that the writer of the slot of state is responsible for.
 func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
+	if c.wonSlotCount.Add(1) >= minIdleLatestSlotCount && !state.Combining && !c.needsDetachedRefs(state) {
+		slot := state.Slot // The task does not retain state.
+		c.reader.client.startTask(func(ctx context.Context) { c.writeLatestWhenIdle(ctx, slot) })
+	}
 	isOutdated := outdatesLatest(previous, state)
 	if isOutdated && c.needsDetachedRefs(state) {
 		c.reader.client.startTask(func(ctx context.Context) {
@@ -76,6 +87,22 @@ func isCheckpointDue(state *repostate.State) bool {
 		return state.Slot%busyCheckpointInterval == 0
 	}
 	return state.Slot%checkpointInterval == 0
+}
+
+// writeLatestWhenIdle stores the latest checkpoint if slot is still the head after idleLatestDelay, and has no tail.
+func (c *checkpointer) writeLatestWhenIdle(ctx context.Context, slot uint64) {
+	ctxtime.Sleep(ctx, idleLatestDelay)
+	if current, _ := c.reader.watchPosition(); ctx.Err() != nil || current.head != slot || current.expectsTail() {
+		return
+	}
+	if state, err := c.reader.ReadState(ctx, Fresh); err == nil && state.Slot == slot {
+		c.logCheckpointError(ctx, state, c.writeLatest(ctx, state))
+	}
+}
+
+func (c *checkpointer) putLatest(ctx context.Context, data []byte) error {
+	c.wonSlotCount.Store(0)
+	return c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), data)
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless one is in progress.
@@ -174,7 +201,7 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 	if err := c.putDerivedObject(ctx, name.GetKey(c.reader.name), data); err != nil || name.BaseSlot != 0 {
 		return name, err
 	}
-	return name, c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), data)
+	return name, c.putLatest(ctx, data)
 }
 
 // buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
@@ -197,7 +224,7 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) error {
 	checkpoint, err := c.buildCheckpoint(ctx, state, 0)
 	if err == nil {
-		err = c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), checkpoint.Encode())
+		err = c.putLatest(ctx, checkpoint.Encode())
 	}
 	if err != nil {
 		return fmt.Errorf("write latest checkpoint of %s: %w", c.reader.name, err)

@@ -255,3 +255,21 @@ func TestAssumedCreationNeverReplacesALostFirstSlot(t *testing.T) {
 		assert.NotContains(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), firstKey)
 	})
 }
+
+func TestSoleWriterRenewsTheLatestCheckpointWhenItIsIdle(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 300) // The checkpoints after slot 248 are deltas.
+		countColdRoundTrips := func() int {
+			log, recorder := openRecordedLog(t, memory)
+			syncLog(t, log)
+			return recorder.GetStats().RoundTrips
+		}
+		assert.Equal(t, 2, countColdRoundTrips())
+		time.Sleep(idleLatestDelay)
+		assert.Equal(t, 1, countColdRoundTrips())
+		createBranches(t, writer, 301, 303)
+		time.Sleep(2 * idleLatestDelay)
+		assert.Equal(t, 2, countColdRoundTrips(), "a few slots do not pay for the write")
+	})
+}
