@@ -74,7 +74,6 @@ another, and were not used.
   lowered the advertisement's mean p99 from 2.58 to 2.38 R, and the push's from 6.63 to 6.54 R, which is within the noise (12 runs each). It costs each cold push a GET, and was dropped.
   [burst-onset.md](burst-onset.md) found a larger cause, and took it up again.
 - A push to a quiet repository pays one GET for the absent tail, and on a cold instance two for the tip hint: $0.40 and $0.80 per million.
-- A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
 - On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each
   clone and 3,900 the one copy of the pack per instance. Replacing more probes by listings would lower the count and raise the bill.
 
@@ -87,3 +86,54 @@ another, and meanwhile the next slot often appears. `TestFullSizeLoads/ten_times
 |---|---|---|---|---|
 | joins a read in flight | 2.7-3.0 R | 7.0-7.1 R | 9.2 R | 18,600-19,200 |
 | **sends its own read** | 1.4 R | 6.1-6.3 R | 6.9-7.1 R | 18,300-19,000 |
+
+## A tail at every rate
+
+Below 20 decisions a second there was no tail, so 10 pushes a second were slower than 150. Both requests of a push listed the log, and then read a checkpoint and up to
+8 slots. The checkpoint also skipped the recent uploads, so validation searched the merged packs.
+
+| Option | Result |
+|---|---|
+| A tail with every slot | Rejected on paper: $5 more per million pushes, also where one instance writes or pushes are rare. |
+| One object with the checkpoint and the tail | Not built. It saves a cold reader one GET, but each slot would rewrite up to 650 KB. |
+| **A tail while pushes reach several instances** | Chosen. The slots show that by their writer IDs, so readers know whether to expect one. |
+
+The latest checkpoint is renewed every 24 slots, so the tail always continues it, and a reader of any age needs the same three requests. One listed ETag and the hash chain
+prove the tail. They also prove the reader's own last slot, which saves its check for a rollback. A losing proposal at the tail's end costs two rounds instead of three.
+
+`internal/dev/commitload`, in virtual time, without validation. "After" does not include the saved rollback check.
+
+| Pushes a second | Push p50 / p99 before, in R | After | GETs per push | Dollars per million |
+|---:|---|---|---|---|
+| 0.2 | 7.4 / 9.8 | 5.0 / 7.2 | 18.4 to 12.4 | 30.2 to 32.7 |
+| 2 | 8.2 / 12.0 | 5.5 / 9.0 | 27.8 to 18.1 | 42.0 to 44.3 |
+| 10 | 8.4 / 11.7 | 6.6 / 8.9 | 31.0 to 20.1 | 39.0 to 37.5 |
+| 40 | 5.8 / 7.6 | 5.9 / 7.9 | 20.0 to 20.2 | 31.9 to 31.9 |
+| The burst among clones | 5.3 / 7.5 | 5.2 / 7.5 | 27.4 to 26.9 | 32.9 to 32.8 |
+
+`packlog-bench steady --duration 20s` on 32 idle cores, three runs each: p99 from 630-685 to 498-506 ms, and from 41-43 to 31-32 requests per push. The two syncs
+are then 4.5 of those requests. Traces show about 18 more reads of slots between the upload and the verdict, most of them a follower's probes.
+
+## Creations
+
+A first push took six rounds, because on both instances a probe of slot 1 followed the empty listing. That probe now goes beside the listing, and not at all on a store that loses no writes.
+A small self-contained push that creates `main` or `master` is also uploaded during its first sync, with base 0, which leaves three rounds. A wrong guess costs a second upload.
+An outage after that upload leaves the outcome unknown where it was a plain failure, so the instance guesses only while its store requests succeed.
+
+## Event streams and ref listings
+
+Each stream synced on a timer and read its slots from the store again. Now one poller per repository and instance serves all streams from the cached slots. A quiet log costs it
+one GET per poll and a listing every 10 s: 1 request a second after a minute, against 2.6.
+
+`packlog-bench watchers --throttle --duration 8s` on 32 idle cores, three runs each, in ms:
+
+| | Before | After |
+|---|---|---|
+| 3,000 streams: push p99 | 791-2,280 | 474-583 |
+| Event lag p99 | 5,734-8,939 | 537-612 |
+| GETs | 85,000-102,000 | 19,000-23,000 |
+| 2,000 listings a second, with the tail instead of probes after throttling: push p99 | 958-2,050 | 507-633 |
+| Listing p99 | 2,702-3,173 | 406-444 |
+
+That first rule for listings sent 30,000 LISTs in 8 s, and tripled the bill. So the readers of a throttled log also share one sync per 4 R. Doing so without throttling
+would delay every clone of a busy repository on a warm instance.
