@@ -20,6 +20,8 @@ type Profile struct {
 	MayFailCorruptReads bool
 	// LocksKeys: each Create, also a losing one, delays all other requests for its key.
 	LocksKeys bool
+	// SerializesListings: concurrent listings delay each other.
+	SerializesListings bool
 	// MinKeyWriteInterval, unless 0, is the interval below which the store throttles the writes of one key.
 	MinKeyWriteInterval time.Duration
 }
@@ -30,9 +32,9 @@ var (
 	AWSProfile = Profile{Name: "aws"}
 	// GenericProfile applies to every store that is not recognized.
 	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayFailCorruptReads: true}
-	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
-	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true}
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
 	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
 	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayFailCorruptReads: true, MayOverwrite: true}
 )

@@ -96,7 +96,7 @@ func NewDefaultTuning() *Tuning {
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
-		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 3,
+		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 1.5,
 		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7, MinCombinerIdleTimeout: 100 * time.Millisecond,

@@ -32,7 +32,7 @@ type driver struct {
 
 // runPolicy runs a new policy until it stops or one of its actions fails.
 func (d *driver) runPolicy(ctx context.Context) error {
-	d.policy, d.failure = d.client.newPolicy(), nil
+	d.policy, d.failure = d.client.newPolicy(d.store.GetProfile()), nil
 	for ctx.Err() == nil {
 		d.events.runPending()
 		if d.failure != nil {

@@ -1,6 +1,9 @@
 package logwriter
 
-import "github.com/veltrane/packlog/internal/repository/commitpolicy"
+import (
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+)
 
 // Strategy is how an instance gets its operations into slots under contention.
 // Instances with different strategies may share a repository.
@@ -36,13 +39,20 @@ func (s Strategy) getInitialWindow(hasPack bool) uint64 {
 	}
 }
 
-func (c *Client) newPolicy() commitpolicy.Policy {
+// maxSerializedListingCount replaces Tuning.MaxConcurrentListings where more listings would only delay each other. See journal/minio-bursts.md.
+const maxSerializedListingCount = 2
+
+func (c *Client) newPolicy(profile objstore.Profile) commitpolicy.Policy {
 	switch c.options.Strategy {
 	case Group:
 		return commitpolicy.NewGroup(c.options.Tuning)
 	case Backoff:
 		return commitpolicy.NewBackoff(c.options.Tuning, c.drawDuration)
 	default:
-		return commitpolicy.NewCooperative(c.options.Tuning)
+		tuning := *c.options.Tuning
+		if profile.SerializesListings {
+			tuning.MaxConcurrentListings = maxSerializedListingCount
+		}
+		return commitpolicy.NewCooperative(&tuning)
 	}
 }

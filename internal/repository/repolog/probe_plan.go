@@ -103,6 +103,8 @@ func (p *syncPlanner) prefersTail(current position, age roundTrips) bool {
 		return false
 	case p.isBusy(current) && p.reader.wasThrottledWithin(unhedgedPeriod):
 		return true
+	case p.reader.store.GetProfile().MayOmitKeys: // Probes would follow the listing.
+		return false
 	case p.isBusy(current) && current.state.Combining && current.decisionCount >= minTailDecisionCount:
 		return age > minBurstTailAge
 	default:
