@@ -18,7 +18,7 @@ type Profile struct {
 	MayOmitKeys bool
 	// MayFailCorruptReads: Get of a corrupt object fails like a request during an outage.
 	MayFailCorruptReads bool
-	// LocksKeys: each Create, also a losing one, delays all other requests for its key.
+	// LocksKeys: each Create, also a losing one, delays all other requests for its key, and waits until no read of it is in progress.
 	LocksKeys bool
 	// SerializesListings: concurrent listings delay each other.
 	SerializesListings bool

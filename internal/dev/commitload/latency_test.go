@@ -79,15 +79,16 @@ func TestSlowListingsAndManifestReads(t *testing.T) {
 }
 
 func TestBurstOnEachProfile(t *testing.T) {
-	newMinIOModel := func(listingDelay time.Duration) storeModel {
+	newMinIOModel := func(readLockTime, listingDelay time.Duration) storeModel {
 		return storeModel{
-			profile: objstore.MinIOProfile, slotLockTime: 12 * time.Millisecond,
+			profile: objstore.MinIOProfile, slotLockTime: 12 * time.Millisecond, slotReadLockTime: readLockTime,
 			listingServiceTime: 5 * time.Millisecond, keyServiceTime: 45 * time.Microsecond, listingDelay: listingDelay,
 		}
 	}
 	checkCases(t, []testCase{
 		{"aws", short, newBurst(storeModel{profile: objstore.AWSProfile}), limits{commitP99: 4.5, reads: 27, seedCount: 4}},
-		{"minio", short, newBurst(newMinIOModel(0)), limits{commitP99: 12, writes: 1.5, seedCount: 4}},
-		{"minio with slow listings", long, newBurst(newMinIOModel(150 * time.Millisecond)), limits{commitP99: 26, writes: 1.5, seedCount: 8}},
+		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 14, writes: 1.5, seedCount: 4}},
+		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 20, writes: 1.5, seedCount: 8}},
+		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 26, writes: 1.5, seedCount: 8}},
 	})
 }

@@ -68,6 +68,8 @@ type storeModel struct {
 	listingDelay, uploadReadDelay time.Duration
 	// slotLockTime is the time for which a write of a slot, won or lost, keeps all other requests for that key waiting, as on MinIO.
 	slotLockTime time.Duration
+	// slotReadLockTime is the time for which a read, also of an absent slot, holds that lock in shared mode. A write polls for it, as on MinIO.
+	slotReadLockTime time.Duration
 	// profile defaults to objstore.GenericProfile.
 	profile objstore.Profile
 	// outage is when every request fails.
@@ -91,6 +93,8 @@ type simulatedStore struct {
 	counts      requestCounts
 	// queueEndAt holds when each queue is empty: listingQueue, that of each instance by its index, and that of each slot by its key.
 	queueEndAt map[any]time.Time
+	// readLockEndAt holds when the last reader of each slot releases its lock.
+	readLockEndAt map[string]time.Time
 	// quotaPaidAt holds, for the reads and the writes of each prefix, when the quota will have paid for the admitted requests.
 	quotaPaidAt map[string]time.Time
 	// slowdowns holds the factor on the latency of the instances that have one.
@@ -107,7 +111,7 @@ func newSimulatedStore(model storeModel, seed uint64) *simulatedStore {
 		model.latency = newUniformLatency(55, 55, 55)
 	}
 	return &simulatedStore{
-		storeModel: model, memory: objstore.NewMemory(), seed: seed,
+		storeModel: model, memory: objstore.NewMemory(), seed: seed, readLockEndAt: map[string]time.Time{},
 		queueEndAt: map[any]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{}, starvedIndexes: map[int]bool{},
 	}
 }
@@ -207,9 +211,11 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 
 func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 	if _, isSlot := keys.ParseSlotKey(request.Key); isSlot && request.Kind == objstore.KindCreate {
+		s.waitForReaders(ctx, instanceIndex, request.Key)
 		s.occupyQueue(ctx, request.Key, s.slotLockTime)
 	} else if isSlot {
 		s.occupyQueue(ctx, request.Key, min(s.slotLockTime, time.Microsecond))
+		s.update(func() { s.readLockEndAt[request.Key] = time.Now().Add(s.slotReadLockTime) })
 	}
 	if isUploadRequest(request, objstore.KindGet) {
 		s.update(func() { s.counts.uploadReads++ })
@@ -254,4 +260,16 @@ func (s *simulatedStore) occupyQueue(ctx context.Context, queue any, serviceTime
 		s.queueEndAt[queue] = endAt
 	})
 	ctxtime.SleepUntil(ctx, endAt)
+}
+
+// waitForReaders returns at the first poll at which no read of key holds its lock.
+func (s *simulatedStore) waitForReaders(ctx context.Context, instanceIndex int, key string) {
+	const maxPollInterval = 50 * time.Millisecond
+	for ctx.Err() == nil {
+		var isLocked bool
+		if s.update(func() { isLocked = time.Now().Before(s.readLockEndAt[key]) }); !isLocked {
+			return
+		}
+		ctxtime.Sleep(ctx, time.Duration(s.newRandom(fmt.Sprint("lock", instanceIndex, key)).Int64N(int64(maxPollInterval))))
+	}
 }

@@ -9,6 +9,8 @@ type Observation struct {
 	Log     Log
 	Backlog Backlog
 	Queue   Queue
+	// ProbesDelayWrites is true on a store where a write waits until no read of its key is in progress.
+	ProbesDelayWrites bool
 	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.
 	// It is 0 on a store where the losers of a race delay nobody.
 	Jitter float64

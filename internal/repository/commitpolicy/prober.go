@@ -80,6 +80,10 @@ func (s *step) getProbeInterval() time.Duration {
 	} else if s.inFlight.countKind(Write) > 0 { // Most direct writes win.
 		interval = s.Latency.ToDuration(s.tuning.MaxProbeInterval)
 	}
+	if s.ProbesDelayWrites {
+		silence := s.Now.Sub(getLater(s.Log.WrittenAt, s.Backlog.Since))
+		interval = min(max(silence/2, s.Latency.ToDuration(s.tuning.MinLockingProbeInterval)), s.Latency.ToDuration(s.tuning.MaxLockingProbeInterval))
+	}
 	return max(interval, (s.tuning.MinProbeInterval / s.tuning.getMaxPickupTime()).multiply(s.Log.Mark.TimeoutExtension))
 }
 

@@ -25,6 +25,9 @@ type Tuning struct {
 
 	// A follower probes as often as the combiner lists, within these bounds.
 	MinProbeInterval, MaxProbeInterval RoundTrips
+	// With Observation.ProbesDelayWrites, the interval is half the time without a slot, within these bounds. Otherwise a
+	// late slot would add followers, whose probes would delay it further. See journal/minio-bursts.md.
+	MinLockingProbeInterval, MaxLockingProbeInterval RoundTrips
 	// From CrowdedBatchSize decisions in a slot or CrowdedBacklogSize own uploads on, nearly all instances
 	// probe at once, which would exceed the store's rate. Each then has one probe of a slot in flight.
 	CrowdedBatchSize, CrowdedBacklogSize int
@@ -95,6 +98,7 @@ func NewDefaultTuning() *Tuning {
 		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3, RankingTimeout: 1.5,
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
+		MinLockingProbeInterval: 1, MaxLockingProbeInterval: 8,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
 		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 1.5,
 		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
