@@ -18,6 +18,8 @@ const (
 	sharingPeriod = time.Minute
 	// After a pause of minOnsetPause, a burst may begin, in which many instances propose the same slot.
 	minOnsetPause roundTrips = 48
+	// From minContestedDecisionCount uploads on, several of their authors probably propose them too.
+	minContestedDecisionCount = 4
 	// deferredTailDelay lets the responses to the clients precede a tail that is stored after its slot.
 	deferredTailDelay = 200 * time.Microsecond
 	// A write that takes tailWriteTimeout ends the writes for tailFailurePause: some stores allow one write of a key per second.
@@ -63,7 +65,8 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	previous, pause := current.state.Stamp, record.Time.ToTime().Sub(current.state.Time.ToTime())
 	isShared := isSharedLog(previous, record) || record.Time.ToTime().Sub(current.sharedAt) < sharingPeriod
 	needsTail := isShared && max(pause, 0) >= r.store.GetProfile().MinKeyWriteInterval
-	isContested := previous.WriterID != record.WriterID && (record.IsTakeover || r.client.toRoundTrips(pause) >= minOnsetPause)
+	isContested := previous.WriterID != record.WriterID && (record.IsTakeover || len(record.Decisions) >= minContestedDecisionCount ||
+		r.store.GetProfile().LocksKeys || r.client.toRoundTrips(pause) >= minOnsetPause)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.proposal, w.proposalFrame, w.isDeferred = record, frame, needsTail && isContested
