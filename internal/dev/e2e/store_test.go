@@ -90,13 +90,16 @@ func TestWritersOfOneKeyDoNotQueueForItsWriteLimit(t *testing.T) {
 		}
 	}
 	var writers errgroup.Group
+	allOpened := make(chan struct{}) // Opening takes time, and a writer that starts later must store its own copy.
 	for range 30 {
 		store, err := s3store.Open(t.Context(), options)
 		require.NoError(t, err)
 		writers.Go(func() error {
+			<-allOpened
 			return objstore.PutShared(t.Context(), store, "key", objstore.NewBody([]byte("content")))
 		})
 	}
+	close(allOpened)
 	require.NoError(t, writers.Wait())
 	require.Less(t, storedCount.Load(), int64(10), "each stored copy blocks the key for a second")
 }
