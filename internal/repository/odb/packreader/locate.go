@@ -63,7 +63,7 @@ func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search pack
 		at, err = search(access, ordinal)
 		return at == packlist.NoLocation && err == nil
 	})
-	if err != nil && errors.Is(err, blockcache.ErrDeferred) {
+	if at == packlist.NoLocation && err != nil && errors.Is(err, blockcache.ErrDeferred) {
 		l.requestLaterCandidates(access, key, lastOrdinal, search)
 	}
 	return at, err

@@ -83,11 +83,12 @@ func (s *batchSearch) findCandidates(ctx context.Context) error {
 			case s.comparesRows:
 				return s.locator.LocateInPack(access, ordinal, &s.ids[index], &s.row)
 			}
-			return s.locator.locateKeyInPack(access, ordinal, key)
+			at, err := s.locator.locateKeyInPack(access, ordinal, key)
+			if s.loadsEntries && at != packlist.NoLocation {
+				err = s.locator.index.requireRowAndEntry(access, at)
+			}
+			return at, err
 		})
-		if err == nil && s.loadsEntries && at != packlist.NoLocation {
-			err = s.locator.index.requireRowAndEntry(access, at)
-		}
 		s.candidates[index] = min(s.candidates[index], at)
 		return err
 	})
