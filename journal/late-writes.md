@@ -28,3 +28,4 @@ refused under pauses of 1 to 5 s. A push also passed six nested retry loops, and
   So is a late `restore-ref` right after the change that it reverses.
 
 **Measured.** One run of 60 s on 6 instances, on a shared machine, with 12 pauses of 1 to 5 s: 8 of 3,453 writes failed because of a pause, 5 pushes and 3 deletions.
+A later run of 120 s with 45 such pauses refused 29 of 8,664 writes. Its 6 refused pushes each also deleted a ref, or moved one to a commit that had been pushed before.

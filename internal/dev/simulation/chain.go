@@ -16,7 +16,8 @@ type chainModel struct {
 	lastWritten map[uint64]repostate.Position
 	// acceptedSlots holds the slots, of any history, that accepted an operation of each actor.
 	acceptedSlots map[string][]uint64
-	hasReset      bool
+	// hasReusedSlot means that some slot has had two contents other than a placeholder.
+	hasReusedSlot, hasReset bool
 }
 
 type storedUpload struct {
@@ -52,6 +53,9 @@ func (m *chainModel) observeRecord(sender string, record *repostate.Record) {
 	for _, decision := range record.Decisions {
 		m.addEvent("%s slot %d (%.4s after %.4s): %s of %s: %s %s", damagedName, record.Slot, record.GetPosition().Hash, record.PredecessorHash,
 			decision.Operation.GetKind(), decision.Operation.Actor, decision.Verdict.Code, decision.Verdict.Message)
+	}
+	if previous, wasWritten := m.lastWritten[record.Slot]; wasWritten && previous != record.GetPosition() && !record.IsPlaceholder {
+		m.hasReusedSlot = true
 	}
 	m.lastWritten[record.Slot] = record.GetPosition()
 	m.hasReset = m.hasReset || record.GetReset() != nil

@@ -36,7 +36,8 @@ var mutations = []struct {
 			if isWon || err != nil {
 				return
 			}
-			if stored, err := w.log.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
+			reader := w.log.(interface{ ReadRecord(context.Context, uint64) (*repostate.Record, error) })
+			if stored, err := reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
 				for _, announced := range w.listStoredLocked() {

@@ -43,10 +43,18 @@ func (m *model) checkPreconditions(log *logModel, decision repostate.Decision) {
 		if !earlier.acceptedAt.After(fixedAt) {
 			return
 		}
-		if earlier.invalidates(operation) {
+		mayObserveAgain := earlier.Push != nil && earlier.acceptedAt.Before(m.storedAt[decision.ID]) && m.hasOnlyNewValues(log, operation)
+		if earlier.invalidates(operation) && !mayObserveAgain {
 			m.reportViolation(checkPrecondition, "%s of %s is accepted after the concurrent %s of %s", operation.GetKind(), operation.Actor, earlier.GetKind(), earlier.Actor)
 		}
 	}
+}
+
+// hasOnlyNewValues reports whether operation is a push of objects that the name never had, and so repeats nothing.
+func (m *model) hasOnlyNewValues(log *logModel, operation *repostate.Operation) bool {
+	return operation.Push != nil && !slices.ContainsFunc(operation.Push.Updates, func(update repostate.RefUpdate) bool {
+		return update.New.IsZero() || slices.ContainsFunc(log.versions, func(v *version) bool { return v.live.contains(m.objects.findObject(update.New)) })
+	})
 }
 
 // invalidates reports whether a changed something on which pending relies.

@@ -153,11 +153,12 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 	}).err
 }
 
-// isUnrepairable reports whether an instance has stored a checkpoint with lostUploadRef, and no repair
-// has ended. That checkpoint hides the gap, and a repair would have to drop a ref that it serves.
+// isUnrepairable reports whether an instance has stored a checkpoint with lostUploadRef, in a log with
+// one history and no reset. That checkpoint hides the gap, and a repair would have to drop a ref that it serves.
 func (p *lossPhase) isUnrepairable() (isUnrepairable bool) {
 	p.runLocked(func() {
-		isUnrepairable = p.lostUploadRef != "" && !p.bucket.chain.hasReset && len(p.bucket.listKeys(keys.GetCheckpointsPrefix(damagedName))) > 0
+		isUnrepairable = p.lostUploadRef != "" && !p.bucket.chain.hasReset && !p.bucket.chain.hasReusedSlot &&
+			len(p.bucket.listKeys(keys.GetCheckpointsPrefix(damagedName))) > 0
 	})
 	return isUnrepairable
 }
