@@ -126,6 +126,9 @@ func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.S
 	return c.isSoleUser(ctx, source)
 }
 
+// A large pack is read whole, to spare a copy of the objects that it shares with the inputs, only if those are 1/minSharedDivisor of its own.
+const minSharedDivisor = 2
+
 // divideObjects keeps each reachable object of an input, unless a newer pack that stays has it and is intact.
 // An older pack is typically too large to check for the few delta bases that it shares with an input.
 func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey, run *collection) (err error) {
@@ -142,7 +145,9 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 			continue
 		}
 		remaining.AddSet(members)
-		run.subtractIfIntact(ctx, state, pack, kept, members)
+		if pack.Size <= maxSmallRepackSize || kept.Intersect(members).Len() >= members.Len()/minSharedDivisor {
+			run.subtractIfIntact(ctx, state, pack, kept, members)
+		}
 	}
 	kept.Subtract(pruned)
 	remaining.Subtract(survey.reachable)
