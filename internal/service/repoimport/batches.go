@@ -3,6 +3,8 @@ package repoimport
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -23,7 +25,7 @@ const (
 	maxBatchGrowth = 8
 )
 
-// pushHistory stores all new history but the last batch, oldest first, by pushes that update no ref. So memory does not
+// pushHistory stores a long new history in batches, oldest first, by pushes that update no ref. So memory does not
 // grow with the source, and a repeated import skips what an interrupted one has stored. It adds that history to planned.haves.
 func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, planned *plan) error {
 	if i.source.listCommits == nil || i.BatchLimit.ObjectCount == 0 {
@@ -40,27 +42,42 @@ func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, plan
 		if doneCount += len(commits); err != nil {
 			return err
 		}
-		isLast := len(commits) < commitCount
-		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil {
+		// The push of the refs takes the history too if that is less than a first batch.
+		isLast := len(commits) == 0 || doneCount == len(commits) && len(commits) < commitCount
+		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil || isLast {
+			planned.haves = slices.Concat(planned.haves, stored.listIDs())
 			return err
 		}
-		batch := &plan{haves: slices.Concat(planned.haves, stored.listIDs())}
-		if isLast {
-			planned.haves = batch.haves
-			return nil
+		for len(commits) > 0 {
+			batch := commits[:min(len(commits), commitCount)]
+			heads := maps.Clone(stored)
+			heads.addCommits(batch...)
+			batchPlan := &plan{wants: heads.listIDs(), haves: slices.Concat(planned.haves, stored.listIDs())}
+			if len(batch) > 1 {
+				batchPlan.maxObjectCount = i.BatchLimit.ObjectCount
+			}
+			result, err := i.pushUpdates(ctx, batchPlan, commit.AtSlot(state.Slot))
+			if errors.Is(err, errBatchTooLarge) {
+				commitCount = len(batch) / 2
+				continue
+			} else if err != nil {
+				return err
+			}
+			stored, commits, commitCount = heads, commits[len(batch):], i.scaleCommitCount(len(batch), result.Pack)
+			i.OnBatch(doneCount - len(commits))
 		}
-		if len(commits) == 0 {
-			continue
-		}
-		stored.addCommits(commits...)
-		batch.wants = stored.listIDs()
-		result, err := i.pushUpdates(ctx, batch, commit.AtSlot(state.Slot))
-		if err != nil {
-			return err
-		}
-		i.OnBatch(doneCount)
-		commitCount = i.scaleCommitCount(len(commits), result.Pack)
 	}
+}
+
+var errBatchTooLarge = errors.New("the batch has too many objects")
+
+// checkObjectCount returns errBatchTooLarge if the pack in spool has more than maxCount objects, unless that is 0.
+func checkObjectCount(spool *pack.Spool, maxCount int) error {
+	var count [4]byte
+	if _, err := spool.ReadAt(count[:], pack.HeaderSize-4); err == nil && maxCount > 0 && int(binary.BigEndian.Uint32(count[:])) > maxCount {
+		return errBatchTooLarge
+	}
+	return nil // The push reports a truncated pack.
 }
 
 // scaleCommitCount returns the number of commits that fill a batch, if commitCount commits gave the pack stored.

@@ -23,7 +23,9 @@ func TestInterruptedImportResumesAfterItsLastBatch(t *testing.T) {
 		if index%7 == 6 {
 			fmt.Fprintf(&script, "merge :%d\n", index)
 		}
-		fmt.Fprintf(&script, "M 644 inline file-%d\ndata <<END\nversion %d\nEND\n", index%5, index)
+		for file := range 1 + index/100*8 { // The last commits exceed the estimate of their batch.
+			fmt.Fprintf(&script, "M 644 inline file-%d\ndata <<END\nversion %d.%d\nEND\n", index%5+file, index, file)
+		}
 	}
 	git.Run(t, script.String(), "fast-import", "--quiet")
 	expectedCount := len(strings.Fields(git.Run(t, "", "rev-list", "--objects", "--all", "--no-object-names")))

@@ -33,7 +33,7 @@ type Importer struct {
 	// OnMissingLargeObjects is that of ingest.Request, for each pack. An import copies no Git LFS object, so none rejects it.
 	OnMissingLargeObjects func(oids []string)
 	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
-	// then required, and receives the number of stored commits after each pack but the last.
+	// then required, and receives the number of stored commits after each batch.
 	BatchLimit repack.SegmentLimit
 	OnBatch    func(commitCount int)
 	// Progress receives a copy of the pack while it is read.
@@ -77,6 +77,9 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition 
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
 	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
+		return repolog.Result{}, err
+	}
+	if err := checkObjectCount(spool, planned.maxObjectCount); err != nil {
 		return repolog.Result{}, err
 	}
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
