@@ -31,18 +31,21 @@ type SegmentLimit struct {
 
 // SplitObjects divides members, a set of objects, into segments, and calls yield with each, the oldest history first.
 // An object belongs to the segment of the first commit that has it; those of no commit are last. An object that
-// exceeds limit.ByteCount does not count towards it. Besides one segment, it keeps 16 bytes per commit in memory.
+// exceeds limit.ByteCount does not count towards it. Besides one segment, it keeps 4 bytes per object and 16 per commit in memory.
 func SplitObjects(ctx context.Context, objects *odb.Snapshot, members *reach.Set, limit SegmentLimit, yield func(segment *reach.Set, isLast bool) error) error {
 	selection, err := members.GetSelection(nil)
 	if err != nil {
 		return err
 	}
 	reader := selection.Reader
-	commits, err := listCommitsByGeneration(ctx, reader, selection.Members)
+	commits, roots, err := scanRows(ctx, reader, selection.Members)
+	if err == nil {
+		err = sortByGeneration(ctx, reader, commits)
+	}
 	if err != nil {
 		return err
 	}
-	s := splitter{reader: reader, remaining: selection.Members.Clone(), segment: newSegmentEstimate(limit)}
+	s := splitter{reader: reader, roots: roots, remaining: selection.Members.Clone(), segment: newSegmentEstimate(limit)}
 	s.yield = func(locations *roaring.Bitmap) error { return yield(members.Select(locations), false) }
 	for step := range slices.Chunk(commits, max(limit.ObjectCount/objectsPerStepCommit, 1)) {
 		changes, err := listChanges(ctx, objects, step)
@@ -59,18 +62,26 @@ func SplitObjects(ctx context.Context, objects *odb.Snapshot, members *reach.Set
 	return yield(members.Select(s.segment.members), true)
 }
 
-// listCommitsByGeneration returns the commits among members. Those without a generation number are last, by time.
-func listCommitsByGeneration(ctx context.Context, reader *packreader.Reader, members *roaring.Bitmap) ([]packlist.Location, error) {
-	var locations []packlist.Location
+// scanRows returns the commits among members, and the delta families of members by location.
+func scanRows(ctx context.Context, reader *packreader.Reader, members *roaring.Bitmap) (commits []packlist.Location, roots rootFinder, _ error) {
+	roots = slices.Repeat(rootFinder{noNode}, int(reader.Packs.Starts[len(reader.Packs.Ordered)]))
 	err := reader.VisitRows(ctx, members, func(at packlist.Location, row *storedpack.Row) error {
 		if row.Type == object.TypeCommit {
-			locations = append(locations, at)
+			commits = append(commits, at)
+		}
+		if row.Base != storedpack.NoBase {
+			_, position := reader.Packs.SplitLocation(at)
+			if root := roots.findRoot(int32(at - position + row.Base)); root != int32(at) {
+				roots[at] = root
+			}
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
+	return commits, roots, err
+}
+
+// sortByGeneration sorts the commits at locations. Those without a generation number are last, by time.
+func sortByGeneration(ctx context.Context, reader *packreader.Reader, locations []packlist.Location) error {
 	type sortKey struct {
 		generation uint32
 		at         packlist.Location
@@ -80,7 +91,7 @@ func listCommitsByGeneration(ctx context.Context, reader *packreader.Reader, mem
 	for batch := range slices.Chunk(locations, commitsPerRead) {
 		commits, err := reader.Commits.ReadAll(ctx, batch, 0)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for index, commit := range commits {
 			keys = append(keys, sortKey{cmp.Or(commit.Generation, math.MaxUint32), batch[index], commit.Time})
@@ -92,7 +103,7 @@ func listCommitsByGeneration(ctx context.Context, reader *packreader.Reader, mem
 	for index, key := range keys {
 		locations[index] = key.at
 	}
-	return locations, nil
+	return nil
 }
 
 // listChanges returns the locations of commits and of their change lists.
@@ -109,6 +120,7 @@ func listChanges(ctx context.Context, objects *odb.Snapshot, commits []packlist.
 // splitter fills one segment after the other.
 type splitter struct {
 	reader *packreader.Reader
+	roots  rootFinder
 	// remaining holds the objects that are in no segment yet.
 	remaining *roaring.Bitmap
 	segment   *segmentEstimate
@@ -149,11 +161,6 @@ func (s *splitter) startSegment() error {
 
 func (s *splitter) visitEntries(ctx context.Context, locations *roaring.Bitmap, visit func(entryEstimate) error) error {
 	return s.reader.VisitRows(ctx, locations, func(at packlist.Location, row *storedpack.Row) error {
-		entry := entryEstimate{at: at, base: packlist.NoLocation, length: row.Length}
-		if row.Base != storedpack.NoBase {
-			_, position := s.reader.Packs.SplitLocation(at)
-			entry.base, entry.wholeLength = at-position+row.Base, row.Size/compressionRatio
-		}
-		return visit(entry)
+		return visit(entryEstimate{at: at, root: packlist.Location(s.roots.findRoot(int32(at))), length: row.Length, size: row.Size})
 	})
 }

@@ -7,12 +7,13 @@ import (
 )
 
 // compressionRatio estimates the entry of a whole object from its size.
-const compressionRatio = 2
+const compressionRatio = 3
 
-// entryEstimate is a stored entry. A delta has a base, and takes wholeLength more bytes in a segment that lacks it.
+// entryEstimate is a stored entry. root is the whole object from which its delta chain starts.
+// A segment holds about one member of each family whole, because its delta search joins the others.
 type entryEstimate struct {
-	at, base            packlist.Location
-	length, wholeLength int64
+	at, root     packlist.Location
+	length, size int64
 }
 
 // segmentEstimate is the objects of a segment that is being filled, and their estimated size.
@@ -21,31 +22,30 @@ type segmentEstimate struct {
 	members     *roaring.Bitmap
 	objectCount int
 	byteCount   int64
-	// absentBases maps each delta base that is no member to the part of byteCount that its absence causes.
-	absentBases map[packlist.Location]int64
+	// roots holds the root of each member.
+	roots *roaring.Bitmap
 }
 
 func newSegmentEstimate(limit SegmentLimit) *segmentEstimate {
-	return &segmentEstimate{limit: limit, members: roaring.New(), absentBases: map[packlist.Location]int64{}}
+	return &segmentEstimate{limit: limit, members: roaring.New(), roots: roaring.New()}
 }
 
 // tryAddEntry adds entry unless the segment would exceed its limit. An empty segment accepts any entry.
 func (e *segmentEstimate) tryAddEntry(entry entryEstimate) bool {
-	if entry.base == packlist.NoLocation || e.members.Contains(entry.base) {
-		entry.wholeLength = 0
+	length := entry.length
+	if isFirst, isWhole := !e.roots.Contains(entry.root), entry.at == entry.root; isFirst && !isWhole {
+		length += entry.size / compressionRatio
+	} else if !isFirst && isWhole { // A delta has been counted as whole in its place.
+		length = max(entry.length-entry.size/compressionRatio, 0)
 	}
-	if entry.length+entry.wholeLength > e.limit.ByteCount { // A segment for each version of a huge file would store each whole.
-		entry.length, entry.wholeLength = 0, 0
+	if length > e.limit.ByteCount { // A segment for each version of a huge file would store each whole.
+		length = 0
 	}
-	byteCount := e.byteCount + entry.length + entry.wholeLength - e.absentBases[entry.at]
-	if e.objectCount > 0 && (e.objectCount >= e.limit.ObjectCount || byteCount > e.limit.ByteCount) {
+	if e.objectCount > 0 && (e.objectCount >= e.limit.ObjectCount || e.byteCount+length > e.limit.ByteCount) {
 		return false
 	}
-	delete(e.absentBases, entry.at)
-	if entry.wholeLength > 0 {
-		e.absentBases[entry.base] += entry.wholeLength
-	}
+	e.roots.Add(entry.root)
 	e.members.Add(entry.at)
-	e.objectCount, e.byteCount = e.objectCount+1, byteCount
+	e.objectCount, e.byteCount = e.objectCount+1, e.byteCount+length
 	return true
 }
