@@ -28,8 +28,8 @@ Most bytes of a snapshot are in a few large files. So a repack now orders the ti
 end of the prefix: at most a tenth of the pack, and at most 4 MiB. A push that edits a larger file reads the rest of the prefix, as before.
 `packlog-bench cost` then gives 1.12 times the bytes of `git gc`. Two ranged requests read the hint, because one S3 connection needs about as long for 4 MiB as for a round trip.
 
-A pack of under 4,096 objects, one whose snapshot is over half of its objects, and a fork have no hint. Nor does it help once the
-default branch has moved past the optimized pack.
+A pack of under 4,096 objects, one whose snapshot is over half of its objects, and a fork have no hint. Once the
+default branch has moved past the optimized pack, the hint holds the index of the [snapshot](snapshot.md).
 
 ## Measurements
 
