@@ -161,3 +161,27 @@ func TestPushOnAnUnknownHeadSearchesNoHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestPushFindsTheMergedPackOfItsRefWithoutSearchingHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newAgedCluster(t, layers.RefreshInterval)
+		writer, first := c.newNode(c.memory, true), c.createCommit(c.getVersion(0))
+		c.sendPush(writer, first.GetRequest("refs/heads/topic", object.ID{}))
+		for index := range 40 {
+			c.sendPush(writer, c.createCommit(c.getVersion(0)).GetRequest(fmt.Sprint("refs/heads/other-", index), object.ID{}))
+			time.Sleep(time.Second)
+		}
+		recorder := storetest.NewRecorder(c.memory, roundTrip)
+		receiver := c.newNode(recorder, false)
+		state, err := receiver.Repositories.Open(repositoryName).Log.ReadState(t.Context(), repolog.Fresh)
+		require.NoError(t, err)
+
+		validation := c.sendPush(receiver, c.createCommit(first.Version).GetRequest("refs/heads/topic", first.ID))
+
+		assert.Equal(t, roundTrip, validation)
+		for _, request := range recorder.GetStats().Requests {
+			assert.NotEqual(t, state.Packs[0].Key, request.Key)
+		}
+	})
+}
