@@ -228,3 +228,30 @@ func repairUnderLoad(t *testing.T, resetDelay time.Duration) {
 		maintenancetest.RequireIntact(t, f.store, project)
 	})
 }
+
+func TestInstanceRecoversFromTheLossOfSlotsThatItHasOnlyListed(t *testing.T) {
+	runOnFixture(t, "slots 3 and 4", func(t *testing.T, f *fixture) {
+		f.pushCommits(2)
+		var losesSlots atomic.Bool
+		behind := maintenancetest.StartInstance(t, objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindGet {
+				time.Sleep(time.Millisecond)
+			}
+			response, err := send(ctx)
+			if request.Kind == objstore.KindList && losesSlots.Swap(false) {
+				f.loseSlots(3, 4)
+				assert.NoError(t, f.store.Delete(ctx, keys.GetLatestKey(project), keys.GetTailKey(project)))
+			}
+			return response, err
+		}))
+		behind.Sync(project)
+		f.pushCommits(2)
+		f.Stop()
+		time.Sleep(time.Minute)
+		losesSlots.Store(true)
+		for _, expected := range []error{objstore.ErrUnavailable, nil} {
+			_, err := behind.Open(project).Log.ReadState(t.Context(), repolog.Fresh)
+			require.ErrorIs(t, err, expected)
+		}
+	})
+}

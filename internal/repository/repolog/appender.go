@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -60,8 +61,10 @@ func (a appender) ProbeSlot(ctx context.Context, slot uint64) error {
 	if known.isPaced() {
 		fetchSlot = a.fetchExpectedSlot
 	}
-	if err := fetchSlot(ctx, slot); !errors.Is(err, objstore.ErrNotFound) || slot <= known.head {
-		return reportGap(err)
+	if err := fetchSlot(ctx, slot); !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	} else if slot <= known.head {
+		return cmp.Or(a.checkHeadNotLost(ctx), reportGap(err))
 	}
 	if current, _ := a.watchPosition(); slot <= current.head+1 {
 		a.observeHead(slot-1, sentAt)

@@ -150,10 +150,22 @@ func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) 
 	}
 }
 
+// checkHeadNotLost fails the Reader if the log ends at its state, and so before a head that it has
+// seen. The known head never falls, so only a new Reader accepts the shorter log.
+func (r *Reader) checkHeadNotLost(ctx context.Context) error {
+	known, _ := r.watchPosition()
+	if listing, err := r.listLog(ctx); err == nil && listing.head == known.state.Slot && listing.head < known.head {
+		return r.reportLostSlot(ctx, known.head)
+	}
+	return nil
+}
+
+var errGap = fmt.Errorf("log is %w, a slot before the newest is missing (see 'packlog repair --help')", repostate.ErrDamaged)
+
 // reportGap turns the absence of a slot before the head into a report of damage.
 func reportGap(err error) error {
 	if errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("log is %w, a slot before the newest is missing (see 'packlog repair --help'): %v", repostate.ErrDamaged, err) //nolint:errorlint // It must not read as "absent".
+		return fmt.Errorf("%w: %v", errGap, err) //nolint:errorlint // It must not read as "absent".
 	}
 	return err
 }

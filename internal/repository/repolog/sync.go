@@ -99,6 +99,9 @@ func (r *Reader) syncToHead(ctx context.Context) error {
 	if errors.Is(err, repostate.ErrDamaged) && syncByListing(ctx, r, true) == nil { // A push may have read that slot from the tail.
 		err = nil
 	}
+	if errors.Is(err, errGap) {
+		return cmp.Or(r.checkHeadNotLost(ctx), err)
+	}
 	if err == nil {
 		err = r.applyBlockedRecords(ctx)
 	}
