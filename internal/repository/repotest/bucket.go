@@ -2,6 +2,7 @@ package repotest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -82,17 +83,24 @@ func CreateRefs(t testing.TB, repo *repository.Repository, source gittest.Git, r
 // CompactPacks replaces the live packs with one that has a commit graph and bitmaps.
 func CompactPacks(t testing.TB, repo *repository.Repository, head object.ID) {
 	t.Helper()
+	OptimizePacksExcept(t, repo, head, func(*repostate.Pack) bool { return false })
+}
+
+// OptimizePacksExcept is CompactPacks for the live packs that isKept does not select.
+func OptimizePacksExcept(t testing.TB, repo *repository.Repository, head object.ID, isKept func(*repostate.Pack) bool) {
+	t.Helper()
 	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
+	inputs := slices.DeleteFunc(slices.Clone(state.Packs), isKept)
 	options := repack.Options{Format: state.Format, Tips: []object.ID{head}}
 	for ref := range state.MustViewRefs().All() {
 		options.Tips = append(options.Tips, ref.ID)
 	}
-	output, err := repack.OptimizePacks(t.Context(), repo.OpenObjects(state), state.Packs, options)
+	output, err := repack.OptimizePacks(t.Context(), repo.OpenObjects(state), inputs, options)
 	require.NoError(t, err)
 	defer output.Close()
 	operation := repostate.Operation{ValidatedAt: state.Slot, Pack: output.Pack, Replace: &repostate.Replace{}}
-	for _, pack := range state.Packs {
+	for _, pack := range inputs {
 		operation.Replace.Inputs = append(operation.Replace.Inputs, pack.Key)
 	}
 	result, err := repo.Log.SubmitDurable(t.Context(), operation, output.NewReader())

@@ -38,8 +38,8 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 			return hints, err
 		}
 	}
-	isShallow := query.isShallow() || query.HasHistoryLimit
-	canGain := isShallow
+	needsNewDeltas := query.isShallow() || query.HasHistoryLimit || w.objects == query.HeadObjects
+	canGain := needsNewDeltas
 	if !canGain && len(history.commits) <= maxDeltaBaseCommits { // Among more commits, most stored deltas have their bases.
 		canGain, err = packgen.CanGainFromHints(ctx, objects, selection.ClientObjects)
 	}
@@ -52,7 +52,7 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 		hints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		hints.ClientVersions = nil
 	}
-	if !isShallow {
+	if !needsNewDeltas {
 		hints.MaxEncodedBytes = maxEncodedBytes
 	}
 	hints.ForwardDeltas = forwardDeltas
@@ -109,6 +109,8 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 type hintCollector struct {
 	packgen.DeltaHints
 	selected *reach.Set
+	// entersEveryTree is missingHistory.hasOnlyBlobs.
+	entersEveryTree bool
 	// hasOldVersion has the new side of each change that was queued, and whether one of them had an old side of its type.
 	hasOldVersion map[object.ID]bool
 	// pending holds the changes that have not been tested against selected.
@@ -122,7 +124,7 @@ type hintCollector struct {
 func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *reach.Set) (packgen.DeltaHints, error) {
 	collector := hintCollector{
 		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
-		selected:   selected, hasOldVersion: map[object.ID]bool{},
+		selected:   selected, entersEveryTree: history.hasOnlyBlobs, hasOldVersion: map[object.ID]bool{},
 	}
 	pairs := history.listTreePairs(baseTrees)
 	if len(pairs) > 0 {
@@ -200,7 +202,7 @@ func (c *hintCollector) addPendingChanges(ctx context.Context) error {
 		return err
 	}
 	for index, change := range c.pending {
-		if isSelected[index] && c.addChange(change) && change.isTree() {
+		if (isSelected[index] || c.entersEveryTree && change.isTree()) && c.addChange(change) && change.isTree() {
 			c.directories = append(c.directories, change)
 		}
 	}

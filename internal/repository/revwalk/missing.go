@@ -17,6 +17,8 @@ type missingHistory struct {
 	cuts idSet
 	// clientCommits holds the commits of the client that are most like commits.
 	clientCommits []*Commit
+	// hasOnlyBlobs reports that the client gets the blobs of commits without their trees.
+	hasOnlyBlobs bool
 }
 
 func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missingHistory, error) {
@@ -33,7 +35,7 @@ func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missing
 	for _, commit := range unshallowed {
 		bounds.included = append(bounds.included, commit.Parents...)
 	}
-	history := &missingHistory{cuts: bounds.includedCuts}
+	history := &missingHistory{cuts: bounds.includedCuts, hasOnlyBlobs: query.Filter.omitsType(object.TypeTree) && !query.Filter.omitsType(object.TypeBlob)}
 	if history.commits, err = w.listRange(ctx, bounds); err != nil {
 		return nil, err
 	}

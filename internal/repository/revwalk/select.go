@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
@@ -22,7 +23,13 @@ type Query struct {
 	IsThin bool
 	// HasHistoryLimit requests the new deltas of a shallow fetch, even if the whole history is within the limit.
 	HasHistoryLimit bool
+	// HeadObjects, unless nil, supplies the objects of at most MaxHeadCommitCount missing commits. It has no commit graphs, so
+	// the Walker's snapshot still supplies the history. The call must be inside its Retry too.
+	HeadObjects *odb.Snapshot
 }
+
+// MaxHeadCommitCount is the longest range for which new deltas cost less than finding the stored ones in several segments.
+const MaxHeadCommitCount = 16
 
 func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpdate.Shallow) > 0 }
 
@@ -81,6 +88,10 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	history, err := w.findMissingHistory(ctx, query)
 	if err != nil {
 		return Selection{}, err
+	}
+	if query.HeadObjects != nil && len(history.clientCommits) > 0 && len(history.commits) <= MaxHeadCommitCount {
+		w.objects = query.HeadObjects
+		defer func() { w.objects = w.graph.objects }()
 	}
 	objects, err := w.findContent(ctx, query, history)
 	if err != nil {

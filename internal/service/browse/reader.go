@@ -34,6 +34,8 @@ var (
 type Reader struct {
 	// ReserveMemory, if not nil, is called before the Reader loads objects that need byteCount of memory.
 	ReserveMemory func(byteCount int64) error
+	// OpenRecentTrees is Repository.OpenRecentTrees of the state. Only PreferRecentTrees needs it.
+	OpenRecentTrees func() *odb.Snapshot
 
 	log     *repolog.Log
 	state   *repostate.State
@@ -44,6 +46,9 @@ type Reader struct {
 func NewReader(log *repolog.Log, state *repostate.State, objects *odb.Snapshot) *Reader {
 	return &Reader{log: log, state: state, objects: objects}
 }
+
+// PreferRecentTrees makes the following reads use the result of OpenRecentTrees. They should need no history.
+func (r *Reader) PreferRecentTrees() { r.objects = cmp.Or(r.OpenRecentTrees(), r.objects) }
 
 // GetFormat returns the repository's object format.
 func (r *Reader) GetFormat() object.Format { return r.state.Format }

@@ -65,6 +65,13 @@ func newCommitMerger(objects *odb.Snapshot, memory *memoryAccount) *commitMerger
 	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: newMeteredStage(objects, memory)}
 }
 
+// newMerger walks commits in objects, and prefers the snapshot of the default branch for trees and blobs.
+func (t *target) newMerger(ctx context.Context, objects *odb.Snapshot, memory *memoryAccount) *commitMerger {
+	merger := newCommitMerger(cmp.Or(t.repo.OpenRecentTrees(ctx, t.state), objects), memory)
+	merger.walker = revwalk.NewWalker(objects)
+	return merger
+}
+
 func (m *commitMerger) chargeCommitGraph() error {
 	commitCount := m.walker.CountCommits()
 	err := m.stage.memory.chargeMemory(memoryPerCommit * int64(commitCount-m.chargedCommitCount))

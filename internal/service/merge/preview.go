@@ -41,7 +41,7 @@ func (t *target) previewRequest(ctx context.Context, request *repostate.MergeReq
 // trySources merges the sources of request and stores nothing. With stopsAtChange, it omits the first that changes the ref, and the rest.
 func (t *target) trySources(ctx context.Context, request *repostate.MergeRequest, stopsAtChange bool) (results []Result, err error) {
 	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-		trial, err := newBatch(ctx, newCommitMerger(t.repo.OpenObjects(t.state), memory), t, t.ref.ID)
+		trial, err := newBatch(ctx, t.newMerger(ctx, t.repo.OpenObjects(t.state), memory), t, t.ref.ID)
 		if results = nil; err != nil {
 			return err
 		}

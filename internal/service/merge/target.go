@@ -129,7 +129,7 @@ func (t *target) commitRequests(
 	err := runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
 		objects := t.repo.OpenObjects(t.state)
 		objects.ReadAhead(ctx, t.state.GetHeadID())
-		built, err := buildBatch(ctx, newCommitMerger(objects, memory), history, requests)
+		built, err := buildBatch(ctx, t.newMerger(ctx, objects, memory), history, requests)
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,9 @@ func (f *fetch) resolveShallow(ctx context.Context) error {
 // The last round needs fresh state: it repeats the haves that another
 // instance, which may be ahead of this one, has acknowledged.
 func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState bool) (common []object.ID, err error) {
+	if len(haves) > 0 {
+		f.preferHistory(ctx)
+	}
 	var infos []odb.Info
 	if needsFreshState {
 		infos, err = f.lookUpFresh(ctx, haves)

@@ -1,6 +1,7 @@
 package uploadpack
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -28,9 +29,15 @@ func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 		if extended := f.repo.OpenObjectsWithSourcePack(ctx, f.state); extended != nil {
 			objects, walker = extended, revwalk.NewWalker(extended)
 		}
+		if len(f.query.Haves) > 0 && f.query.IsThin {
+			f.query.HeadObjects = f.repo.OpenRecentTrees(ctx, f.state)
+			defer func() { f.query.HeadObjects = nil }() // It pins blocks.
+		}
 		return objects.Retry(ctx, func() error {
-			plan, err = f.planOnSnapshot(ctx, objects, walker, candidateTags)
-			return err
+			return cmp.Or(f.query.HeadObjects, objects).Retry(ctx, func() error {
+				plan, err = f.planOnSnapshot(ctx, objects, walker, candidateTags)
+				return err
+			})
 		})
 	})
 	return plan, err

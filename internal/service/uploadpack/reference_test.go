@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repotest"
@@ -47,22 +48,26 @@ func TestRandomFetchesMatchGit(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d,compacted=%d", seed, compactedCount), func(t *testing.T) {
 			t.Parallel()
 			history := repotest.GenerateHistory(t, options)
-			history.Env = []string{"GIT_PROTOCOL=version=2", "GIT_CONFIG_PARAMETERS='uploadpack.allowFilter=true' 'pack.threads=1'"}
-			history.Run(t, "", "repack", "-adf", "--no-write-bitmap-index")
-			c := &comparison{
-				history: history, clock: options.Clock, random: rand.New(rand.NewPCG(options.Seed, 1)),
-				repo:    repotest.OpenRepository(t, repotest.StoreHistory(t, history, compactedCount)),
-				service: newService(uploadpack.Options{}),
-			}
-			_, err := fmt.Sscanf(history.Run(t, "", "version"), "git version %d.%d", new(int), &c.gitMinorVersion)
-			require.NoError(t, err)
-			for range requestCount {
-				c.compareFetch(t)
-			}
-			t.Logf("incremental and shallow packs: %d bytes, git: %d", c.actualBytes, c.expectedBytes)
-			assert.LessOrEqual(t, float64(c.actualBytes), 1.2*float64(c.expectedBytes))
+			compareFetches(t, history, options, repotest.StoreHistory(t, history, compactedCount), requestCount)
 		})
 	}
+}
+
+func compareFetches(t *testing.T, history *repotest.History, options repotest.HistoryOptions, store objstore.Store, requestCount int) {
+	history.Env = []string{"GIT_PROTOCOL=version=2", "GIT_CONFIG_PARAMETERS='uploadpack.allowFilter=true' 'pack.threads=1'"}
+	history.Run(t, "", "repack", "-adf", "--no-write-bitmap-index")
+	c := &comparison{
+		history: history, clock: options.Clock, random: rand.New(rand.NewPCG(options.Seed, 1)),
+		repo:    repotest.OpenRepository(t, store),
+		service: newService(uploadpack.Options{}),
+	}
+	_, err := fmt.Sscanf(history.Run(t, "", "version"), "git version %d.%d", new(int), &c.gitMinorVersion)
+	require.NoError(t, err)
+	for range requestCount {
+		c.compareFetch(t)
+	}
+	t.Logf("incremental and shallow packs: %d bytes, git: %d", c.actualBytes, c.expectedBytes)
+	assert.LessOrEqual(t, float64(c.actualBytes), 1.2*float64(c.expectedBytes))
 }
 
 func (c *comparison) pickCommits(maxCount int) []object.ID {

@@ -41,9 +41,9 @@ func (r *fetchRequest) isSnapshotOf(commit object.ID) bool {
 	return r.limit.Depth == 1 && !slices.ContainsFunc(r.wants, func(want object.ID) bool { return want != commit })
 }
 
-// mayNeedOnlyHead reports a fetch of depth 1, or one that may be a partial clone's request for missing objects.
+// mayNeedOnlyHead reports a clone of depth 1, or one that may be a partial clone's request for missing objects.
 func (r *fetchRequest) mayNeedOnlyHead(head object.ID) bool {
-	return r.limit.Depth == 1 || r.hasFilter && !r.limitsHistory() && !slices.Contains(r.wants, head)
+	return r.limit.Depth == 1 && len(r.shallow) == 0 || r.hasFilter && !r.limitsHistory() && !slices.Contains(r.wants, head)
 }
 
 // setFlag applies a v0 capability or a v2 argument, and reports whether it knows name.

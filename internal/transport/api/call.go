@@ -67,6 +67,7 @@ func (c *call) getAdmin() *repoadmin.Service {
 func (c *call) newReader(state *repostate.State, objects *odb.Snapshot) *browse.Reader {
 	reader := browse.NewReader(c.repo.Log, state, objects)
 	reader.ReserveMemory = c.raiseReservation
+	reader.OpenRecentTrees = func() *odb.Snapshot { return c.repo.OpenRecentTrees(c.ctx, state) }
 	return reader
 }
 

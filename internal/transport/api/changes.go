@@ -75,6 +75,7 @@ func (c *call) openComparison(resolved cursor) (compared comparison, err error) 
 	}
 	if err == nil {
 		compared.OldTree = compared.from.Tree
+		compared.PreferRecentTrees()
 	}
 	return compared, err
 }
