@@ -15,3 +15,16 @@ The floor is 21 ms, to hash and send 20 MB of trees.
 | **Cache the closure of each subtree, as ranges of positions by pack key** | Chosen: 40 ms. Only the directories that changed, or whose pack was replaced, are read. |
 
 A cached closure may name a copy that a newer pack has too, so the set drops duplicates. That is 6 of the 40 ms.
+
+On 10 million objects it is 44 ms, so 300 checkouts a second need about 13 cores and 6.8 GB/s. The first one on an instance takes 630 ms of CPU.
+
+## Checkouts from the store
+
+A shallow clone's packfile URI names the tree of an earlier value of the default branch. The instance subtracts one cached closure from the other.
+Comparing the two trees instead would read every directory that changed since, for each clone. Proving that the earlier commit is an ancestor would walk
+thousands of commits, so the pack's key holds its slot, and a later rewind of the branch ends its use.
+
+## Large responses and the disk cache
+
+Blocks of a response that exceeds memory reached the disk on their second use. They now do on their first, if the response fits half of the disk cache.
+A depth-1 clone of 690 MB reads 726 MB from the store, and that of another commit reads nothing.

@@ -21,7 +21,7 @@ Only the last is waste. The others are within a small factor of two copies and o
 ## Inside the block cache
 
 **A large response flushed the cache.** A full clone passed 250 MB through 70 MB of memory and on to the disk. Chunks that only such responses have used now
-share a quarter of the memory, first in, first out, and reach the disk on their second use. The price is one more read of the pack by an instance that
+share a quarter of the memory, first in, first out, and reach the disk on their second use (or, [since then](checkouts.md), their first). The price is one more read of the pack by an instance that
 serves it twice. Server CPU for the run went from 62 to 55 s, between two commits that also differ in other ways.
 
 | Option | Drawback |

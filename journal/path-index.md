@@ -18,6 +18,10 @@ is all that git's history simplification needs.
 The walk skips commits only while its queue holds one commit. With several, hidden commits decide the order when commit times are skewed. It also
 keeps cursors independent of the packs, since an offset never counts from a skipped commit.
 
+Cold, one run each: postgres takes 1.0 s, and 10 million objects in 12 segments take 2.4 s and 33 sequential requests. A second file there takes 0.5 s.
+What remains is the lookup of each segment's last parent, and the trees of unindexed commits: the newest few, and the root.
+The import and repack of golang/go took 172 s with the index and 128 s without it, on a machine whose load varied.
+
 ## What failed
 
 - The first version took 167 to 324 sequential requests. A merged pack indexed only the commits whose old trees it held, and each of the
