@@ -130,7 +130,7 @@ The seeds once passed without the defenses against late writes and lost slots, b
 | **A last phase on its own repository, checked by the replies and the hash chain** | Chosen. It covers pushes and merges of packs, but no forks, renames or conflicting pushes. |
 
 Each of 18 mutations of those defenses is detected, the last at seed 395. Not mutated: the limit on detached slots, the refill of a gap from a cache,
-and the pack copies of a reset, which have their own tests. The first 6,000 seeds found five faults:
+and the pack copies of a reset, which have their own tests. The first 6,000 seeds found six faults:
 
 | Fault | Fix |
 |---|---|
@@ -138,6 +138,7 @@ and the pack copies of a reset, which have their own tests. The first 6,000 seed
 | A reused slot number before a gap made the log unrepairable | The digests around the gap show it |
 | If the tail had the slot after a reused number, two repairs in a row lost an acknowledged push | The copy's hash shows the reuse |
 | An instance that had listed the lost newest slots answered 500 until another one wrote those numbers again | It loads the log again |
+| A `latest` checkpoint outlived its slot and its ref table, and `repair` saw no damage | `repair` deletes it |
 | An uploaded push reached the next repository of its name after a long pause | A change of the name in that pause refuses it |
 
 One seed also committed an instance's own upload after the slot on which it relied was lost, and a checkpoint of the new history had replaced that state.

@@ -151,6 +151,12 @@ func (p *Plan) findInvalidCheckpoints(ctx context.Context, logs *repolog.Client)
 	if p.invalidKeys, err = verify.ListInvalidCheckpoints(ctx, p.name, verify.Options{Store: p.store, Logs: logs}); err != nil {
 		return err
 	}
+	if latestKey := keys.GetLatestKey(p.name); !p.stored.hasLatest && !slices.Contains(p.invalidKeys, latestKey) {
+		// It may lack only its ref table. If its slot is lost too, no instance that loads it can read the refs.
+		if _, err := p.store.Get(ctx, latestKey, objstore.Range{Length: 1}); err == nil {
+			p.invalidKeys = append(p.invalidKeys, latestKey)
+		}
+	}
 	// readInventory has deleted the numbered checkpoints that it could not read.
 	p.hasInvalidCheckpoint = slices.ContainsFunc(p.invalidKeys, func(key string) bool { return !keys.IsLatestKey(key) || p.stored.hasLatest })
 	if !p.hasInvalidCheckpoint {

@@ -97,3 +97,16 @@ func TestPushWhoseUploadARebuiltSlotDecidesEnds(t *testing.T) {
 		require.ErrorIs(t, <-pushErr, repolog.ErrOutcomeUnknown)
 	})
 }
+
+func TestRepairDeletesALatestCheckpointWhoseSlotAndRefTableAreLost(t *testing.T) {
+	runOnFixture(t, "slot 3", func(t *testing.T, f *fixture) {
+		f.pushCommits(3)
+		checkpoint := f.Sync(project).NewCheckpoint(0)
+		checkpoint.DetachRefs()
+		f.Stop()
+		require.NoError(t, f.store.Put(t.Context(), keys.GetLatestKey(project), objstore.NewBody(checkpoint.Encode())))
+		f.loseSlots(3)
+		f.commits = f.commits[:3]
+		f.forceRepair()
+	})
+}
