@@ -22,6 +22,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
@@ -131,6 +133,34 @@ func TestSweepsFinishTheWorkThatASnapshotLeftAndVisitNoSettledRepository(t *test
 			assert.NotContains(t, request.Key, "idle/")
 		}
 		requireAllIntact(t, restored.source)
+	})
+}
+
+func TestRefsOfASettledRepositoryExpireAfterARestore(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		f.pushBranch(project, "topic")
+		changes := repoadmin.Changes{RefRules: []repostate.RefRule{{Pattern: "topic", ExpireAfterSeconds: 24 * 60 * 60}}}
+		_, err := f.Node.Admin.Configure(t.Context(), "tester", project, changes)
+		require.NoError(t, err)
+		f.RequireCollect(project, zeroGrace)
+		f.createSnapshot()
+		time.Sleep(12 * time.Hour)
+
+		restored := newFixture(t, f.restoreSnapshot(0), f.backup)
+		_, err = restored.restoreRepository(t.Context(), project, restoredName)
+		require.NoError(t, err)
+		requireRefCountAfterSweeps := func(hourCount, expectedRefCount int) {
+			for range hourCount {
+				time.Sleep(time.Hour)
+				require.NoError(t, restored.Sweep(t.Context(), maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}, time.Hour))
+			}
+			for _, name := range []reponame.Name{project, restoredName} {
+				require.Len(t, listRefs(replayLog(t, restored.source, name)), expectedRefCount, name)
+			}
+		}
+		requireRefCountAfterSweeps(11, 2)
+		requireRefCountAfterSweeps(3, 1)
 	})
 }
 

@@ -124,12 +124,12 @@ func listSweepMarkers(name reponame.Name, state *repostate.State) (markerKeys []
 	return markerKeys
 }
 
-// mayNeedCollection is false for a settled repository, which must stay free of cost.
+// mayNeedCollection is false for a settled repository without an expiry rule, which must stay free of cost.
 func mayNeedCollection(state *repostate.State) bool {
 	isUnsettled := func(pack *repostate.Pack) bool {
 		return !odb.IsOptimized(pack) && (!state.IsInherited(pack) || state.RenamedFrom != "")
 	}
 	return state.Status == repostate.Frozen || state.HasCondemnedPacks() || state.LastDiscardSlot > state.PrunedThroughSlot ||
-		slices.ContainsFunc(state.Packs, isUnsettled) || slices.ContainsFunc(state.Sources, state.CanReleaseSource) ||
+		slices.ContainsFunc(state.Packs, isUnsettled) || slices.ContainsFunc(state.Sources, state.CanReleaseSource) || state.HasExpiringRefs() ||
 		slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder == "" })
 }
