@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -81,13 +83,15 @@ func TestCommandsOfThePreviousReleaseDeleteNothingOfAnUpgradedRepository(t *test
 	f.CommitFile("file", "new release")
 	f.RunGit("push", f.remote, "main")
 	f.runGC()
-	storedPaths := f.listFiles("")
+	// Every release expires the tail, a copy of slots, without reading the log.
+	isTail := func(path string) bool { return strings.HasSuffix(path, keys.GetTailKey(reponame.Name(f.name))) }
+	storedPaths := slices.DeleteFunc(f.listFiles(""), isTail)
 	for _, arguments := range [][]string{{"gc", f.name, "--grace=0s", "--retention=0s"}, {"gc", "--grace=0s"}, {"verify", f.name}, {"repo", "delete", "--yes", f.name}} {
 		result := f.operator.TryRun("", f.oldBinary, arguments...)
 		assert.NotZero(t, result.ExitCode, arguments)
 		assert.Contains(t, result.Stdout+result.Stderr, "unknown format version", arguments)
 	}
-	assert.Equal(t, storedPaths, f.listFiles(""))
+	assert.Equal(t, storedPaths, slices.DeleteFunc(f.listFiles(""), isTail))
 }
 
 func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T) {
