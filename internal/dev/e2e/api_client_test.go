@@ -63,11 +63,14 @@ func (c *apiClient) withToken(token string) *apiClient {
 	return &other
 }
 
-// sendRequest takes "METHOD /path", where the path continues "/repositories".
+// sendRequest takes "METHOD /path", where the path is "/revocations" or continues "/repositories".
 func (c *apiClient) sendRequest(request, body string, headers ...string) httpResponse {
 	c.t.Helper()
 	method, path, _ := strings.Cut(request, " ")
-	target := c.baseURL + "/repositories" + path
+	if path != "/revocations" {
+		path = "/repositories" + path
+	}
+	target := c.baseURL + path
 	response := sendHTTPRequest(c.t, method, target, c.token, body, headers...)
 	sent := httptest.NewRequestWithContext(c.t.Context(), method, target, nil)
 	require.NoError(c.t, apitest.ValidateResponse(c.description, sent, response.status, response.header, []byte(response.body)), request)
