@@ -1,5 +1,7 @@
 # Sustained load at S3's prefix rates
 
+The delay that this entry chose has been replaced: see [store-overload.md](store-overload.md).
+
 ## Problem
 
 With `sustained --throttle`, the proxy admits 5,500 reads a second under `uploads/<repository>/`. The run had a p99 of 2.7 s at a mean

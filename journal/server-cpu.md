@@ -122,3 +122,37 @@ A p99 under 1 s needed 8 cores, and now needs 6. Below that both versions send t
 `packlog-bench clone --seed 1 --requests 30`, CPU over the peer's: 1/17 for a full clone, 1/18 blobless, 1/30 at depth 1 and 1/5.4 for an incremental fetch, which was 1/3.9.
 `packlog-bench cost` leaves 37 MiB resident when idle. Side by side with the commit before this work, `import` took 7.5 s against 7.7, and
 `noisy --scale 0.25 --loads all` kept its ratio of 1.2, so the timer slack cost them nothing.
+
+## Toward 30 s, and 8 ms per sustained push
+
+Both goals are missed. On a dedicated machine, alternating:
+
+| Commit | `burst-clones`, s | `sustained --rates 600 --duration 20s`, ms per push |
+|---|---|---|
+| `04868835` | 40.6, 40.7, 40.3 | 14.5, 12.2, 11.9 |
+| `f7a23556` | 39.8, 40.7, 46.8 | 11.9, 11.5, 12.9 |
+
+The last run of the second row waited for its host's cores. The profiles, from a busy machine and before the changes below, are flat:
+
+| Share of the samples | Main job | Sustained |
+|---|---:|---:|
+| Sending packs, with their SHA-1 | 23% | |
+| Reading packs from the store | 17% | 5% |
+| The log's requests, and decoding and applying slots | 14% | 34% |
+| Planning clones and resolving wants | 13% | |
+| Receiving pushes; advertising refs | | 15%; 8% |
+| Scheduler and monitor thread | 12% | 14% |
+| Stack growth | 2.4% | 4.4% |
+
+| Attempt | Result | Kept |
+|---|---|---|
+| A stack of 32 KiB for store tasks, which overflowed 16 KiB at a depth of 50 frames | Stack growth from 4.4% to 2.6% | Yes |
+| Ending the search for a merge's inputs after the last one | From 4.6% to under 2% | Yes |
+| No lookups of the default branch for a push to other refs | About 1% in the profile | Yes |
+| Profile-guided optimization | None: 873 ± 23 against 895 ± 43 ms per instance sustained, and 316 ± 11 against 295 ± 14 in the main job | No |
+| `GOMAXPROCS=1` in place of 2 | 5-9% in the main job. A push would wait for each clone's hashing. | No |
+| No asynchronous preemption or stack shrinking | None in the medians | No |
+| `--huge-pages` by default | 57.1, 45.8 and 40.7 s on the dedicated machine. On the shared one, 2 MiB took 5.9 ms against 1.0. | No |
+
+The bottleneck is that 200 instances each do the same work: they load the repository, send 26,000 GETs between them, and decode and apply every push. Each small request
+also wakes an idle process. Only fewer requests or fewer instances per repository change that.

@@ -37,3 +37,19 @@ These were reasoned, not measured against each other.
   gets one more hedge delay, because its 200 [saves that read](takeover-timing.md).
 - **Deletes are not hedged.** No client waits for them.
 - **The first attempt runs on the caller's goroutine**, so a request that needs no hedge costs only a timer.
+
+## A heavy tail
+
+With 5% of the requests at 0.5-3 s, one hedge is too few, and the 2 MiB reads of a cold instance had none. A request now gets up to three. A large read is hedged until its first
+byte, and only one attempt receives the body, so a slow link gets no second copy. The two changes were not measured apart.
+
+| `burst-clones --store-tail 0.05`, dedicated machine, alternating | Push p99, ms | Read from the store |
+|---|---|---|
+| `04868835` | 2,107, 2,941, 2,029 | 4.9 GB |
+| `f7a23556`, which also has changes to the log | 662, 592, 501 | 5.2 GB |
+
+On a saturated machine, `sustained` sent a third more upload PUTs than pushes, because each of 200 instances may hedge 16 times in a row. The delay now grows up to four
+times as the second half of the budget is spent. Its gain is not proven: a later saturated run still had a quarter more.
+
+A canceled read used to close its connection. A response of at most 64 KiB that arrives within 500 ms is now read and discarded. At most 32 dials run at once per priority, and a
+request takes a released connection if that comes first. Neither was measured alone.
