@@ -75,3 +75,22 @@ func TestFetchUsesOnlyNearBitmaps(t *testing.T) {
 		require.Len(t, listSelectedIDs(t, snapshot, query), expectedCount)
 	}
 }
+
+func TestOnlyShortRangesAreSelectedFromHeadObjects(t *testing.T) {
+	t.Parallel()
+	var objects repotest.Objects
+	var commits []object.ID
+	for index := range revwalk.MaxHeadCommitCount + 2 {
+		commits = append(commits, objects.AddCommit(index, objects.AddTree(), commits[max(index-1, 0):]...))
+	}
+	history, head := objects.OpenSnapshot(t), objects.OpenSnapshot(t)
+	for count, expected := range map[int]*odb.Snapshot{revwalk.MaxHeadCommitCount: head, revwalk.MaxHeadCommitCount + 1: history} {
+		query := revwalk.Query{Wants: revwalk.Roots{Commits: commits[count : count+1]}, Haves: commits[:1], HeadObjects: head}
+		selection, err := revwalk.NewWalker(history).SelectObjects(t.Context(), query)
+		require.NoError(t, err)
+		locations, err := selection.Objects.GetSelection(nil)
+		require.NoError(t, err)
+		require.Same(t, expected.GetReader(), locations.Reader)
+		require.Equal(t, count, selection.Objects.Len())
+	}
+}

@@ -1,15 +1,19 @@
 package pathindex_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 )
 
@@ -68,5 +72,33 @@ func TestCommitIsIndexedOnlyWithinTheLimits(t *testing.T) {
 		_, isIndexed := search.FindEqualParent(commits[1])
 
 		require.Equal(t, test.isIndexed, isIndexed, "%+v", test)
+	}
+}
+
+// The merge is given no other pack, as for a small merge.
+func TestMergedPackIndexesItsLongestChainFromAllLivePacks(t *testing.T) {
+	t.Parallel()
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	commits := []object.ID{f.AddRootCommit(30, 10)}
+	f.AddCompactedPack(commits[0])
+	for index := range trailer.MinPathIndexCommits {
+		commits = append(commits, f.AddEdit(commits[index], 1))
+	}
+	commits = append(commits, f.AddEdit(commits[5], 1))
+	cache, err := odb.NewCache(f.Bucket, odb.CacheOptions{})
+	require.NoError(t, err)
+	defer cache.Close()
+	empty := cache.OpenSnapshot(&repostate.State{}, func(context.Context) (*repostate.State, error) { return f.State, nil })
+
+	f.AddPack(f.ListReachable(commits[1:], commits[0]), &trailer.GraphInput{Objects: empty, IsMerge: true})
+
+	reader := f.OpenColdSnapshot().GetReader()
+	locations, err := reader.Commits.RequireAll(t.Context(), commits[1:])
+	require.NoError(t, err)
+	search, err := pathindex.SearchPath(t.Context(), reader, "d0")
+	require.NoError(t, err)
+	for index, at := range locations {
+		_, isIndexed := search.FindEqualParent(at)
+		require.Equal(t, index < trailer.MinPathIndexCommits, isIndexed, index)
 	}
 }
