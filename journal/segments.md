@@ -1,0 +1,56 @@
+# History in segments
+
+## Problem
+
+A repack wrote one pack of the whole repository, at 400 bytes of memory per object. Above 2,013,265 objects it was silently skipped. At 5.1 million, a purge
+of 7 objects took 405 s and wrote 3.9 GB, an import took 2.8 GB of memory, and a killed repack of 1 GiB waited for 131,000 slots.
+
+## Design
+
+| Part | Choice | Instead of |
+|---|---|---|
+| Size | 1,048,576 objects and 384 MiB of input. That is 400 MiB of catalog, and a rewrite below 500 MB. | Smaller segments, each of which costs a cold lookup one more request. Not measured. |
+| Cut | By commit generation, so an import's batches are closed and a purge of one commit has one input | By delta family, which would keep every delta. One commit's objects would then lie in several packs. Not built. |
+| Bitmaps | In each segment, ending at its external commits | One object over all segments, which every rewrite invalidates. Not built. |
+| Conversion | A pruning that drops nothing. Each segment is a `condemn` without inputs. | A new operation. No rule of deletion changed. |
+| Takeover | An empty claim per 20 s, written only by repacks that last 5 s | A time in each pack's record, which cannot tell a slow owner from a dead one |
+
+## Measurements
+
+One run each, with 30-80 ms per store request, on 32 cores at a load average of 110-400. Wall times are upper bounds. The repository is from
+`packlog-bench generate DIR --seed 1 --objects 10000000 --files 500000`. Resident memory includes a block cache of 512 MiB.
+
+| Command | Wall s | CPU s | Peak resident MiB | Result |
+|---|---:|---:|---:|---|
+| `repo import`, with its git processes | 613 | 495 | 2,555 in the largest process | 13 batches. Before the command got heap tuning and a cache of 192 MiB; not repeated. |
+| `gc`, after the split of the first batch | 744 | 1,077 | 1,155; live heap 910 | 12 segments, most in 55-90 s |
+| Cold full clone | 47 | 17 | 1,097 | 10,000,507 objects, 2,691 MiB |
+| `repo import --repack` of 3 million objects as one pack, which is split | 339 | 448 | 2,285, with the import | 4 segments; `verify` passes |
+
+A `gc` that was killed between `condemn` and `retire` continued with the next pack after 0.5 s.
+
+| Purge of one deleted branch, with its wait of 10 s | Wall s | CPU s |
+|---|---:|---:|
+| 3 million objects; the kept objects are extracted as for a clone | 75 | 99 |
+| 10 million; entries and change lists are copied | 81 and 95 | 69 and 67 |
+| Also without reading newer segments that share a delta base | 70 | 65 |
+
+The last run wrote one segment of 261 MiB. It spent 15 s on the changed-path index, 8 s on verifying the output, 15 s on the rest of the rewrite, and about 17 s in six walks of the
+history. Copying the changed-path index and sharing one walk would bring it to about 45 s.
+
+**Write amplification**, from the planner in `TestBusyRepositoryStaysOptimizedWithBoundedWriteAmplification`, for 2 GiB in pushes of 64 KiB that do not compress:
+merges 2.94, repacks 2.85 times the pushed bytes. At most 32 MiB are unoptimized after each merge.
+
+## Cost
+
+Each segment stores one version of each path that it changes whole. The generated repository takes 3.1 GiB, which is 1.5 times git's pack and index, and its clone
+1.46 times git's pack. At 3 million objects the segments take 858 MiB, against 679 MiB for one unoptimized pack. Deltas against other segments, or a cut of blobs by family, would remove that.
+A repository of several segments has no forward deltas.
+
+## What failed
+
+- **Counting each delta with an absent base as whole.** It cut postgres into segments of 46,000 objects and 40-50 MB. The generated repositories hid that, because their
+  chains follow time. The estimate now counts one whole object per family. The interrupted split then continued with a segment of 135,000 objects and 153 MB, and ended at 849 MiB for a source of 964.
+- **Sizing an import's batch from the previous one alone.** The last batch of postgres had 820,000 objects and 1 GB. A batch with too many objects is now halved. One with too many bytes is split later.
+- **Walking the history before each `retire`.** After a split among unoptimized batches, that compared the trees of a million commits, and had not ended after two minutes. If other packs hold
+  every condemned object, nothing needs a rescue.
