@@ -260,3 +260,16 @@ A full clone needs a round trip for each 12-16 MB. Until the next repack, a cold
 
 At both sizes the measured instances have just created 10,000 of the repositories. Memory follows those of the last two minutes, at about 8 KB for each
 on the instance that created it.
+
+## 0.3.0 against 0.4.0
+
+`burst-clones`, commits `0da66602` and `0a6569ac` in turn on 32 cores, each with its own `packlog-bench`. The older one starts its instances before the store has latency.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Push p99, ms | 431, 395, 406 | 413, 389, 403 |
+| Push p50, ms | 319, 294, 303 | 263, 273, 262 |
+| Server CPU, s | 73, 41, 47 | 44, 41, 43 |
+| Push p99 on MinIO, ms | 4,659, 883, 1,051 | 944, 1,216, 815 |
+
+The p99 is unchanged within the noise. No run of 0.4.0 diverged on MinIO, but three runs do not prove that none will.
