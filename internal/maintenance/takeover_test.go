@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -40,10 +40,10 @@ func TestOneInstanceTakesOverARepackOnlyAfterItsOwnerHasCrashed(t *testing.T) {
 		assert.Greater(t, odb.SumUnoptimizedSizes(c.Sync(project)), int64(len(content)))
 		assert.Greater(t, others[0].GetStats().UnoptimizedBytes, int64(len(content)))
 		owner.Stop()
-		time.Sleep(maintenance.TakeoverPeriod * 5 / 2)
+		time.Sleep(compaction.TakeoverPeriod * 5 / 2)
 
 		assert.Zero(t, odb.SumUnoptimizedSizes(c.Sync(project)))
-		time.Sleep(maintenance.TakeoverPeriod)
+		time.Sleep(compaction.TakeoverPeriod)
 		var writtenBytes int64
 		for _, other := range others {
 			writtenBytes += other.GetStats().WrittenBytes

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
@@ -147,7 +148,7 @@ type collectorOutput struct {
 }
 
 func (o *collectorOutput) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte(maintenance.CacheWaitMessage)) {
+	if bytes.Contains(data, []byte(purge.CacheWaitMessage)) {
 		o.stopCollector()
 	}
 	return o.Builder.Write(data)
@@ -223,7 +224,7 @@ const (
 func classifyCollection(repository Repository, err error, output string) (result string, _ error) {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
-	case err == nil, strings.Contains(output, maintenance.CacheWaitMessage):
+	case err == nil, strings.Contains(output, purge.CacheWaitMessage):
 		return collectionCompleted, nil
 	case hasExited && !exit.Exited():
 		return collectionKilled, nil

@@ -80,13 +80,13 @@ var mutations = []struct {
 			step.kind, step.base = stepRefDelta, p.addBaseID(baseID)
 		case`},
 	}},
-	{"invariant 8 merge drops an input", []patch{{"maintenance/merge.go",
+	{"invariant 8 merge drops an input", []patch{{"maintenance/compaction/merge.go",
 		"OpenObjects(&visible), group.packs, options)", "OpenObjects(&visible), group.packs[:max(1, len(group.packs)-1)], options)"}}},
 	{"invariant 9 deletion keeps the floors", []patch{{"repository/repostate/lifecycle.go",
 		"state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot", "state.PrunedThroughSlot = state.Slot"}}},
-	{"invariant 9 collection ignores pins", []patch{{"maintenance/garbage_plan.go",
+	{"invariant 9 collection ignores pins", []patch{{"maintenance/collection/garbage_plan.go",
 		"state.GetProtectedKeys()", "(&repostate.State{Metadata: repostate.Metadata{Packs: state.Packs}}).GetProtectedKeys()"}}},
-	{"invariant 9 pin is released without a fence", []patch{{"maintenance/pins.go", "c.policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
+	{"invariant 9 pin is released without a fence", []patch{{"maintenance/collection/pins.go", "c.Policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
 	{"invariant 9 frozen repository accepts pushes", []patch{{"repository/repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
 	{"invariant 10 deletion applies to the next repository", []patch{{"repository/repostate/precondition.go",
 		"case operation.Fence != nil,", "case operation.Fence != nil, operation.Delete != nil,"}}},
@@ -146,19 +146,19 @@ var mutations = []struct {
 	{"repair: replacement before a gap is not found", []patch{{"maintenance/repair/hidden_replacement.go", "if t.matchesDigest(g) ||", "if true ||"}}},
 	{"base-in-name", []patch{
 		{"repository/logwriter/submission.go", "keys.GetPackKey(w.name, base, hash)", "keys.GetPackKey(w.name, 0, hash)"},
-		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
-				stored.base = c.getState().Slot
+		{"maintenance/collection/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
+				stored.base = c.GetState().Slot
 			}
 			objects = append(objects, stored)`},
 	}},
 	{"floor", []patch{{"repository/repostate/operation.go", "pack.Base < s.Floor", "false"}}},
-	{"floor deletion ignores the state after the fence", []patch{{"maintenance/garbage.go", "deletions = listDeletable(deletions, c.getState())", ""}}},
+	{"floor deletion ignores the state after the fence", []patch{{"maintenance/collection/garbage.go", "deletions = listDeletable(deletions, c.GetState())", ""}}},
 	{"revalidate", []patch{{"repository/repostate/push.go", "return state.checkValidation(operation)", "return Verdict{}"}}},
 	{"revalidate without copying", []patch{{"service/ingest/upload.go", "len(condemned) > 0", "false"}}},
-	{"rescue from packs", []patch{{"maintenance/prune.go", "addClosures(ctx, rootPacks)", "addClosures(ctx, rootPacks[:0])"}}},
-	{"rescue from refs", []patch{{"maintenance/prune.go", "reachable.AddHistory(ctx, roots)", "reachable.AddHistory(ctx, nil)"}}},
+	{"rescue from packs", []patch{{"maintenance/pruning/retire.go", "AddClosures(ctx, rootPacks)", "AddClosures(ctx, rootPacks[:0])"}}},
+	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "reachable.AddHistory(ctx, roots)", "reachable.AddHistory(ctx, nil)"}}},
 	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "isInput(pack) && !pack.Condemned", "isInput(pack)"}}},
-	{"retention", []patch{{"maintenance/reachability.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
+	{"retention", []patch{{"maintenance/pruning/roots.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/snapshot.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},

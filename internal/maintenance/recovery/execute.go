@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/collection"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -40,7 +41,7 @@ func (p *planner) executePlan(ctx context.Context) error {
 			return err
 		}
 	}
-	return maintenance.ReplaceLocation(ctx, p.Store, p.Location)
+	return collection.ReplaceLocation(ctx, p.Store, p.Location)
 }
 
 // checkLogIsUnchanged also protects against a listing that has omitted a key, as MinIO's may.
@@ -83,7 +84,7 @@ func (p *planner) storeHeadMarker(ctx context.Context, d *draft) error {
 	if d.report.isEmpty() && len(d.appended) == 0 {
 		return nil
 	}
-	return maintenance.PutHeadMarker(ctx, p.Store, d.name, d.state.GetPosition())
+	return job.PutHeadMarker(ctx, p.Store, d.name, d.state.GetPosition())
 }
 
 // truncateLog deletes what may have been computed from a lost slot, and then the discarded slots.

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -122,7 +122,7 @@ func (p *Plan) appendReset(ctx context.Context, logs *repolog.Client, reset *rep
 		case isStored:
 			p.ResetSlot, p.state = record.Slot, p.state.Apply(record)
 			return errors.Join(p.store.Put(ctx, p.getResetCopyKey(record.Slot), objstore.NewBody(frame)),
-				maintenance.PutHeadMarker(ctx, p.store, p.name, record.GetPosition()), log.SettleAfterReset(ctx, record))
+				job.PutHeadMarker(ctx, p.store, p.name, record.GetPosition()), log.SettleAfterReset(ctx, record))
 		case lostCount == maxReservationCount:
 			return fmt.Errorf("instances wrote slot %d of %s despite %d reservations; check their clocks", record.Slot, p.name, lostCount)
 		}
@@ -154,7 +154,7 @@ func (p *Plan) markLastReset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return maintenance.PutHeadMarker(ctx, p.store, p.name, record.GetPosition())
+	return job.PutHeadMarker(ctx, p.store, p.name, record.GetPosition())
 }
 
 // catchUp applies to the repaired state the slots that running instances have written on the lost one.

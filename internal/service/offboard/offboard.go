@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/namescan"
@@ -57,7 +58,7 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 		if err != nil {
 			return nil, err
 		} else if len(remainders) == 0 || passCount > 1 && len(remainders) == len(names) {
-			return remainders, maintenance.AwaitCachedStates(ctx, reponame.Name(p.Namespace), maintenance.Observer{OnProgress: p.OnProgress})
+			return remainders, purge.AwaitCachedStates(ctx, reponame.Name(p.Namespace), maintenance.Observer{OnProgress: p.OnProgress})
 		}
 		names = nil
 		for _, remainder := range remainders {

@@ -1,0 +1,88 @@
+package collection
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/pruning"
+	"github.com/veltrane/packlog/internal/maintenance/snapshot"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// collection is one run of the collector on one repository, and its steps.
+type collection struct {
+	*job.Run
+	collector *Collector
+	links     repository.Links
+	// markedSlot is the slot of the last head marker that this run has stored.
+	markedSlot uint64
+
+	pruner      *pruning.Pruner
+	settlement  *compaction.Settlement
+	pins        pinReleaser
+	consistency consistencyChecker
+	garbage     garbageRemover
+	scheduler   dueScheduler
+}
+
+func (c *Collector) newCollection(repo *repository.Repository, links repository.Links, policy job.Policy, observer job.Observer) *collection {
+	run := &job.Run{Environment: c.Environment, Repository: repo, Policy: policy, Observer: observer, Report: job.Report{Repository: repo.Name}}
+	settlement := c.compactor.NewSettlement(run)
+	created := &collection{Run: run, collector: c, links: links, pruner: settlement.Pruner, settlement: settlement}
+	created.pins, created.consistency = pinReleaser{created}, consistencyChecker{created}
+	created.garbage, created.scheduler = garbageRemover{collection: created}, dueScheduler{collection: created}
+	return created
+}
+
+// runSteps first removes packs from the state, and then from the bucket. A
+// crash between any two writes leaves an object under uploads/ or due/, which
+// leads a later sweep to the remaining work.
+func (c *collection) runSteps(ctx context.Context) error {
+	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	}
+	c.InitialState = cmp.Or(c.InitialState, state)
+	isQuiet := job.HasElapsed(c.Policy.Grace, state.Time.ToTime(), c.Clock.ReadTime())
+	if state.Status == repostate.Frozen {
+		if err := c.finishRename(ctx, state); err != nil {
+			return err
+		}
+	}
+	if err := c.pins.releaseExpiredDeletions(ctx, state); err != nil {
+		return err
+	}
+	if err := c.deleteExpiredRefs(ctx, state); err != nil {
+		return err
+	}
+	// A pack that cannot be rewritten must not keep garbage in the bucket.
+	rewriteErr := c.rewritePacks(ctx, c.settlement.ShouldSettle(ctx, isQuiet))
+	if rewriteErr == nil && !c.Policy.IsPurge() {
+		rewriteErr = snapshot.MaintainSnapshot(ctx, c.Run, isQuiet || c.Policy.Exhaustive)
+	}
+	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
+	c.garbage.toleratesMissingPacks = c.Policy.IsPurge() || c.Policy.IsPartOfPurge() && rewriteErr == nil
+	if err := c.garbage.collectGarbage(ctx); err != nil || c.Policy.DryRun {
+		return errors.Join(rewriteErr, err)
+	}
+	if rewriteErr == nil {
+		if err := c.collector.refresher.UpdateTipHint(ctx, c.Repository); err != nil {
+			return err
+		}
+	}
+	// collectGarbage has written a marker for the work that failed, so the old ones would only accumulate.
+	return errors.Join(rewriteErr, c.deleteKeys(ctx, c.DueMarkers))
+}
+
+func (c *collection) finishRename(ctx context.Context, frozen *repostate.State) error {
+	c.ReportProgress("finishing the rename to %s", frozen.RenameTarget)
+	if c.Policy.DryRun {
+		return nil
+	}
+	return c.Repository.FinishRename(ctx, repository.GetRename(c.Repository.Name, frozen))
+}

@@ -1,0 +1,202 @@
+package collection
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// consistencyChecker detects a copy of a bucket whose logs are from different moments.
+type consistencyChecker struct{ *collection }
+
+// The rules of deletion assume a bucket that crashes alone can produce. These checks
+// find the signs of any other, and then fail the collection before it deletes anything.
+
+// ErrNeedsRecovery reports a bucket whose keys contradict each other, as those of a copy may.
+var ErrNeedsRecovery = errors.New("collection deletes nothing there; stop the instances, and run: packlog recover")
+
+// maxPinAnnouncementSize exceeds the size of the upload of every AddPin.
+const maxPinAnnouncementSize = 16 << 10
+
+func newRecoveryError(format string, arguments ...any) error {
+	return fmt.Errorf("%s, as in a copy of a bucket, so %w", fmt.Sprintf(format, arguments...), ErrNeedsRecovery)
+}
+
+// checkConsistency takes a state that is newer than the listing of objects.
+func (c *consistencyChecker) checkConsistency(ctx context.Context, state *repostate.State, objects []storedObject) error {
+	if err := c.checkBases(state, objects); err != nil {
+		return err
+	}
+	isOfCreation := func(stored storedObject) bool { return stored.isManifest && stored.base < state.CreatedSlot }
+	if c.Policy.Exhaustive || slices.ContainsFunc(objects, isOfCreation) {
+		if err := c.checkSources(ctx, lineage.SyncedRepository{Repository: c.Repository, State: state}); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(objects, func(stored storedObject) bool { return stored.isExpired }) && len(state.Sources) == 0 {
+		return nil // This run deletes no pack, and releases no source.
+	}
+	holders, err := c.listAnnouncedHolders(ctx, objects)
+	if err != nil {
+		return err
+	}
+	return c.checkDescendants(ctx, holders...)
+}
+
+func (c *consistencyChecker) checkBases(state *repostate.State, objects []storedObject) error {
+	for _, stored := range objects {
+		if stored.base > state.Slot {
+			return newRecoveryError("the log of %s ends at slot %d, and an upload follows slot %d", c.Repository.Name, state.Slot, stored.base)
+		}
+	}
+	return nil
+}
+
+// checkSources requires a pin or links for everything that holder has inherited.
+func (c *consistencyChecker) checkSources(ctx context.Context, holder lineage.SyncedRepository) error {
+	cache := lineage.StateCache{}
+	for _, source := range holder.State.Sources {
+		if !holder.State.NeedsSource(source) {
+			continue
+		}
+		origin, err := lineage.SyncRepositoryOnce(ctx, c.Environment, cache, source.Name)
+		if errors.Is(err, repostate.ErrDamaged) { // No collection deletes a key of that name either.
+			continue
+		} else if err != nil {
+			return err
+		}
+		isUnprotected := func(state *repostate.State) bool {
+			return state.NeedsSource(source) && len(c.links.ListMissing(origin.State, holder.Name, state, source)) > 0
+		}
+		if !isUnprotected(holder.State) {
+			continue
+		}
+		// Another collection of holder may just have released the pin.
+		if current, err := holder.Log.ReadState(ctx, repolog.Fresh); err != nil {
+			return err
+		} else if isUnprotected(current) {
+			return newRecoveryError("the log of %s lacks the pin of %s", source.Name, holder.Name)
+		}
+	}
+	return nil
+}
+
+// checkDescendants calls checkSources for names, and for each name that may descend from them. A copy that
+// has a fork's log without its pin has the announcement of that pin, if it copied the slots first.
+func (c *consistencyChecker) checkDescendants(ctx context.Context, names ...reponame.Name) error {
+	for isVisited := map[reponame.Name]bool{c.Repository.Name: true}; len(names) > 0; names = names[1:] {
+		if isVisited[names[0]] {
+			continue
+		}
+		isVisited[names[0]] = true
+		descendant := c.collector.newCollection(c.OpenRepository(names[0]), c.links, c.Policy, job.Observer{}).consistency
+		holders, err := descendant.checkAsDescendant(ctx)
+		if err != nil {
+			return err
+		}
+		names = append(names, holders...)
+	}
+	return nil
+}
+
+// checkAsDescendant returns the holders of the name's pins, placed or only announced.
+func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.Name, error) {
+	objects, _, err := c.garbage.listStoredObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	repo, err := lineage.SyncRepository(ctx, c.Environment, c.Repository.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.checkBases(repo.State, objects), c.checkSources(ctx, repo)); err != nil {
+		return nil, err
+	}
+	holders, err := c.listAnnouncedHolders(ctx, objects)
+	for _, pin := range repo.State.Pins {
+		if pin.Holder != "" {
+			holders = append(holders, pin.Holder)
+		}
+	}
+	return holders, err
+}
+
+// listAnnouncedHolders returns the holder of each pin that is announced among objects, and that the state lacks.
+func (c *consistencyChecker) listAnnouncedHolders(ctx context.Context, objects []storedObject) (holders []reponame.Name, _ error) {
+	var announcementKeys []string
+	state := c.GetState()
+	for _, stored := range objects {
+		upload, _ := keys.ParseUploadKey(stored.key)
+		isDecided := upload.Expiry > state.Slot && !needsDecision(state, upload)
+		if stored.isManifest && !isDecided && stored.size > 0 && stored.size <= maxPinAnnouncementSize {
+			announcementKeys = append(announcementKeys, stored.key)
+		}
+	}
+	operations, err := job.MapConcurrently(ctx, c.CollectionConcurrency, announcementKeys, c.Repository.Log.ReadAnnouncement)
+	isPlaced := make(map[repostate.AddPin]bool)
+	for _, pin := range state.Pins {
+		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot, Kind: pin.Kind, SourceAddedAt: pin.SourceAddedAt}] = true
+	}
+	for _, operation := range operations {
+		if operation != nil && operation.AddPin != nil && !isPlaced[*operation.AddPin] {
+			holders = append(holders, operation.AddPin.Holder)
+		}
+	}
+	return holders, err
+}
+
+// checkUnheldPin requires that pin, which its holder does not use, is not the last copy of a renamed repository.
+func (c *consistencyChecker) checkUnheldPin(ctx context.Context, state *repostate.State, pin repostate.Pin) error {
+	if pin.Slot > state.DeletedSlot || pin.IsLFSOnly {
+		return nil
+	}
+	incarnations, err := c.Repository.LoadIncarnations(ctx, state)
+	pinned, _ := incarnations.FindBySequence(pin.ID)
+	if err != nil || pinned.Rename.Target != pin.Holder {
+		return err
+	}
+	isLost, err := pinned.Rename.IsTargetLost(ctx, state, c.OpenRepository(pin.Holder).Log)
+	if isLost {
+		return newRecoveryError("%s was renamed to %s, whose log lacks it", c.Repository.Name, pin.Holder)
+	}
+	return err
+}
+
+// checkLivePacks requires that the live packs are stored, since the retired ones may otherwise be the only copy of their
+// objects. It looks for those of the name that the listing of objects lacks, and in an exhaustive run also for the inherited ones.
+func (c *consistencyChecker) checkLivePacks(ctx context.Context, listedState *repostate.State, objects []storedObject) error {
+	isUnlisted := repostate.NewKeySet(listedState.Packs)
+	for _, stored := range objects {
+		delete(isUnlisted, stored.key)
+	}
+	maps.DeleteFunc(isUnlisted, func(key string, _ bool) bool {
+		owner, _ := keys.ParseRepository(key)
+		return owner != c.Repository.Name && !c.Policy.Exhaustive
+	})
+	_, err := job.MapConcurrently(ctx, c.CollectionConcurrency, slices.Sorted(maps.Keys(isUnlisted)), func(ctx context.Context, key string) (any, error) {
+		return nil, c.checkLivePack(ctx, key)
+	})
+	return err
+}
+
+func (c *consistencyChecker) checkLivePack(ctx context.Context, key string) error {
+	if _, err := c.Store.Get(ctx, key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil || !repostate.NewKeySet(state.Packs)[key] {
+		return err
+	}
+	return fmt.Errorf("%w; if the store has lost only that key, run: packlog verify %s", newRecoveryError("the live pack %s is missing", key), c.Repository.Name)
+}

@@ -1,0 +1,61 @@
+package collection
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// DeleteDerivedKeys deletes the derived keys under prefix that are past the grace
+// period. It needs no state and no fence, because no state refers to such a key.
+func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy job.Policy) error {
+	if policy.DryRun {
+		return nil
+	}
+	for page, err := range objstore.ListPages(ctx, c.Store, objstore.ListQuery{Prefix: prefix}) {
+		if err != nil {
+			return err
+		}
+		var expiredKeys []string
+		for _, info := range page.Objects {
+			if isDerivedKeyExpired(info, policy, c.Clock.ReadTime()) {
+				expiredKeys = append(expiredKeys, info.Key)
+			}
+		}
+		if err := c.Store.Delete(ctx, expiredKeys...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.Time) bool {
+	// Clients hold URLs of a clone pack, and cannot fall back.
+	if file, isCloneFile := keys.ParseCloneKey(info.Key); isCloneFile && policy.GetDeletionRetention() > 0 {
+		return !now.Before(file.ExpiresAt)
+	}
+	kind, _, isDerived := keys.ParseDerivedKey(info.Key)
+	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
+		policy.Grace = job.DefaultGrace
+	}
+	if kind == keys.LFSWrite { // A purge waits for it.
+		policy.Grace = repository.MaxLargeObjectDelay
+	}
+	return isDerived && job.HasElapsed(policy.Grace, info.ModifiedAt, now)
+}
+
+// deleteHints deletes the fixed keys if they may hold objects that the repository no longer has.
+// It precedes deletions, whose packs lead the next collection here again after a crash.
+func (c *garbageRemover) deleteHints(ctx context.Context, deletions []storedObject) error {
+	state := c.GetState()
+	mayHoldPrunedObjects := func(stored storedObject) bool { return !stored.isManifest && stored.base < state.ValidationFloor }
+	if state.Exists() && !c.Policy.IsPurge() && !slices.ContainsFunc(deletions, mayHoldPrunedObjects) {
+		return nil
+	}
+	return c.deleteKeys(ctx, keys.ListHintKeys(c.Repository.Name))
+}

@@ -1,0 +1,46 @@
+package collection
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// loadLinkedKeys returns the keys and LFS prefixes that the holders of the name's links protect. A holder
+// gains such a key only from another name that protects it, so their states may be read in any order.
+func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error) {
+	isLinked := make(map[string]bool)
+	for _, link := range c.links[c.Repository.Name] {
+		if link.Holder == c.Repository.Name {
+			continue
+		}
+		holder, err := lineage.SyncRepository(ctx, c.Environment, link.Holder)
+		if err != nil {
+			return nil, fmt.Errorf("read what %s has inherited: %w", link.Holder, err)
+		}
+		for _, protected := range holder.State.GetProtectedPacks() {
+			isLinked[protected.Key] = isLinked[protected.Key] || protected.AddedAt == link.AddedAt
+		}
+	}
+	return isLinked, nil
+}
+
+func (c *collection) ownsLinks() bool {
+	return slices.ContainsFunc(c.links[c.Repository.Name], func(link keys.Link) bool { return link.Owner == c.Repository.Name })
+}
+
+// markLinkedOwnersDue leads a sweep to each name that has kept keys for source because of a link.
+func (c *collection) markLinkedOwnersDue(ctx context.Context, source repostate.Source) error {
+	for _, link := range c.links[c.Repository.Name] {
+		if link.Holder == c.Repository.Name && link.AddedAt == source.AddedAt {
+			if err := c.PutDueMarker(ctx, c.OpenRepository(link.Owner), c.Clock.ReadTime().Add(minDueDelay)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

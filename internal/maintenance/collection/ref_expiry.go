@@ -1,0 +1,58 @@
+package collection
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// expiryBatchSize keeps each push small, so that it delays no other and fits in a webhook.
+const expiryBatchSize = 1000
+
+// deleteExpiredRefs deletes refs by ordinary pushes, so they can be restored. The log rejects
+// one if any of its refs was updated meanwhile, and the next collection deletes the others.
+func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.State) error {
+	if !state.HasExpiringRefs() {
+		return nil
+	}
+	refs, err := c.Repository.Log.LoadAllRefs(ctx, state)
+	if err != nil {
+		return err
+	}
+	var deletions []repostate.RefUpdate
+	now := c.Clock.ReadTime()
+	for ref := range refs.All() {
+		if expiry := refs.GetExpiry(ref); !expiry.IsZero() && expiry.Before(now) {
+			deletions = append(deletions, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
+		}
+	}
+	for batch := range slices.Chunk(deletions, expiryBatchSize) {
+		c.ReportProgress("deleting %d expired refs", len(batch))
+		push := &repostate.Push{Format: refs.Format, Updates: batch, IsExpiry: true}
+		err := c.SubmitFinal(ctx, c.Repository, repostate.Operation{ValidatedAt: refs.Slot, Push: push})
+		if job.IgnoreSuperseded(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findNextExpiry returns the zero time if no ref of state expires.
+func (c *collection) findNextExpiry(ctx context.Context, state *repostate.State) (next time.Time, _ error) {
+	if !state.HasExpiringRefs() {
+		return next, nil
+	}
+	refs, err := c.Repository.Log.LoadAllRefs(ctx, state)
+	if err != nil {
+		return next, err
+	}
+	for ref := range refs.All() {
+		if expiry := refs.GetExpiry(ref); !expiry.IsZero() && (next.IsZero() || expiry.Before(next)) {
+			next = expiry
+		}
+	}
+	return next, nil
+}

@@ -1,0 +1,98 @@
+package collection
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// releaseUnusedSources removes this repository's pins in the logs of the
+// sources whose packs it stopped using at least a grace period ago.
+// An exhaustive collection also collects each of those names, after its last release.
+func (c *pinReleaser) releaseUnusedSources(ctx context.Context) error {
+	state := c.GetState()
+	repo := lineage.SyncedRepository{Repository: c.Repository, State: state}
+	unused, err := repo.ListUnusedSources(ctx)
+	if err != nil || len(unused) == 0 {
+		return err
+	}
+	isWithinGrace := false
+	err = c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
+		owner, _ := keys.ParseRepository(key)
+		isWithinGrace = isWithinGrace || owner != c.Repository.Name
+	})
+	if err == nil && state.RenamedFrom != "" { // A running backup may lack the creation, and then needs the pin of the rename.
+		err = c.VisitRecentOperations(ctx, state.CreatedSlot, state.CreatedSlot, c.Policy.Grace, func(uint64, *repostate.Operation) { isWithinGrace = true })
+	}
+	if err != nil || isWithinGrace {
+		return err
+	}
+	for index, release := range unused {
+		c.ReportProgress("releasing the pin in %s", release.Source.Name)
+		c.Report.ReleasedPinCount++
+		if err := c.releaseSource(ctx, release.Source, release.KeepsLFSPrefixes); err != nil {
+			return err
+		}
+		hasSameOrigin := func(later repostate.ReleaseSource) bool { return later.Source.Name == release.Source.Name }
+		if c.Policy.DryRun || !c.Policy.Exhaustive || slices.ContainsFunc(unused[index+1:], hasSameOrigin) {
+			continue
+		}
+		deleted, err := c.collector.CollectOnlyGarbage(ctx, c.OpenRepository(release.Source.Name), c.links, c.Policy.Grace, c.Observer)
+		// The source's own collection reports if it needs recovery.
+		if c.Report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool) error {
+	if c.Policy.DryRun {
+		return nil
+	}
+	holderState := c.GetState()
+	origin, err := lineage.SyncRepository(ctx, c.Environment, source.Name)
+	if err != nil {
+		return err
+	}
+	var pinIDs []uint64 // It may have several replacement pins.
+	for _, pin := range origin.State.Pins {
+		if repository.IsPinOfSource(pin, c.Repository.Name, holderState, source) {
+			pinIDs = append(pinIDs, pin.ID)
+		}
+	}
+	if err = c.recordUnpinnedPacks(ctx, origin, pinIDs); err == nil && len(pinIDs) > 0 {
+		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
+		unpin := &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}
+		_, err = job.SubmitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
+	}
+	if err == nil {
+		err = c.markLinkedOwnersDue(ctx, source)
+	}
+	if err != nil {
+		return err
+	}
+	release := &repostate.ReleaseSource{Source: source, KeepsLFSPrefixes: keepsLFSPrefixes}
+	return c.SubmitFinal(ctx, c.Repository, repostate.Operation{ReleaseSource: release})
+}
+
+// CollectOnlyGarbage deletes the packs of repo that are neither live nor pinned. It prunes nothing and releases
+// no deleted repository, so the retention decides only when a sweep looks at repo next.
+func (c *Collector) CollectOnlyGarbage(
+	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, observer job.Observer,
+) (deleted job.Usage, err error) {
+	policy := job.Policy{Grace: grace, Retention: job.DefaultRetention, Exhaustive: true}
+	if policy, err = c.ResolveCommandPolicy(ctx, policy); err != nil {
+		return deleted, err
+	}
+	run := c.newCollection(repo, links, policy, observer)
+	err = run.garbage.collectGarbage(ctx)
+	return run.Report.Deleted, err
+}

@@ -1,0 +1,115 @@
+package compaction
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// The limits of listParentPacks are measured in journal/long-histories.md.
+const (
+	minParentSearchSize = 64 << 20
+	// parentSearchRatio limits the objects of the searched packs, for each object of the inputs.
+	parentSearchRatio = 16
+)
+
+// mergePacks replaces the packs of group with one. It returns ErrSuperseded if
+// one of them stops being live first.
+func (c *Compactor) mergePacks(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
+	queue := c.queues.ChooseQueue(buildqueue.MeasurePacks(group.packs), group.optimize)
+	if queue == c.queues.SmallMerges { // It saves every reader requests, so it must not wait behind them.
+		ctx = admission.WithPriority(ctx, admission.High)
+	}
+	output, err := queue.BuildPack(ctx, buildqueue.MeasurePacks(group.packs), func() (*repack.Result, error) { return c.buildMergedPack(ctx, repo, group, queue) })
+	if err == nil {
+		defer output.Close()
+		c.Counters.WrittenBytes.Add(output.Pack.Size)
+		err = c.submitMergedPack(ctx, repo, group, output)
+	}
+	switch {
+	case err == nil:
+		c.Counters.MergeCount.Add(1)
+		repo.DiscardCachedPacks(slices.DeleteFunc(slices.Clone(group.packs), odb.IsOptimized))
+	case errors.Is(err, job.ErrSuperseded):
+		c.Counters.SupersededMergeCount.Add(1)
+	}
+	return err
+}
+
+func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, output *repack.Result) error {
+	// The merge relies only on its inputs, which were all live after the slot of the newest.
+	newest := slices.MaxFunc(group.packs, func(left, right *repostate.Pack) int { return cmp.Compare(left.Slot, right.Slot) })
+	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: repostate.NewReplace(group.packs)}
+	if group.isTemporary {
+		_, err := job.SubmitUpload(ctx, repo, operation, output)
+		return err
+	}
+	// A repack takes long. If a purge ended meanwhile, storing the output would bring the purged objects back.
+	state, err := repo.Log.ReadState(ctx, repolog.Recent)
+	if err != nil {
+		return err
+	}
+	if !job.AreLive(group.packs, job.ListMergeablePacks(state)) {
+		return job.ErrSuperseded
+	}
+	_, err = c.SubmitDurable(ctx, repo, operation, output, slices.ContainsFunc(group.packs, job.IsUpload))
+	return err
+}
+
+func (c *Compactor) buildMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, queue *buildqueue.Queue) (*repack.Result, error) {
+	state := repo.Log.NewCursor().State
+	if state.Slot < group.getLastSlot() {
+		// The repository was evicted from memory while the merge was queued.
+		var err error
+		if state, err = repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
+			return nil, err
+		}
+	}
+	if !job.AreLive(group.packs, job.ListMergeablePacks(state)) {
+		return nil, job.ErrSuperseded
+	}
+	build, options := repack.MergePacks, queue.GetRepackOptions(state.Format)
+	visible := *state
+	if group.optimize {
+		tips, err := job.ListTips(ctx, repo, state)
+		if err != nil {
+			return nil, err
+		}
+		build, options.Tips = repack.OptimizePacks, tips
+	} else {
+		visible.Packs = listParentPacks(state.Packs, group.packs)
+	}
+	output, err := build(ctx, repo.OpenObjects(&visible), group.packs, options)
+	if err != nil {
+		return nil, job.ClassifyReadError(ctx, repo, state, group.packs, err)
+	}
+	return output, nil
+}
+
+// listParentPacks returns the live packs in which a merge of inputs searches for the parents of its
+// commits, to store their change lists. The output of a small merge is replaced too soon to repay
+// those reads. A large one searches the newest packs, so that its cost does not grow with the repository.
+func listParentPacks(live, inputs []*repostate.Pack) (searched []*repostate.Pack) {
+	if job.SumSizes(inputs) < minParentSearchSize {
+		return nil
+	}
+	_, others := job.SplitPacks(live, job.NewPackMatcher(inputs))
+	remainingCount := parentSearchRatio * job.SumObjectCounts(inputs)
+	for _, pack := range slices.Backward(others) {
+		if count := int(pack.ObjectCount); count <= remainingCount {
+			searched, remainingCount = append(searched, pack), remainingCount-count
+		}
+	}
+	slices.Reverse(searched)
+	return searched
+}

@@ -1,0 +1,156 @@
+package compaction
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const unlimitedBytes = 1 << 60
+
+var unlimitedSize = buildqueue.Size{ObjectCount: 1 << 30, ByteCount: unlimitedBytes}
+
+// newGraphSummary returns the Pack.Summary of a pack with a commit graph.
+func newGraphSummary(t *testing.T) []byte {
+	input := trailer.Input{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &trailer.GraphInput{}}
+	stored, err := trailer.Write(t.Context(), new(bytes.Buffer), input)
+	require.NoError(t, err)
+	require.True(t, odb.IsOptimized(stored))
+	return stored.Summary
+}
+
+// Merges finish in any order. Whatever pushes and merges commit meanwhile,
+// each group must have exactly one owner, and must still be whole when it commits.
+func TestPlannedMergesNeverConflict(t *testing.T) {
+	graphSummary := newGraphSummary(t)
+	rapid.Check(t, func(t *rapid.T) {
+		state := &repostate.State{}
+		var running []mergeGroup
+		maxSize := rapid.SampledFrom([]buildqueue.Size{unlimitedSize, {ObjectCount: 1 << 30, ByteCount: 8 << 20}, {ObjectCount: 1 << 30, ByteCount: 48 << 20}}).Draw(t, "segment limit")
+		addPack := func(pack repostate.Pack) {
+			state.Sequence++
+			pack.Key, pack.Slot, pack.AddedAt = fmt.Sprint(state.Sequence), state.Slot, state.Sequence
+			state.Packs = append(state.Packs, &pack)
+		}
+		for range minTakeoverSlots {
+			state.Slot++
+			for range rapid.IntRange(0, 12).Draw(t, "push count") {
+				addPack(repostate.Pack{Size: 1 << rapid.IntRange(8, 21).Draw(t, "size bits")})
+			}
+			running = slices.DeleteFunc(running, func(group mergeGroup) bool {
+				if rapid.IntRange(0, 3).Draw(t, "delay") > 0 {
+					return false
+				}
+				require.True(t, job.AreLive(group.packs, state.Packs))
+				_, state.Packs = job.SplitPacks(state.Packs, job.NewPackMatcher(group.packs))
+				output := repostate.Pack{Size: job.SumSizes(group.packs)}
+				if group.optimize {
+					output = repostate.Pack{Size: output.Size / rapid.Int64Range(1, 5).Draw(t, "compression"), Summary: graphSummary}
+				}
+				addPack(output)
+				return true
+			})
+			groups := partitionPacks(state.Packs, maxSize)
+			running = slices.Concat(running, selectOwnedMerges(groups, state.Slot, slotWinner), selectOwnedMerges(groups, state.Slot, lastSubmitter))
+			require.ElementsMatch(t, running, groups)
+		}
+	})
+}
+
+func TestWinnerOwnsOnlyOverdueMerges(t *testing.T) {
+	newGroup := func(packCount int, size int64) mergeGroup {
+		return mergeGroup{packs: slices.Repeat([]*repostate.Pack{{Size: size, Slot: 10}}, packCount)}
+	}
+	assert.Equal(t, lastSubmitter, newGroup(8, 20<<10).getOwner(10))
+	assert.Equal(t, lastSubmitter, newGroup(200, 20<<10).getOwner(10))
+	large := newGroup(8, 128<<10)
+	assert.Equal(t, []owner{lastSubmitter, noOwner, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})
+}
+
+func TestMergesStayWithinObjectLimit(t *testing.T) {
+	packs := make([]*repostate.Pack, mergeFanIn)
+	for index := range packs {
+		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1}
+	}
+	assert.Len(t, partitionPacks(packs, buildqueue.Size{ObjectCount: 800, ByteCount: unlimitedBytes}), 1)
+	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true, completedSlot: 1}}, partitionPacks(packs, buildqueue.Size{ObjectCount: 799, ByteCount: unlimitedBytes}))
+}
+
+func TestPlanSettlement(t *testing.T) {
+	graphSummary := newGraphSummary(t)
+	newPack := func(key string, mebibytes int64, summary []byte) *repostate.Pack {
+		return &repostate.Pack{Key: key, Size: mebibytes << 20, ObjectCount: uint32(mebibytes), Summary: summary}
+	}
+	base, middle, small := newPack("packs/base", 800, graphSummary), newPack("packs/middle", 16, graphSummary), newPack("packs/small", 2, graphSummary)
+	upload, merged, imported := newPack("uploads/push", 1, nil), newPack("packs/merged", 3, nil), newPack("uploads/import", 2000, nil)
+	type packs = []*repostate.Pack
+	for name, test := range map[string]struct {
+		packs    packs
+		mergeAll bool
+		expected []mergeGroup
+	}{
+		"settled":                  {packs: packs{base, middle, small}},
+		"lone upload":              {packs: packs{base, upload}, expected: []mergeGroup{{packs: packs{upload}, optimize: true}}},
+		"small packs always merge": {packs: packs{base, middle, small, upload}, expected: []mergeGroup{{packs: packs{upload, small, middle}, optimize: true}}},
+		"unoptimized pack":         {packs: packs{base, merged}, expected: []mergeGroup{{packs: packs{merged}, optimize: true}}},
+		"merge all":                {packs: packs{base, small}, mergeAll: true, expected: []mergeGroup{{packs: packs{base, small}, optimize: true}}},
+		"merge all of one":         {packs: packs{base}, mergeAll: true},
+		"above the object limit":   {packs: packs{imported, upload}, expected: []mergeGroup{newSplit(imported), {packs: packs{upload}, optimize: true}}},
+	} {
+		assert.ElementsMatch(t, test.expected, planSettlement(test.packs, test.mergeAll, buildqueue.Size{ObjectCount: 1000, ByteCount: unlimitedBytes}), name)
+	}
+}
+
+// A repository that is never quiet grows by 2 GiB in pushes of 64 KiB, and each merge ends before the next push.
+func TestBusyRepositoryStaysOptimizedWithBoundedWriteAmplification(t *testing.T) {
+	const pushSize, growth = 64 << 10, 2 << 30
+	summary, maxSize := newGraphSummary(t), buildqueue.Size{ObjectCount: buildqueue.MaxSegmentObjectCount, ByteCount: buildqueue.MaxSegmentSize}
+	var packs []*repostate.Pack
+	var slot uint64
+	writtenBytes := map[bool]float64{}
+	addPack := func(size int64, summary []byte) {
+		slot++
+		packs = append(packs, &repostate.Pack{Key: fmt.Sprint(slot), Slot: slot, AddedAt: slot, Size: size, Summary: summary})
+	}
+	for range growth / pushSize {
+		addPack(pushSize, nil)
+		for groups := partitionPacks(packs, maxSize); len(groups) > 0; groups = partitionPacks(packs, maxSize) {
+			group := groups[0]
+			require.True(t, buildqueue.MeasurePacks(group.packs).IsWithin(maxSize))
+			_, packs = job.SplitPacks(packs, job.NewPackMatcher(group.packs))
+			addPack(job.SumSizes(group.packs), map[bool][]byte{true: summary}[group.optimize])
+			writtenBytes[group.optimize] += float64(job.SumSizes(group.packs))
+		}
+		segments, unoptimized := job.SplitPacks(packs, odb.IsOptimized)
+		_, small := job.SplitPacks(segments, maxSize.IsFull)
+		require.True(t, buildqueue.MeasurePacks(unoptimized).IsWithin(maxSize.GetMaxBacklog()) && len(small) <= 3)
+	}
+	t.Logf("write amplification: merges %.2f, repacks %.2f", writtenBytes[false]/growth, writtenBytes[true]/growth)
+	assert.Less(t, writtenBytes[false]/growth, 3.0)
+	assert.Less(t, writtenBytes[true]/growth, 3.0)
+}
+
+func TestOnlyPacksAboveTheLimitThatAreNoSegmentsAreSplit(t *testing.T) {
+	maxSize := buildqueue.Size{ObjectCount: 1000, ByteCount: 1 << 20}
+	segment, err := trailer.Write(t.Context(), new(bytes.Buffer), trailer.Input{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &trailer.GraphInput{IsSegment: true}})
+	require.NoError(t, err)
+	for _, summary := range [][]byte{nil, newGraphSummary(t)} {
+		assert.False(t, maxSize.IsOversized(&repostate.Pack{ObjectCount: 1000, Size: 1 << 20, Summary: summary}))
+		assert.True(t, maxSize.IsOversized(&repostate.Pack{ObjectCount: 1001, Size: 1 << 20, Summary: summary}))
+		assert.True(t, maxSize.IsOversized(&repostate.Pack{ObjectCount: 1000, Size: 1<<20 + 1, Summary: summary}))
+	}
+	assert.False(t, maxSize.IsOversized(&repostate.Pack{ObjectCount: 1001, Size: 2 << 20, Summary: segment.Summary}))
+}

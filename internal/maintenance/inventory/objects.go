@@ -1,0 +1,163 @@
+// Package inventory lists the git objects that a repository stores, reaches or has dropped.
+package inventory
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func listPackObjects(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) ([]object.ID, error) {
+	entries, err := objects.ReadEntries(ctx, pack)
+	ids := make([]object.ID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	return ids, err
+}
+
+// IndexReadConcurrency is the number of pack indexes that one job reads at once.
+const IndexReadConcurrency = 8
+
+// ObjectIDs is a sorted list without duplicates. A name's successive repositories can give it IDs of both formats.
+type ObjectIDs []object.ID
+
+// NewObjectIDs sorts ids in place.
+func NewObjectIDs(ids []object.ID) ObjectIDs {
+	slices.SortFunc(ids, object.ID.Compare)
+	return slices.Compact(ids)
+}
+
+func (ids ObjectIDs) Contains(id object.ID) bool {
+	_, found := slices.BinarySearchFunc(ids, id, object.ID.Compare)
+	return found
+}
+
+// ProtectedPack is a pack, and a repository that protects it.
+type ProtectedPack struct {
+	*repostate.Pack
+	Owner lineage.SyncedRepository
+}
+
+// listStoredObjectIDs returns the git objects in a pack or LFS prefix that repo.State protects,
+// or ErrSuperseded if it cannot be read because it has lost that protection.
+func listStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack) ([]object.ID, error) {
+	return readIndex(ctx, repo, pack, func(objects *odb.Snapshot) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
+}
+
+// FindStoredObjectIDs is listStoredObjectIDs for the objects among ids.
+func FindStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack, ids ObjectIDs) ([]object.ID, error) {
+	return readIndex(ctx, repo, pack, func(objects *odb.Snapshot) ([]object.ID, error) {
+		if len(ids) >= int(pack.ObjectCount) {
+			stored, err := listPackObjects(ctx, objects, pack)
+			return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.Contains(id) })), err
+		}
+		stored := reach.NewSet(objects)
+		if err := stored.AddPresent(ctx, ids); err != nil {
+			return nil, err
+		}
+		return stored.ListIDs(ctx)
+	})
+}
+
+// readIndex calls read with a snapshot of pack alone.
+func readIndex(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack, read func(*odb.Snapshot) ([]object.ID, error)) ([]object.ID, error) {
+	if pack.IsLFSPrefix() {
+		return nil, nil
+	}
+	summary, err := storedpack.ParseSummary(pack.Summary)
+	if err != nil {
+		return nil, err
+	}
+	visible := *repo.State
+	visible.Format, visible.Packs = summary.Format, []*repostate.Pack{pack}
+	ids, err := read(repo.OpenObjects(&visible))
+	if err != nil {
+		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !current.GetProtectedKeys()[pack.Key] {
+			return nil, job.ErrSuperseded
+		}
+	}
+	return ids, err
+}
+
+// ListReadableObjectIDs is listStoredObjectIDs, but a lost or damaged pack has no objects. It must not keep the other packs in the bucket.
+// It then records that the repository of slot had unknown objects.
+func ListReadableObjectIDs(ctx context.Context, env *job.Environment, pack ProtectedPack, slot uint64) ([]object.ID, error) {
+	ids, err := listStoredObjectIDs(ctx, pack.Owner, pack.Pack)
+	if errors.Is(err, odb.ErrPackMissing) || errors.Is(err, odb.ErrDamaged) {
+		return nil, StorePurgeRecord(ctx, env, pack.Owner.Name, Record{Slot: slot})
+	}
+	return ids, err
+}
+
+// ExcludeReachable returns those of ids that no ref of repo reaches. The zero value has no refs.
+func ExcludeReachable(ctx context.Context, repo lineage.SyncedRepository, ids ObjectIDs) (ObjectIDs, error) {
+	if len(ids) == 0 || repo.Repository == nil {
+		return ids, nil
+	}
+	var reachableIDs []object.ID
+	err := surveyPacks(ctx, repo, func(survey Survey) (err error) {
+		present := reach.NewSet(survey.Objects)
+		if err = present.AddPresent(ctx, ids); err == nil {
+			reachableIDs, err = present.Intersect(survey.Reachable).ListIDs(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, job.ClassifyReadError(ctx, repo.Repository, repo.State, repo.State.Packs, err)
+	}
+	return slices.DeleteFunc(slices.Clone(ids), NewObjectIDs(reachableIDs).Contains), nil
+}
+
+// surveyPacks calls visit, possibly again, with the objects that the refs of repo reach.
+func surveyPacks(ctx context.Context, repo lineage.SyncedRepository, visit func(Survey) error) error {
+	tips, err := job.ListTips(ctx, repo.Repository, repo.State)
+	if err != nil {
+		return err
+	}
+	objects := repo.OpenObjects(repo.State)
+	return objects.Retry(ctx, func() error {
+		reachable := reach.NewSet(objects)
+		if err := reachable.AddHistory(ctx, tips); err != nil {
+			return err
+		}
+		return visit(Survey{Objects: objects, Reachable: reachable})
+	})
+}
+
+// ListUnreachableObjects returns the objects that no ref of repo reaches in those of packs that are live in repo, and
+// the other packs. It does not list the reachable objects, which may be millions. After a failure it returns all packs.
+func ListUnreachableObjects(ctx context.Context, repo lineage.SyncedRepository, packs []ProtectedPack) (ids []object.ID, others []ProtectedPack) {
+	if repo.Repository == nil {
+		return nil, packs
+	}
+	var live []*repostate.Pack
+	isLive := job.NewPackMatcher(repo.State.Packs)
+	for _, pack := range packs {
+		if isLive(pack.Pack) {
+			live = append(live, pack.Pack)
+		} else {
+			others = append(others, pack)
+		}
+	}
+	listIDs := func(survey Survey) error {
+		_, unreachable, err := survey.ReadObjects(ctx, live...)
+		if err == nil {
+			ids, err = unreachable.ListIDs(ctx)
+		}
+		return err
+	}
+	if len(live) == 0 || surveyPacks(ctx, repo, listIDs) != nil {
+		return nil, packs
+	}
+	return ids, others
+}

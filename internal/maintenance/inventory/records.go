@@ -1,0 +1,102 @@
+package inventory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// EraseFromRecords removes ids, which no relative of member stores, from its records of dropped objects.
+func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.SyncedRepository, ids ObjectIDs) error {
+	records, err := LoadPurgeRecords(ctx, env, member.Name)
+	if err != nil {
+		return err
+	}
+	var obsoleteKeys []string
+	for key, record := range records {
+		if record.Slot == 0 || !slices.ContainsFunc(record.ObjectIDs, ids.Contains) {
+			continue
+		}
+		obsoleteKeys = append(obsoleteKeys, key)
+		record.ObjectIDs = slices.DeleteFunc(record.ObjectIDs, ids.Contains)
+		if len(record.ObjectIDs) == 0 {
+			continue
+		}
+		if err := StorePurgeRecord(ctx, env, member.Name, record); err != nil {
+			return err
+		}
+	}
+	return env.Store.Delete(ctx, obsoleteKeys...)
+}
+
+// Record lists objects that a purge must search for, because pruning destroys the only other evidence of them.
+// With Slot 0 it belongs to an unfinished purge, and Names may hold the objects. Otherwise a collection
+// has dropped the objects from the repository of that slot, which descends from Names.
+// Such a record without objects stands for those of a lost or damaged pack.
+type Record = repostate.ObjectList
+
+// StorePurgeRecord stores record under a key that depends on its content.
+func StorePurgeRecord(ctx context.Context, env *job.Environment, name reponame.Name, record Record) error {
+	data := record.Encode()
+	return env.Store.Put(ctx, keys.GetPurgeKey(name, data), objstore.NewBody(data))
+}
+
+// AddUnfinishedPurges returns the union of record and the records of the unfinished purges of name, and the keys of those.
+func AddUnfinishedPurges(ctx context.Context, env *job.Environment, name reponame.Name, record Record) (_ Record, recordKeys []string, _ error) {
+	records, err := LoadPurgeRecords(ctx, env, name)
+	for key, stored := range records {
+		if stored.Slot == 0 {
+			record.ObjectIDs, record.Names = NewObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
+			recordKeys = append(recordKeys, key)
+		}
+	}
+	return record, recordKeys, err
+}
+
+// LoadPurgeRecords returns the records of name by their keys. It lists again if a concurrent purge deletes or replaces one.
+func LoadPurgeRecords(ctx context.Context, env *job.Environment, name reponame.Name) (map[string]Record, error) {
+	return job.RetrySuperseded(func() (map[string]Record, error) {
+		records := make(map[string]Record)
+		for info, err := range objstore.ListAll(ctx, env.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.PurgesRoot, name)}) {
+			if err != nil {
+				return nil, err
+			}
+			record, err := loadPurgeRecord(ctx, env, info.Key)
+			if errors.Is(err, objstore.ErrNotFound) {
+				err = job.ErrSuperseded
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read purge record %s: %w", info.Key, err)
+			}
+			records[info.Key] = *record
+		}
+		return records, nil
+	})
+}
+
+// HasLostPack reports whether a record stands for the unknown objects of a pack of segment.
+func HasLostPack(ctx context.Context, env *job.Environment, segment lineage.LogSegment) (bool, error) {
+	records, err := LoadPurgeRecords(ctx, env, segment.Name)
+	for _, record := range records {
+		if record.Slot != 0 && len(record.ObjectIDs) == 0 && segment.ContainsSlot(record.Slot) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+func loadPurgeRecord(ctx context.Context, env *job.Environment, key string) (*Record, error) {
+	data, err := env.Store.Get(ctx, key, objstore.Range{})
+	if err != nil {
+		return nil, err
+	}
+	return repostate.DecodeObjectList(data)
+}

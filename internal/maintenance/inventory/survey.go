@@ -1,0 +1,39 @@
+package inventory
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Survey compares the content of packs with the reachable objects.
+type Survey struct {
+	Objects   *odb.Snapshot
+	Reachable *reach.Set
+}
+
+// ReadObjects returns the objects in packs, and the unreachable ones among them.
+func (s Survey) ReadObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *reach.Set, err error) {
+	all = reach.NewSet(s.Objects)
+	if err := all.AddPacks(ctx, packs...); err != nil {
+		return nil, nil, err
+	}
+	unreachable = all.Clone()
+	unreachable.Subtract(s.Reachable)
+	return all, unreachable, nil
+}
+
+// AddClosures adds to s.Reachable the objects of packs, and all that those refer to.
+func (s Survey) AddClosures(ctx context.Context, packs []*repostate.Pack) error {
+	_, unreachable, err := s.ReadObjects(ctx, packs...)
+	if err != nil {
+		return err
+	}
+	ids, err := unreachable.ListIDs(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Reachable.AddHistory(ctx, ids)
+}

@@ -1,0 +1,60 @@
+package lineage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// LogSegment is the part of a name's log that belongs to one repository.
+type LogSegment struct {
+	SyncedRepository
+	// Incarnation is one of that repository, and Incarnations holds those of every repository of the name.
+	Incarnation  repository.Incarnation
+	Incarnations repository.Incarnations
+}
+
+func (s LogSegment) ContainsSlot(slot uint64) bool {
+	incarnation, _ := s.Incarnations.FindByCreation(slot)
+	return incarnation.RepositoryID == s.Incarnation.RepositoryID
+}
+
+// ListProtectedPacks returns the live and pinned packs that the repository had under this name.
+func (s LogSegment) ListProtectedPacks() []*repostate.Pack {
+	return slices.DeleteFunc(s.State.GetProtectedPacks(), func(pack *repostate.Pack) bool {
+		incarnation, _ := s.Incarnations.FindBySequence(pack.AddedAt)
+		return incarnation.RepositoryID != s.Incarnation.RepositoryID
+	})
+}
+
+func (s LogSegment) LocateSuccessor(ctx context.Context) (repository.Successor, error) {
+	return s.LocateRepository(ctx, s.State, s.Incarnation.CreatedSlot)
+}
+
+// LoadAncestry returns the former names of the repository of incarnation, and the repositories from which it
+// descends by a fork, nearest first. It follows the creations in the logs, which outlast their pins.
+func LoadAncestry(ctx context.Context, env *job.Environment, incarnation repository.Incarnation) (formerNames, sources []LogSegment, _ error) {
+	// Logs that were restored from a backup may lack the pins, and so form a cycle.
+	for isVisited := map[repostate.Source]bool{{}: true}; !isVisited[incarnation.Source]; {
+		isVisited[incarnation.Source] = true
+		repo, err := SyncRepository(ctx, env, incarnation.Source.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		segment := LogSegment{SyncedRepository: repo}
+		if segment.Incarnations, err = repo.LoadRepositoryIDs(ctx, repo.State); err != nil {
+			return nil, nil, err
+		}
+		segment.Incarnation, _ = segment.Incarnations.FindBySequence(incarnation.Source.PinID)
+		if incarnation.IsRenameTarget && len(sources) == 0 {
+			formerNames = append(formerNames, segment)
+		} else {
+			sources = append(sources, segment)
+		}
+		incarnation = segment.Incarnation
+	}
+	return formerNames, sources, nil
+}

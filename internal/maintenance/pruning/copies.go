@@ -1,0 +1,86 @@
+package pruning
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// uncheckedObjects names the objects of condemned packs for which no intact copy in another pack is known.
+type uncheckedObjects struct {
+	ids   []object.ID
+	packs []*repostate.Pack
+}
+
+// selectReachable returns the reachable ones among the objects. A pack with an unreadable index contributes none.
+func (u uncheckedObjects) selectReachable(ctx context.Context, survey inventory.Survey) (*reach.Set, error) {
+	selected := reach.NewSet(survey.Objects)
+	if err := selected.AddPresent(ctx, u.ids); err != nil {
+		return nil, err
+	}
+	for _, pack := range u.packs {
+		err := selected.AddPacks(ctx, pack)
+		if key, _ := odb.FindUnreadablePack(err); key == pack.Key {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return selected.Intersect(survey.Reachable), nil
+}
+
+// findObjectsWithoutIntactCopy returns the objects of unchecked that refValues reach and that no intact, uncondemned pack of state holds.
+func (p *Pruner) findObjectsWithoutIntactCopy(
+	ctx context.Context, state *repostate.State, survey inventory.Survey, unchecked uncheckedObjects, refValues []object.ID,
+) (*reach.Set, error) {
+	remaining, err := unchecked.selectReachable(ctx, survey)
+	if err != nil {
+		return nil, err
+	}
+	_, uncondemned := job.SplitPacks(state.Packs, job.IsCondemned)
+	// The newest packs hold what the pruning has copied, so a large old pack is rarely read.
+	for _, pack := range slices.Backward(slices.SortedFunc(slices.Values(uncondemned), job.CompareAges)) {
+		if remaining.Len() == 0 {
+			break
+		}
+		members, _, err := survey.ReadObjects(ctx, pack)
+		if err != nil {
+			return nil, err
+		}
+		p.subtractIfIntact(ctx, state, pack, remaining, members)
+	}
+	if remaining.Len() == 0 {
+		return remaining, nil
+	}
+	// If every copy of an object is damaged, the deletion of its refs must let the pruning end.
+	history := reach.NewSet(survey.Objects)
+	err = history.AddHistory(ctx, refValues)
+	return remaining.Intersect(history), err
+}
+
+// subtractIfIntact removes members, the objects of pack, from needed, unless the stored pack cannot be read whole.
+func (p *Pruner) subtractIfIntact(ctx context.Context, state *repostate.State, pack *repostate.Pack, needed, members *reach.Set) {
+	if needed.Intersect(members).Len() > 0 && p.checkStoredPack(ctx, state, pack) == nil {
+		needed.Subtract(members)
+	}
+}
+
+// hasCopiesOfAllCondemnedObjects reports whether nothing needs a rescue, as after a split. It needs no walk of the
+// history, which may not have a commit graph yet. After a read error it returns false, so that the walk decides.
+func (p *Pruner) hasCopiesOfAllCondemnedObjects(ctx context.Context, state *repostate.State, unchecked uncheckedObjects, refValues []object.ID) bool {
+	condemned, _ := job.SplitPacks(state.Packs, job.IsCondemned)
+	objects := p.Repository.OpenObjects(state)
+	members := reach.NewSet(objects)
+	if len(unchecked.ids) > 0 || members.AddPacks(ctx, condemned...) != nil || members.SelectCondemned().Len() > 0 {
+		return false
+	}
+	withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, inventory.Survey{Objects: objects, Reachable: members}, unchecked, refValues)
+	return err == nil && withoutIntactCopy.Len() == 0
+}

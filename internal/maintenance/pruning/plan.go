@@ -1,0 +1,108 @@
+package pruning
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// prunePlan replaces inputs, the packs that hold unreachable objects, with segments of keptObjects.
+type prunePlan struct {
+	inputs []*repostate.Pack
+	// keptObjects is a set of objects.
+	keptObjects       *reach.Set
+	objects           *odb.Snapshot
+	prunedThroughSlot uint64
+	prunedObjects     []object.ID
+	// unreadablePacks holds the inputs whose objects are unknown.
+	unreadablePacks []*repostate.Pack
+	// inheritedObjectCount counts the unreachable objects that stay in inherited packs.
+	inheritedObjectCount int
+}
+
+func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePlan, error) {
+	lease, err := reserveSurveyMemory(ctx, state)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	defer lease.Release()
+	state, unreadablePacks := p.omitUnreadablePacks(state)
+	objects := p.Repository.OpenObjects(state)
+	roots, prunedThroughSlot, err := p.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	plan := prunePlan{objects: objects, prunedThroughSlot: prunedThroughSlot, unreadablePacks: unreadablePacks}
+	err = objects.Retry(ctx, func() error {
+		reachable := reach.NewSet(objects)
+		err := reachable.AddHistory(ctx, roots)
+		if err != nil {
+			return err
+		}
+		survey := inventory.Survey{Objects: objects, Reachable: reachable}
+		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
+			return err
+		}
+		return plan.divideObjects(ctx, state, survey, p)
+	})
+	plan.inputs = append(plan.inputs, unreadablePacks...)
+	return plan, err
+}
+
+func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, mustDropInherited bool) ([]*repostate.Pack, error) {
+	inherited, own := job.SplitPacks(state.Packs, state.IsInherited)
+	var inputs []*repostate.Pack
+	if isDropped, err := p.shouldDropInherited(ctx, state, survey, inherited); err != nil {
+		return nil, err
+	} else if isDropped || mustDropInherited {
+		inputs = inherited
+	}
+	for _, pack := range own {
+		_, unreachable, err := survey.ReadObjects(ctx, pack)
+		if err != nil {
+			return nil, err
+		}
+		if unreachable.Len() > 0 {
+			inputs = append(inputs, pack)
+		}
+	}
+	return inputs, nil
+}
+
+// A large pack is read whole, to spare a copy of the objects that it shares with the inputs, only if those are 1/minSharedDivisor of its own.
+const minSharedDivisor = 2
+
+// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it and is intact.
+// An older pack is typically too large to check for the few delta bases that it shares with an input.
+func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, run *Pruner) (err error) {
+	isInput := job.NewPackMatcher(p.inputs)
+	remaining, kept, pruned := reach.NewSet(survey.Objects), reach.NewSet(survey.Objects), reach.NewSet(survey.Objects)
+	for _, pack := range slices.SortedFunc(slices.Values(state.Packs), job.CompareAges) {
+		members, unreachable, err := survey.ReadObjects(ctx, pack)
+		if err != nil {
+			return err
+		}
+		if isInput(pack) {
+			kept.AddSet(members)
+			pruned.AddSet(unreachable)
+			continue
+		}
+		remaining.AddSet(members)
+		if pack.Size <= buildqueue.MaxSmallRepackSize || kept.Intersect(members).Len() >= members.Len()/minSharedDivisor {
+			run.subtractIfIntact(ctx, state, pack, kept, members)
+		}
+	}
+	kept.Subtract(pruned)
+	remaining.Subtract(survey.Reachable)
+	p.inheritedObjectCount = remaining.Len()
+	p.keptObjects = kept
+	p.prunedObjects, err = pruned.ListIDs(ctx)
+	return err
+}

@@ -1,0 +1,165 @@
+// Package pruning replaces packs with ones that omit some of their objects: those that are unreachable,
+// and those that another pack holds. It plans on one state, and then commits a Condemn and a Retire.
+package pruning
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Pruner prunes the repository of one run.
+type Pruner struct {
+	recorder
+	queues *buildqueue.Queues
+	// unreadableKeys names the live packs that the run found lost or damaged.
+	unreadableKeys []string
+}
+
+// NewPruner returns a Pruner that builds its packs in queues.
+func NewPruner(run *job.Run, queues *buildqueue.Queues) *Pruner {
+	return &Pruner{recorder: recorder{run}, queues: queues}
+}
+
+// MarkUnreadable makes the next pruning drop the pack with key. It reports whether that was not marked yet.
+func (p *Pruner) MarkUnreadable(key string) (isNew bool) {
+	if isNew = !slices.Contains(p.unreadableKeys, key); isNew {
+		p.unreadableKeys = append(p.unreadableKeys, key)
+	}
+	return isNew
+}
+
+// pruneDelayDivisor delays pruning by Policy.Retention divided by it, so that
+// a repository with constant forced updates is not pruned in every sweep.
+const pruneDelayDivisor = 4
+
+// PruneObjects drops the objects that have been unreachable for the retention
+// period, in two operations: Condemn and Retire. It first finishes a pruning
+// that another instance left between the two.
+func (p *Pruner) PruneObjects(ctx context.Context) error {
+	for range job.MaxStepAttempts {
+		err := p.ResumePruning(ctx, p.GetState())
+		if err == nil {
+			err = p.pruneIfDue(ctx, p.GetState())
+		}
+		if !errors.Is(err, job.ErrSuperseded) {
+			return err
+		}
+	}
+	if p.Policy.Exhaustive {
+		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", job.ErrSuperseded, job.MaxStepAttempts)
+	}
+	return nil
+}
+
+// ResumePruning retires the packs that another instance has condemned. That may have run
+// format version 1 and recorded nothing, so it records their objects.
+func (p *Pruner) ResumePruning(ctx context.Context, state *repostate.State) error {
+	if state.CreatedSlot != p.InitialState.CreatedSlot || !state.HasCondemnedPacks() {
+		return nil
+	}
+	release, err := p.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
+	condemned, _ := job.SplitPacks(state.Packs, job.IsCondemned)
+	if err := p.recordCondemnedObjects(ctx, state, condemned); err != nil {
+		return err
+	}
+	return p.retireCondemnedPacks(ctx, state, nil, uncheckedObjects{packs: condemned})
+}
+
+// GetPruneTime returns when pruning is due, or the zero time if no ref update has discarded objects since the last one.
+func (p *Pruner) GetPruneTime(ctx context.Context, state *repostate.State) (time.Time, error) {
+	if !state.Exists() || state.LastDiscardSlot <= state.PrunedThroughSlot {
+		return time.Time{}, nil
+	}
+	record, err := p.Repository.Log.ReadRecord(ctx, state.PrunedThroughSlot+1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return record.Time.ToTime().Add(p.Policy.Retention).Add(p.Policy.Retention / pruneDelayDivisor), nil // Their sum may overflow a Duration.
+}
+
+func (p *Pruner) pruneIfDue(ctx context.Context, state *repostate.State) error {
+	if state.CreatedSlot != p.InitialState.CreatedSlot {
+		return nil
+	}
+	// A fork or a restore inherits objects of ref values that no push in this log discards, so listRoots lacks them.
+	if !job.HasElapsed(p.Policy.Retention, state.CreatedAt.ToTime(), p.Clock.ReadTime()) {
+		return nil
+	}
+	pruneAt, err := p.GetPruneTime(ctx, state)
+	isDue := !pruneAt.IsZero() && (p.Policy.Retention == 0 || !p.Clock.ReadTime().Before(pruneAt))
+	if err != nil || !state.Exists() || !isDue && !p.Policy.Exhaustive {
+		return err
+	}
+	release, err := p.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
+	p.ReportProgress("searching %d packs for unreachable objects", len(state.Packs))
+	plan, err := p.planPrune(ctx, state)
+	if err != nil {
+		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
+	}
+	p.Report.InheritedObjectCount = plan.inheritedObjectCount
+	if len(plan.inputs) > 0 {
+		p.ReportProgress("pruning %d objects from %d packs", len(plan.prunedObjects), len(plan.inputs))
+	}
+	if !p.Policy.DryRun {
+		if err := p.executePrune(ctx, state, plan); err != nil {
+			return err
+		}
+		p.Counters.PrunedObjectCount.Add(int64(len(plan.prunedObjects)))
+	}
+	p.Report.PrunedObjectCount += len(plan.prunedObjects)
+	return nil
+}
+
+func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan prunePlan) error {
+	// A Retire does not raise the validation floor, so the log would accept this plan after it, with the objects that it dropped.
+	if state.HasCondemnedPacks() {
+		return job.ErrSuperseded
+	}
+	if len(plan.inputs) == 0 && min(plan.prunedThroughSlot, state.LastDiscardSlot) <= state.PrunedThroughSlot {
+		return nil
+	}
+	if err := p.recordDroppedObjects(ctx, state, state.Slot, plan.prunedObjects); err != nil {
+		return err
+	}
+	if err := p.recordObjectsOfPacks(ctx, state, state.Slot, plan.unreadablePacks); err != nil {
+		return err
+	}
+	staged, lastSegment, err := p.stageSegments(ctx, state, plan)
+	if err != nil {
+		return err
+	}
+	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
+	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), lastSegment, repostate.Operation{Condemn: condemn}, p.listSources(plan)...)
+	if err != nil {
+		return err
+	}
+	// If this Condemn condemned nothing, result.State may show another one of the same slot.
+	condemned, _ := job.SplitPacks(result.GetStateAfterOperation().Packs, job.IsCondemned)
+	if len(condemned) > 0 {
+		_, closed := job.SplitPacks(state.Packs, job.NewPackMatcher(plan.inputs))
+		if closed = append(closed, staged...); result.Pack != nil {
+			closed = append(closed, result.Pack)
+		}
+		err = p.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks})
+	}
+	// An input that compaction replaced before the Condemn has passed its unreachable objects on.
+	if err == nil && len(condemned) < len(plan.inputs) {
+		return job.ErrSuperseded
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package pruning
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// retireCondemnedPacks copies what is still needed out of the condemned packs of
+// state, and retires them. The packs in closed are known to need nothing from them.
+func (p *Pruner) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack, unchecked uncheckedObjects) error {
+	condemned, others := job.SplitPacks(state.Packs, job.IsCondemned)
+	if len(condemned) == 0 || p.Policy.DryRun {
+		return nil
+	}
+	_, others = job.SplitPacks(others, job.NewPackMatcher(closed))
+	p.ReportProgress("retiring %d condemned packs", len(condemned))
+	rescued, err := p.listRescuedObjects(ctx, state, others, unchecked)
+	if err != nil {
+		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
+	}
+	_, err = p.submitObjects(ctx, state, rescued, repostate.Operation{Retire: &repostate.Retire{Inputs: job.ListKeys(condemned)}})
+	return err
+}
+
+// listRescuedObjects returns the objects that only condemned packs hold, and
+// that a ref, a retained ref value or any object in rootPacks reaches. It adds those of unchecked that
+// a ref or a retained value reaches, if every other pack that holds them is damaged.
+func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack, unchecked uncheckedObjects) ([]object.ID, error) {
+	lease, err := reserveSurveyMemory(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.Release()
+	state, unreadablePacks := p.omitUnreadablePacks(state)
+	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
+	objects := p.Repository.OpenObjects(state)
+	roots, _, err := p.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	if err != nil {
+		return nil, err
+	}
+	if p.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked, roots) {
+		return nil, nil
+	}
+	var rescued []object.ID
+	err = objects.Retry(ctx, func() error {
+		reachable := reach.NewSet(objects)
+		if err := reachable.AddHistory(ctx, roots); err != nil {
+			return err
+		}
+		if err := (inventory.Survey{Objects: objects, Reachable: reachable}).AddClosures(ctx, rootPacks); err != nil {
+			return err
+		}
+		withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, inventory.Survey{Objects: objects, Reachable: reachable}, unchecked, roots)
+		if err != nil {
+			return err
+		}
+		withoutIntactCopy.AddSet(reachable.SelectCondemned())
+		rescued, err = withoutIntactCopy.ListIDs(ctx)
+		return err
+	})
+	return rescued, err
+}

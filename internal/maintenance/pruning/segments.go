@@ -1,0 +1,111 @@
+package pruning
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// submitObjects commits operation, validated on state, with a pack of the objects with the given IDs.
+// sources, unless empty, holds all of them. The pack then keeps the deltas and change lists of sources, if those are intact.
+func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, ids []object.ID, operation repostate.Operation, sources ...*repostate.Pack) (repolog.Result, error) {
+	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
+		return job.SubmitUpload(ctx, p.Repository, operation, nil)
+	}
+	queue := p.queues.LargeRepacks
+	if len(ids) > queue.MaxObjectCount {
+		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
+			len(ids), p.MemoryLimit, queue.MaxObjectCount)
+	}
+	output, err := queue.BuildPack(ctx, buildqueue.Size{ObjectCount: max(len(ids), job.SumObjectCounts(sources)), ByteCount: min(job.SumSizes(state.Packs), buildqueue.MaxSegmentSize)}, func() (_ *repack.Result, err error) {
+		options := queue.GetRepackOptions(state.Format)
+		if options.Tips, err = job.ListTips(ctx, p.Repository, state); err != nil {
+			return nil, err
+		}
+		if subset := options; len(sources) > 0 {
+			subset.KeptIDs = ids
+			if output, err := repack.OptimizePacks(ctx, p.Repository.OpenObjects(state), sources, subset); !odb.NeedsOtherPack(err) {
+				return output, err
+			}
+		}
+		return repack.OptimizeObjects(ctx, p.Repository.OpenObjects(state), ids, options)
+	})
+	if err != nil {
+		return repolog.Result{}, job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
+	}
+	defer output.Close()
+	p.Counters.WrittenBytes.Add(output.Pack.Size)
+	return p.SubmitDurable(ctx, p.Repository, operation, output, slices.ContainsFunc(p.DueMarkers, p.IsMarkerDue))
+}
+
+// RewriteAsSegments replaces inputs, which may be of any size, with segments of the repository's own that hold all their objects.
+// It is a pruning that drops nothing, and it does not copy again what an interrupted call has committed.
+func (p *Pruner) RewriteAsSegments(ctx context.Context, state *repostate.State, inputs []*repostate.Pack) error {
+	release, err := p.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
+	plan := prunePlan{inputs: inputs, objects: p.Repository.OpenObjects(state), prunedThroughSlot: state.PrunedThroughSlot}
+	all := reach.NewSet(plan.objects)
+	if err = all.AddPacks(ctx, inputs...); err == nil {
+		err = plan.divideObjects(ctx, state, inventory.Survey{Objects: plan.objects, Reachable: all}, p)
+	}
+	if err != nil {
+		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
+	}
+	return p.executePrune(ctx, state, plan)
+}
+
+// stageSegments commits all segments of plan.keptObjects but the last, whose objects it returns. Each is a Condemn
+// without inputs, which only adds copies of live objects. So a crash loses the work of one segment.
+func (p *Pruner) stageSegments(ctx context.Context, state *repostate.State, plan prunePlan) (staged []*repostate.Pack, ids []object.ID, err error) {
+	remainingCount := plan.keptObjects.Len()
+	stageSegment := func(segment *reach.Set, isLast bool) (err error) {
+		if ids, err = segment.ListIDs(ctx); err != nil || isLast {
+			return err
+		}
+		p.ReportProgress("writing a segment with %d of %d remaining objects", len(ids), remainingCount)
+		result, err := p.submitObjects(ctx, state, ids, repostate.Operation{Condemn: &repostate.Condemn{}})
+		if remainingCount -= len(ids); err == nil {
+			staged = append(staged, result.Pack)
+			state = addPacksToView(state, result.Pack)
+		}
+		return err
+	}
+	if buildqueue.MeasurePacks(plan.inputs).IsWithin(p.queues.MaxSize) {
+		err = stageSegment(plan.keptObjects, true)
+	} else {
+		err = repack.SplitObjects(ctx, plan.objects, plan.keptObjects, p.queues.GetSegmentLimit(), stageSegment)
+	}
+	if err != nil {
+		return nil, nil, job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
+	}
+	return staged, ids, nil
+}
+
+// listSources returns the inputs of plan, oldest first, if they fit one segment and most of their objects stay.
+func (p *Pruner) listSources(plan prunePlan) []*repostate.Pack {
+	if size := buildqueue.MeasurePacks(plan.inputs); !size.IsWithin(p.queues.MaxSize) || 2*plan.keptObjects.Len() < size.ObjectCount || len(plan.unreadablePacks) > 0 {
+		return nil
+	}
+	return slices.SortedStableFunc(slices.Values(plan.inputs), job.CompareAges)
+}
+
+// addPacksToView returns a copy of state that also lists packs, whose objects state already has.
+// A segment takes the generation numbers of its parents from the segments before it.
+func addPacksToView(state *repostate.State, packs ...*repostate.Pack) *repostate.State {
+	view := *state
+	view.Packs = append(slices.Clip(view.Packs), packs...)
+	return &view
+}

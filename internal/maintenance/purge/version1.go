@@ -1,0 +1,94 @@
+package purge
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// version1History is what a purge needs from the operations of format version 1. That
+// release removed the pin of a fork that had copied its objects, and recorded no dropped objects.
+type version1History struct {
+	linkedNames       []reponame.Name
+	hasDeletion       bool
+	hasDroppedObjects bool
+}
+
+func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (history version1History, _ error) {
+	for record, err := range repo.Log.ReadRecords(ctx, 1, repo.State.Slot) {
+		if err != nil || record.LegacyVersion != 1 {
+			return history, err
+		}
+		for _, decision := range record.Decisions {
+			if decision.Verdict.IsAccepted() {
+				history.addOperation(decision.Operation)
+			}
+		}
+	}
+	return history, nil
+}
+
+func (h *version1History) addOperation(operation *repostate.Operation) {
+	switch {
+	case operation.AddPin != nil:
+		h.linkedNames = append(h.linkedNames, operation.AddPin.Holder)
+	case operation.Create != nil && operation.Create.Source != nil:
+		h.linkedNames = append(h.linkedNames, operation.Create.Source.Name)
+	case operation.Delete != nil:
+		h.hasDeletion = true
+	case operation.Condemn != nil && len(operation.Condemn.Inputs) > 0, operation.Unpin != nil && h.hasDeletion:
+		h.hasDroppedObjects = true
+	}
+}
+
+// loadVersion1Histories returns the history of name and of each relative, including those whose pins version 1 removed.
+func (p *Purger) loadVersion1Histories(ctx context.Context, name reponame.Name) (map[reponame.Name]version1History, error) {
+	histories := make(map[reponame.Name]version1History)
+	isLoaded := func(name reponame.Name) bool { _, found := histories[name]; return found }
+	for names := []reponame.Name{name}; len(names) > 0; names = slices.DeleteFunc(names, isLoaded) {
+		network, err := lineage.LoadForkNetwork(ctx, p.Environment, names)
+		if err != nil {
+			return nil, err
+		}
+		network = slices.DeleteFunc(network, func(member lineage.SyncedRepository) bool { return isLoaded(member.Name) })
+		loaded, err := job.MapConcurrently(ctx, p.CollectionConcurrency, network, readVersion1History)
+		if err != nil {
+			return nil, err
+		}
+		for index, member := range network {
+			histories[member.Name], names = loaded[index], append(names, loaded[index].linkedNames...)
+		}
+	}
+	return histories, nil
+}
+
+// listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name, or it has lost a pack.
+func (p *Purger) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
+	scope, err := p.loadPurgeScope(ctx, name)
+	hasUnknownObjects := false
+	for _, purged := range scope {
+		for _, segment := range purged.segments {
+			hasLostPack, err := inventory.HasLostPack(ctx, p.Environment, segment)
+			if err != nil {
+				return nil, err
+			}
+			hasUnknownObjects = hasUnknownObjects || hasLostPack || histories[segment.Name].hasDroppedObjects
+		}
+	}
+	if err != nil || !hasUnknownObjects {
+		return nil, err
+	}
+	network, err := lineage.LoadForkNetwork(ctx, p.Environment, slices.Collect(maps.Keys(histories)))
+	for _, member := range network {
+		if member.Name != name && len(member.State.Packs)+len(listRestorablePacks(member.State)) > 0 {
+			relatives = append(relatives, member.Name)
+		}
+	}
+	return relatives, err
+}

@@ -1,0 +1,187 @@
+// Package snapshot keeps the snapshot and the tip hint of a repository's default branch up to date.
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/layers"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// Refresher runs the refreshes of one process. It is safe for concurrent use.
+type Refresher struct {
+	*job.Environment
+	refreshPermits *semaphore.Weighted
+}
+
+// NewRefresher starts no goroutine.
+func NewRefresher(env *job.Environment) *Refresher {
+	return &Refresher{Environment: env, refreshPermits: semaphore.NewWeighted(maxConcurrentRefreshes)}
+}
+
+// ObserveResult starts the refreshes that an operation of this instance has made due. It does no I/O.
+func (r *Refresher) ObserveResult(name reponame.Name, result repolog.Result) {
+	r.observeCreation(name, result)
+	r.observeHeadUpdate(name, result)
+}
+
+// The limits are measured in journal/snapshot.md.
+const (
+	// minSnapshotObjectCount is the size of a repository from which it has a snapshot. One round trip reads a smaller one.
+	minSnapshotObjectCount = 8192
+	// quietSnapshotShare is the reciprocal of the share of the live bytes that the snapshot of a quiet repository may add.
+	quietSnapshotShare = 4
+	// maxConcurrentRefreshes limits the background refreshes of one instance.
+	maxConcurrentRefreshes = 4
+)
+
+// snapshotRefresh is one update of the snapshot of a repository's default branch.
+type snapshotRefresh struct {
+	*job.Environment
+	repo  *repository.Repository
+	state *repostate.State
+	// isQuiet means that no other refresh is expected.
+	isQuiet bool
+	// checksPacks makes the refresh replace the layers whose packs are not in the store.
+	checksPacks bool
+	submit      func(context.Context, repostate.Operation) error
+}
+
+// observeHeadUpdate starts a refresh if the operation of result, which this instance submitted, makes one due.
+// If that fails, the next one includes its changes.
+func (r *Refresher) observeHeadUpdate(name reponame.Name, result repolog.Result) {
+	before, after := &result.Previous.HeadHistory, &result.State.HeadHistory
+	if before.UpdateCount == after.UpdateCount || !result.Verdict.IsAccepted() {
+		return
+	}
+	push, head := result.Record.Decisions[result.DecisionIndex].Operation.Push, result.State.GetHeadID()
+	setsHead := push != nil && slices.ContainsFunc(push.Updates, func(update repostate.RefUpdate) bool { return update.Name == result.State.Head && update.New == head })
+	isLargeChange := after.RewindSlot == result.Slot || result.Pack != nil && result.Pack.Size >= repository.SmallPackSize
+	isDue := before.UpdateCount/layers.RefreshInterval != after.UpdateCount/layers.RefreshInterval || isLargeChange && len(after.Layers) > 0
+	if !setsHead || !isDue || !needsSnapshot(result.State) {
+		return
+	}
+	r.StartBackgroundJob(result.UploadKey+"/snapshot", "snapshot refresh failed", name, 0, func(ctx context.Context) error {
+		if err := r.refreshPermits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.refreshPermits.Release(1)
+		return r.refreshSnapshot(ctx, r.OpenRepository(name))
+	})
+}
+
+// refreshSnapshot brings the snapshot up to date with the cached state, whose uploads lead a sweep to what a crash orphans.
+func (r *Refresher) refreshSnapshot(ctx context.Context, repo *repository.Repository) error {
+	refresh := snapshotRefresh{Environment: r.Environment, repo: repo, state: repo.Log.NewCursor().State}
+	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
+		result, err := job.SubmitUpload(ctx, repo, operation, nil)
+		hasSameKey := func(a, b *odb.TipBlocks) bool { return a.GetPackKey() == b.GetPackKey() }
+		if err != nil || slices.EqualFunc(repo.FindTipBlocks(result.Previous), repo.FindTipBlocks(result.State), hasSameKey) {
+			return err
+		}
+		return r.UpdateTipHint(ctx, repo)
+	}
+	return job.IgnoreSuperseded(refresh.updateLayers(ctx))
+}
+
+// MaintainSnapshot also replaces lost layers, and removes a snapshot that a quiet repository should not store.
+func MaintainSnapshot(ctx context.Context, run *job.Run, isQuiet bool) error {
+	refresh := snapshotRefresh{Environment: run.Environment, repo: run.Repository, state: run.GetState(), isQuiet: isQuiet, checksPacks: true}
+	if run.Policy.DryRun {
+		return nil
+	}
+	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
+		return run.SubmitFinal(ctx, run.Repository, operation)
+	}
+	err := job.IgnoreSuperseded(refresh.updateLayers(ctx))
+	if odb.NeedsOtherPack(err) || errors.Is(err, odb.ErrDamaged) { // The other steps report damage.
+		return nil
+	}
+	return err
+}
+
+// needsSnapshot is false for a fork that has little of its own, since it must not store its source again.
+func needsSnapshot(state *repostate.State) bool {
+	head, ownCount := state.GetHeadID(), job.SumObjectCounts(job.ListMergeablePacks(state))
+	if state.ForkedFrom == "" { // It inherits only from its former names.
+		ownCount = job.SumObjectCounts(state.Packs)
+	}
+	return !head.IsZero() && ownCount >= max(minSnapshotObjectCount, job.SumObjectCounts(state.Packs)/2) &&
+		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return odb.HasTreeInPrefix(pack, head) })
+}
+
+// getMaxBytes returns the limit of all layers together.
+func (r *snapshotRefresh) getMaxBytes() int64 {
+	if r.isQuiet {
+		return job.SumSizes(r.state.Packs) / quietSnapshotShare
+	}
+	return math.MaxInt64
+}
+
+func (r *snapshotRefresh) updateLayers(ctx context.Context) error {
+	state := r.state
+	if state.Status != repostate.Active || state.HasCondemnedPacks() {
+		return nil
+	}
+	plan := layers.NewPlan(state, 0, r.Clock.ReadTime())
+	if !needsSnapshot(state) {
+		return r.removeReplacedLayers(ctx, &plan)
+	}
+	if job.SumSizes(state.HeadHistory.ListLayerPacks()) <= r.getMaxBytes() {
+		usableCount, err := r.countUsableLayers(ctx)
+		if err != nil {
+			return err
+		}
+		plan = layers.NewPlan(state, usableCount, r.Clock.ReadTime())
+	}
+	if plan.IsEmpty() {
+		return r.removeReplacedLayers(ctx, &plan)
+	}
+	return r.addLayer(ctx, &plan)
+}
+
+// removeReplacedLayers also records that the remaining layers are reachable.
+func (r *snapshotRefresh) removeReplacedLayers(ctx context.Context, plan *layers.Plan) error {
+	if !slices.ContainsFunc(r.state.HeadHistory.Layers, func(layer repostate.Layer) bool { return layer.IsUnproven || layer.Slot > plan.Lower.Slot }) {
+		return nil
+	}
+	return r.submit(ctx, plan.NewOperation(nil))
+}
+
+// countUsableLayers counts the first layers that are stored, and whose commits the default branch reaches.
+func (r *snapshotRefresh) countUsableLayers(ctx context.Context) (int, error) {
+	stack := r.state.HeadHistory.Layers
+	for index := 0; r.checksPacks && index < len(stack); index++ {
+		for _, pack := range stack[index].Packs {
+			last, err := r.Store.Get(ctx, pack.Key, objstore.Range{Offset: pack.Size - 1, Length: 1})
+			if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+				return 0, err
+			} else if len(last) == 0 {
+				stack = stack[:index]
+			}
+		}
+	}
+	for index, layer := range slices.Backward(stack) {
+		if !layer.IsUnproven {
+			return index + 1, nil
+		}
+		isAncestor, err := revwalk.NewWalker(r.repo.OpenObjects(r.state)).IsAncestor(ctx, layer.Commit, r.state.GetHeadID())
+		if isAncestor || err != nil {
+			return index + 1, cmp.Or(err, ctx.Err())
+		}
+	}
+	return 0, nil
+}

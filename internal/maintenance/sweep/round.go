@@ -1,0 +1,135 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// keptSweepCount is the number of intervals for which a sweep's claims stay.
+const keptSweepCount = 8
+
+// maxSweepRate limits the repositories per second that all instances together claim in one sweep. See journal/store-overload.md.
+const maxSweepRate = 250
+
+// sweepRound is the sweep of one interval. Instances divide it by creating
+// numbered claims, each of which holds the cursor of the next page. Nobody
+// waits on a claim: the page of a crashed instance is part of the next sweep.
+type sweepRound struct {
+	*Sweeper
+	start    time.Time
+	interval time.Duration
+}
+
+// unclaimedPage is the start of a page. previousClaimAt is read from the store's clock, and is zero for the first page.
+type unclaimedPage struct {
+	index           uint64
+	cursor          string
+	previousClaimAt time.Time
+}
+
+func (r sweepRound) hasEnded() bool { return r.Clock.ReadTime().Sub(r.start) >= r.interval }
+
+// findNextPage returns the first unclaimed page.
+func (r sweepRound) findNextPage(ctx context.Context) (unclaimedPage, error) {
+	query := objstore.ListQuery{Prefix: keys.GetSweepPrefix(r.start), MaxKeys: 1}
+	for info, err := range objstore.ListAll(ctx, r.Store, query) {
+		if err != nil {
+			return unclaimedPage{}, err
+		}
+		data, err := r.Store.Get(ctx, info.Key, objstore.Range{})
+		if errors.Is(err, objstore.ErrNotFound) {
+			return unclaimedPage{cursor: endCursor}, nil // A much later sweep has deleted this one's claims.
+		} else if err != nil {
+			return unclaimedPage{}, err
+		}
+		claim, err := decodeClaim(data)
+		if err != nil {
+			return unclaimedPage{}, fmt.Errorf("%s: %w", info.Key, err)
+		}
+		return unclaimedPage{claim.pageIndex + 1, claim.nextCursor, info.ModifiedAt}, nil
+	}
+	return unclaimedPage{cursor: startCursor}, nil
+}
+
+// claimPage reports whether this process is the one that collects the page. It first waits
+// until visitCount repositories since the previous claim are within maxSweepRate.
+func (r sweepRound) claimPage(ctx context.Context, page unclaimedPage, nextCursor string, visitCount int) (bool, error) {
+	pageTime := time.Duration(visitCount) * time.Second / maxSweepRate
+	if delay := page.previousClaimAt.Add(pageTime).Sub(r.Clock.ReadTime()); delay > 0 && !ctxtime.Sleep(ctx, min(delay, pageTime)) {
+		return false, context.Cause(ctx)
+	}
+	key := keys.GetSweepClaimKey(r.start, page.index)
+	data := sweepClaim{nonce: r.nonce, pageIndex: page.index, nextCursor: nextCursor}.encode()
+	isStored, err := objstore.CreateOrCompare(ctx, r.Store, key, data)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
+	return isStored, err
+}
+
+// selectVisits returns the visits whose turn it is in this round, and
+// those whose repositories became quiet, or may have new events, after the latest sweeps that ran.
+func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time.Duration) (selected []visit, _ error) {
+	roundIndex := r.start.UnixNano() / int64(r.interval)
+	sendsEvents := r.Deliverer != nil && r.Deliverer.HasEndpoint()
+	getCoveredTime := sync.OnceValues(func() (time.Time, error) { return r.findCoveredTime(ctx) })
+	for _, visit := range visits {
+		period := visit.getPeriod(grace, r.interval, r.Clock.ReadTime())
+		isSelected := period != 0 && (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.Name))))%period == 0
+		if isQuiet := job.HasElapsed(grace, visit.newestUpload, r.Clock.ReadTime()); !isSelected && (isQuiet || sendsEvents) {
+			coveredTime, err := getCoveredTime()
+			if err != nil {
+				return nil, err
+			}
+			isSelected = isQuiet && visit.newestUpload.Add(grace).After(coveredTime)
+			visit.isForDelivery = !isSelected && sendsEvents && visit.mayHaveNewEvents(coveredTime)
+		}
+		if visit.NextSweepAt = r.start.Add(r.interval); isSelected || visit.isForDelivery {
+			selected = append(selected, visit)
+		}
+	}
+	return selected, nil
+}
+
+// findCoveredTime returns the start of the second last sweep before this one, or the zero time. A repository
+// that was quiet by then has been visited, even if an instance crashed in one of the two sweeps.
+func (r sweepRound) findCoveredTime(ctx context.Context) (time.Time, error) {
+	var secondLast, last time.Time
+	for page, err := range objstore.ListPages(ctx, r.Store, objstore.ListQuery{Prefix: keys.SweepsRoot, GroupByDirectory: true}) {
+		if err != nil {
+			return time.Time{}, err
+		}
+		for _, directory := range page.Directories {
+			if start, ok := keys.ParseSweepPrefix(directory); ok && start.Before(r.start.Truncate(time.Millisecond)) {
+				secondLast, last = last, start
+			}
+		}
+	}
+	return secondLast, nil
+}
+
+func (r sweepRound) deleteOldClaims(ctx context.Context) error {
+	firstKept := keys.GetSweepPrefix(r.start.Add(-keptSweepCount * r.interval))
+	var storeKeys []string
+	for info, err := range objstore.ListAll(ctx, r.Store, objstore.ListQuery{Prefix: keys.SweepsRoot}) {
+		if err != nil {
+			return err
+		}
+		if info.Key >= firstKept {
+			break
+		}
+		if keys.IsSweepClaimKey(info.Key) {
+			storeKeys = append(storeKeys, info.Key)
+		}
+	}
+	return r.Store.Delete(ctx, storeKeys...)
+}
