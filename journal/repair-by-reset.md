@@ -54,3 +54,15 @@ Of 80,000 logs that were not used for that work, half of them with digests, it r
 
 A reset has no upload, and its floors and pack copies follow from no other operation, so 9 of 12 test logs that had lost one could not be repaired.
 `repair` now stores a copy of the slot for a grace period, and trusts it if the next slot or a checkpoint has its hash. All 12 are repaired.
+
+## A gap behind a checkpoint
+
+A checkpoint hides a gap from instances, so `verify` may find it only after collection has deleted the gap's uploads. No order of the remaining
+uploads explains the checkpoint then, and `repair` refused a repository whose state was exactly known.
+
+| Option | Result |
+|---|---|
+| Invent a push from the checkpoint's refs | Not built. It cannot explain packs, pins or settings, and the log would show an operation that nobody sent. |
+| **Reset to the checkpoint and the slots after it, and mark the gap as lost** | No ref changes. Whatever would replay the gap gets an error, not a wrong state. The simulation no longer skips these logs. |
+
+It is refused while a later deletion is restorable, because that restore replays the log from a checkpoint which the repair deletes.

@@ -84,6 +84,9 @@ func (c *repairCommand) planRepair(ctx context.Context, bucket *node.Node) (*rep
 	if err == nil && (!c.Force || plan.ReplacesSlot()) {
 		err = plan.CheckClosure(ctx, options)
 	}
+	if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost && c.Force {
+		return lost.Plan, nil
+	}
 	if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict && c.Discard {
 		if plan, err = conflict.Plan, nil; !c.Force {
 			err = plan.CheckClosure(ctx, options)

@@ -107,7 +107,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 }
 
 func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repolog.Client {
-	options.Logger, options.StoreClock = logger, n.Clock
+	options.Logger, options.StoreClock = logger, cmp.Or(options.StoreClock, n.Clock)
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = n.Clock.ReadTime
 	}

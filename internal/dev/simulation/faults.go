@@ -138,9 +138,7 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	if plan.isFailed {
 		return objstore.Response{}, errInjected
 	}
-	if i.simulation.scenario.maxClockSkew == 0 { // In other scenarios, a sample would correct the skew that they test.
-		i.Clock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second), sentAt)
-	}
+	i.storeClock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second).Add(-time.Duration(i.clockOffset.Load())), sentAt)
 	answer := <-replies
 	return answer.response, answer.err
 }

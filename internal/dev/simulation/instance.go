@@ -35,6 +35,8 @@ type instance struct {
 	newSuccessor func() *instance
 	// clockOffset is the time.Duration by which the wall clock is ahead.
 	clockOffset atomic.Int64
+	// storeClock orders late writes. It is not Node.Clock, whose samples would correct the skew that maintenance must tolerate.
+	storeClock  objstore.Clock
 	pausedUntil time.Time
 	// generatorCounts counts the calls of newRandom by purpose.
 	generatorCounts map[string]int
@@ -88,7 +90,7 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	options := repolog.Options{
 		Strategy: i.simulation.scenario.strategy, ManifestInBodyOnly: !i.simulation.scenario.manifestInKey,
-		RandomSeed:    new([32]byte),
+		RandomSeed: new([32]byte), StoreClock: &i.storeClock,
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) },
 	}
 	binary.BigEndian.PutUint64(options.RandomSeed[:], random.Uint64())

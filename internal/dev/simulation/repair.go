@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -46,11 +45,6 @@ func (s *simulation) loseSlotsAndRepair(ctx context.Context) {
 	p.runOnEachInstance(func(c *client) { _ = p.pushBranch(ctx, c) })
 	s.waitForTasks(ctx)
 	p.requireSuccess(ctx, "repair", func() error { return p.repairLog(ctx, operator) })
-	if p.isUnrepairable() {
-		s.crashInstances()
-		p.checkListings(p.listRefsOnEachInstance(ctx))
-		return
-	}
 	p.runOnEachInstance(func(c *client) {
 		p.requireSuccess(ctx, "a push to "+c.server.name, func() error {
 			pusher := s.newClient(damagedName)
@@ -122,9 +116,6 @@ func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, ti
 
 // repairLog does what `packlog repair --force --discard` does. The clients of discarded pushes are told to repeat them.
 func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
-	if p.isUnrepairable() {
-		return nil
-	}
 	return c.sendRequest(ctx, "repair", func(ctx context.Context, server *instance) error {
 		options := server.getLogOptions(c.random)
 		options.Logger = slog.New(&errorHandler{instance: server})
@@ -133,6 +124,11 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 		plan, err := repair.NewPlan(ctx, server.Store, logs, damagedName, nil)
 		if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict {
 			plan = conflict.Plan
+		} else if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost {
+			p.recorder.incrementCount("repair: lost history")
+			if plan = lost.Plan; p.lostUploadRef == "" {
+				return err // Every upload is stored, so the slots must be rebuilt.
+			}
 		} else if err != nil {
 			return err
 		}
@@ -151,16 +147,6 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 		}
 		return err
 	}).err
-}
-
-// isUnrepairable reports whether an instance has stored a checkpoint with lostUploadRef, in a log with
-// one history and no reset. That checkpoint hides the gap, and a repair would have to drop a ref that it serves.
-func (p *lossPhase) isUnrepairable() (isUnrepairable bool) {
-	p.runLocked(func() {
-		isUnrepairable = p.lostUploadRef != "" && !p.bucket.chain.hasReset && !p.bucket.chain.hasReusedSlot &&
-			len(p.bucket.listKeys(keys.GetCheckpointsPrefix(damagedName))) > 0
-	})
-	return isUnrepairable
 }
 
 func (p *lossPhase) listRefsOnEachInstance(ctx context.Context) (listings []refMap) {

@@ -21,6 +21,8 @@ import (
 // ErrUnrepairable reports that the remaining uploads do not explain the rest of the log.
 var ErrUnrepairable = errors.New("cannot rebuild the missing slots")
 
+var errUnexplained = errors.New("the uploads that remain do not explain the later slots, checkpoints and forks")
+
 // Plan is the repair of one log.
 type Plan struct {
 	// Records holds the rebuilt slots, oldest first. It is empty if the log has no gap.
@@ -111,7 +113,10 @@ func (p *Plan) rebuildGaps(ctx context.Context, logs *repolog.Client, preferredI
 		p.copies = nil
 		return p.rebuildReplacedSlots(ctx, logs, replacements, preferredIDs)
 	}
-	return p.rebuildTail(ctx, tail, preferredIDs)
+	if err = p.rebuildTail(ctx, tail, preferredIDs); errors.Is(err, errUnexplained) {
+		return p.reportLostHistory(tail, err)
+	}
+	return err
 }
 
 func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *inventory, preferredIDs []string) error {
@@ -131,8 +136,7 @@ func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []strin
 		return err
 	}
 	if search.best.contradictionCount > 0 || !tail.keepsReplacementVerdicts(search.best) {
-		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
-			ErrUnrepairable, tail.missingSlots, p.name)
+		return fmt.Errorf("%w %v of %s: %w; nothing was changed", ErrUnrepairable, tail.missingSlots, p.name, errUnexplained)
 	}
 	p.Records, p.state, p.DamagedForks = search.best.rebuilt, search.best.state, tail.damagedForks
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)

@@ -3,6 +3,7 @@ package repolog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -68,6 +69,9 @@ func (l *stateLoader) replayRecords(ctx context.Context, state *repostate.State,
 		if err != nil {
 			return nil, err
 		}
+	}
+	if state.IsIncomplete {
+		return nil, fmt.Errorf("load the state at slot %d: %w", lastSlot, repostate.ErrLostHistory)
 	}
 	return state, nil
 }

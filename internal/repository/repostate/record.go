@@ -1,6 +1,12 @@
 package repostate
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
+
+// ErrLostHistory reports that an answer depends on the decisions of a slot that no repair could rebuild.
+var ErrLostHistory = errors.New("the store has lost a part of the repository's history")
 
 // UploadID identifies an announcement: it is the start of the SHA-256 in its key.
 type UploadID [16]byte
@@ -42,6 +48,8 @@ type Record struct {
 	LastResetSlot uint64 `cbor:"8,keyasint,omitempty"`
 	// AcceptedDigest covers the uploads that this and the earlier slots of version 3 accepted after LastResetSlot.
 	AcceptedDigest UploadDigest `cbor:"9,keyasint,omitzero"`
+	// IsLost means that the record is the Substitute of a slot whose decisions are unknown.
+	IsLost bool `cbor:"10,keyasint,omitempty"`
 
 	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
 	LegacyVersion byte `cbor:"-"`
@@ -72,7 +80,7 @@ func (s *State) Apply(record *Record) *State {
 	for _, decision := range record.Decisions {
 		next.applyDecision(decision)
 	}
-	next.AcceptedDigest = record.AcceptedDigest
+	next.AcceptedDigest, next.IsIncomplete = record.AcceptedDigest, next.IsIncomplete || record.IsLost
 	next.decided = next.decided.add(record.Slot, record.Decisions)
 	next.recent = next.recent.addRecord(record)
 	if record.LegacyVersion == 1 {
@@ -139,7 +147,7 @@ type Proposal struct {
 // CountContradictions decides the operations of record again, which no reader does. It counts
 // those that were decided twice or too late, or whose verdict does not follow from s.
 func (s *State) CountContradictions(record *Record) int {
-	if record.LegacyVersion == 1 || record.GetReset() != nil { // The current rules did not decide these.
+	if record.LegacyVersion == 1 || record.GetReset() != nil || s.IsIncomplete { // The current rules did not decide these on s.
 		return 0
 	}
 	proposals := make([]Proposal, len(record.Decisions))

@@ -43,6 +43,8 @@ type State struct {
 	Refs RefMap
 	// LargeObjects holds the Git LFS objects by their hexadecimal SHA-256.
 	LargeObjects Map[LargeObject]
+	// IsIncomplete means that a Record with IsLost was applied after the last Reset. Only past states can be.
+	IsIncomplete bool
 	decided      decidedSet
 	recent       recentChanges
 }

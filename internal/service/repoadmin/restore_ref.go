@@ -118,6 +118,8 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {
 		if err != nil {
 			return object.ID{}, err
+		} else if record.IsLost {
+			return object.ID{}, newRejection(repo.Name, repostate.NotFound, "the value at slot %d is unknown: the store has lost slot %d", slot, record.Slot)
 		}
 		for _, decision := range record.Decisions {
 			if decision.Operation.Push == nil || !decision.Verdict.IsAccepted() {
