@@ -17,6 +17,8 @@ type bucket struct {
 	chain *chainModel
 	// lostHead is the slot that was the newest when the store lost it, or 0.
 	lostHead uint64
+	// detachedSlotCount is the largest distance from lostHead of a slot that was written while nothing covered it.
+	detachedSlotCount uint64
 }
 
 func newBucket(model *model) *bucket {
@@ -65,6 +67,9 @@ func (b *bucket) createObject(sender, key string, data []byte) error {
 	err := b.Create(context.Background(), key, data)
 	if err == nil && isDamagedKey(key) {
 		b.chain.observeNewObject(sender, key, data)
+		if slot, _ := keys.ParseSlotKey(key); b.lostHead > 0 && slot > b.lostHead && b.isLostHeadUncovered() {
+			b.detachedSlotCount = max(b.detachedSlotCount, slot-b.lostHead)
+		}
 	} else if err == nil {
 		b.model.observeNewObject(key, data)
 	}

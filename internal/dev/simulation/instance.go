@@ -82,9 +82,18 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
 	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		ctxtime.Sleep(i.ctx, time.Duration(i.newRandom(call.Key).IntN(100_000))) // After a crash, send fails.
-		runPackWriteHook(ctx, call)
+		if hook, exists := ctx.Value(requestHookKey{}).(func(objstore.Request)); exists {
+			hook(call)
+		}
 		return send(ctx)
 	})
+}
+
+type requestHookKey struct{}
+
+// withRequestHook makes each store request with the returned context wait for hook.
+func withRequestHook(ctx context.Context, hook func(objstore.Request)) context.Context {
+	return context.WithValue(ctx, requestHookKey{}, hook)
 }
 
 func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {

@@ -32,27 +32,18 @@ func (c *client) collectWithPolicy(ctx context.Context, policy maintenance.Polic
 	}
 }
 
-type packWriteHookKey struct{}
-
 // collectDuringRenames renames the repository and renames it back before the collection stores
 // its first pack. The inputs of that merge are then inherited. Random pauses seldom span both renames.
 func (c *client) collectDuringRenames(ctx context.Context) {
 	source, target := c.repository, c.drawTarget()
 	var hasRun atomic.Bool
-	hook := func() {
-		isFirst := hasRun.CompareAndSwap(false, true)
-		if isFirst {
+	hook := func(call objstore.Request) {
+		if call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.PacksRoot) && !hasRun.Swap(true) {
 			c.newClient(source).sendRename(ctx, target)
 			c.newClient(target).sendRename(ctx, source)
 		}
 	}
-	c.collectRepository(context.WithValue(ctx, packWriteHookKey{}, hook))
-}
-
-func runPackWriteHook(ctx context.Context, call objstore.Request) {
-	if hook, exists := ctx.Value(packWriteHookKey{}).(func()); exists && call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.PacksRoot) {
-		hook()
-	}
+	c.collectRepository(withRequestHook(ctx, hook))
 }
 
 func (c *client) sweepBucket(ctx context.Context) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -30,6 +31,7 @@ type lossPhase struct {
 	// lostUploadRef is the acknowledged ref whose slot and upload are lost. isLossReported means that a repair has said so.
 	lostUploadRef  string
 	isLossReported bool
+	lossCount      atomic.Int32
 }
 
 // loseSlotsAndRepair requires that no push is lost, and that all instances agree after the repair without a restart.
@@ -38,6 +40,22 @@ func (s *simulation) loseSlotsAndRepair(ctx context.Context) {
 	p := &lossPhase{simulation: s, base: operator.newPushPlan(nil).buildCommit(nil), requiredRefs: refMap{}}
 	p.requireSuccess(ctx, "the first push", func() error { return p.pushRef(ctx, operator.newPushPlan(nil), defaultBranch, p.base) })
 	p.runWorkload(ctx, operator)
+	if p.repairAndCompare(ctx, operator); ctx.Err() == nil && operator.random.IntN(3) == 0 {
+		drawElement(operator.random, lossHazards...)(p, ctx, operator)
+		p.repairAndCompare(ctx, operator)
+	}
+}
+
+// recordLoss excuses the pushes in flight, and those of lostActors.
+func (p *lossPhase) recordLoss(lostActors []string) {
+	p.lossCount.Add(1)
+	for _, actor := range lostActors {
+		delete(p.requiredRefs, "refs/heads/"+actor)
+	}
+}
+
+func (p *lossPhase) repairAndCompare(ctx context.Context, operator *client) {
+	s := p.simulation
 	if s.waitForTasks(ctx); ctx.Err() != nil {
 		return
 	}
@@ -70,10 +88,9 @@ func (p *lossPhase) runWorkload(ctx context.Context, operator *client) {
 			if head := uint64(len(p.bucket.chain.predecessors)) + 1; index >= lossIndex && head > 2 && !p.hasLostSlots.Swap(true) {
 				loss := drawElement(random, slotLosses...)
 				p.recorder.incrementCount("fault: lost " + loss.name)
-				for _, actor := range loss.inject(p.bucket, random, head) {
-					if delete(p.requiredRefs, "refs/heads/"+actor); loss.name == "gap and upload" {
-						p.lostUploadRef = "refs/heads/" + actor
-					}
+				lostActors := loss.inject(p.bucket, random, head)
+				if p.recordLoss(lostActors); loss.name == "gap and upload" && len(lostActors) > 0 {
+					p.lostUploadRef = "refs/heads/" + lostActors[0]
 				}
 			}
 		})
@@ -92,7 +109,7 @@ func (p *lossPhase) pushBranch(ctx context.Context, c *client) error {
 
 func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, tip *gitObject) error {
 	plan.addUpdate(name, tip)
-	push, hadLostSlots := ingest.Request{Actor: plan.actor, Updates: plan.updates}, p.hasLostSlots.Load()
+	push, lossCount := ingest.Request{Actor: plan.actor, Updates: plan.updates}, p.lossCount.Load()
 	if objects := p.objects.listObjects(plan.needed.subtract(plan.known)); len(objects) > 0 {
 		data, _ := buildPack(plan.random, objects, nil)
 		push.Pack = bytes.NewReader(data)
@@ -104,7 +121,7 @@ func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, ti
 		}
 		return err
 	})
-	if request.err == nil && hadLostSlots == p.hasLostSlots.Load() {
+	if request.err == nil && lossCount == p.lossCount.Load() {
 		p.runLocked(func() {
 			if p.requiredRefs[name] = tip.id; p.bucket.isDetached(plan.actor) {
 				p.recorder.reportViolation(checkHistory, "%s began after a loss, and was acknowledged in a detached slot", request.description)
