@@ -11,3 +11,5 @@
 - **Tried:** The transfer URL `OLD.git/../../NEW.git/...`, which the setting covers and 0.2.0 redirects. The push passed with every transfer on 0.2.0.
   It was undone, because its costs outlast the upgrade: each such transfer is redirected, and a firewall may refuse a path with `..`.
 - **Test:** `TestPreviousReleaseAcceptsAnLFSTransferForAFormerName` requires the push to pass, and expects the repetition as a failure.
+
+**Since 0.4.0** no fleet mixes releases, so a transfer always relies on its own header, and the test is `TestLFSTransferForAFormerNameIsNotRepeated`.

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,9 +13,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/veltrane/packlog/internal/dev/knownbug"
-	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func TestLFSTraceOmitsTheTokenOfACredentialHelper(t *testing.T) {
@@ -73,16 +69,15 @@ func TestLFSNeedsOnlyTheCredentialOfTheRemoteURL(t *testing.T) {
 	}
 }
 
-// Release 0.2.0 ignores auth.LFSTransferHeader, so the proxy removes it from the first transfer.
-func TestPreviousReleaseAcceptsAnLFSTransferForAFormerName(t *testing.T) {
+func TestLFSTransferForAFormerNameIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	cluster, name, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "content")
 	upstream, err := url.Parse(cluster.URL)
 	require.NoError(t, err)
 	var transferCount atomic.Int32
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
-		if request.In.Method == http.MethodPut && transferCount.Add(1) == 1 {
-			request.Out.Header.Del(auth.LFSTransferHeader)
+		if request.In.Method == http.MethodPut {
+			transferCount.Add(1)
 		}
 		forwardBufferedRequest(t, request, upstream)
 	}})
@@ -94,9 +89,5 @@ func TestPreviousReleaseAcceptsAnLFSTransferForAFormerName(t *testing.T) {
 	workspace.RunGit("config", "lfs.transfer.maxretries", "1")
 	workspace.RunGit("remote", "add", "origin", remote)
 	workspace.RunGit("lfs", "push", "origin", "main")
-	var violation error
-	if transferCount.Load() > 1 {
-		violation = errors.New("the transfer was repeated")
-	}
-	knownbug.ExpectFailure(t, violation, "the transfer was repeated")
+	require.EqualValues(t, 1, transferCount.Load())
 }

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	// tokenNonceLength must differ from format2NonceLength.
 	tokenNonceLength = 14
 	tokenIDSize      = 16
 	maxClaimSeconds  = 1 << 53

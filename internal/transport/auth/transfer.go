@@ -31,6 +31,9 @@ type Transfer struct {
 	ExpiresAt  time.Time
 }
 
+// LFSTransferHeader holds a result of SignTransfer. It takes precedence over the Authorization header.
+const LFSTransferHeader = "Packlog-Transfer-Authorization"
+
 // SignTransfer returns the LFSTransferHeader for transfer. The token of request must have been verified, and cannot be recovered from the result.
 func SignTransfer(request *http.Request, transfer Transfer) (string, error) {
 	token := extractToken(request)

@@ -62,7 +62,7 @@ func (h *Handler) describeEndpoint(request Request) Action {
 		return endpoint
 	}
 	endpoint.Header = map[string]string{"Authorization": credential}
-	if auth.MayBeIssuedOverSSH(request.Request, request.Grant, request.RemainingTime) {
+	if request.Grant.IsLFSOnly { // The SSH server issued the token.
 		// git-lfs gets a new token for an expired action, but never repeats a verification that was refused. 0 would mean no expiry.
 		endpoint.ExpiresIn = max(int(request.RemainingTime.Seconds()), 1)
 	}
@@ -70,7 +70,7 @@ func (h *Handler) describeEndpoint(request Request) Action {
 }
 
 // describeTransfer returns the actions that perform operation on the object oid, and whether the client should look up no credential for them.
-func (h *Handler) describeTransfer(request Request, operation, oid string, isRenamed bool) (actions map[string]Action, isAuthenticated bool, err error) {
+func (h *Handler) describeTransfer(request Request, operation, oid string) (actions map[string]Action, isAuthenticated bool, err error) {
 	endpoint := h.describeEndpoint(request)
 	hasSSHToken := endpoint.ExpiresIn != 0
 	if endpoint.Header == nil || hasSSHToken || !strings.HasPrefix(request.UserAgent(), "git-lfs/") {
@@ -90,10 +90,7 @@ func (h *Handler) describeTransfer(request Request, operation, oid string, isRen
 	credential, err := auth.SignTransfer(request.Request, transfer)
 	endpoint.Header = map[string]string{auth.LFSTransferHeader: credential}
 	endpoint.ExpiresIn = max(int((min(request.RemainingTime, transferLifetime-expiryMargin) + expiryMargin).Seconds()), 1)
-	// An instance of release 0.2.0 ignores that header and needs the lookup. But it may find nothing for another
-	// host, or for the new name of a repository whose Bearer token is in the http.extraHeader of the former URL.
-	isAuthenticated = hasOtherHost || isRenamed && strings.HasPrefix(request.Header.Get("Authorization"), "Bearer ")
-	return listActions(endpoint, operation, oid), isAuthenticated, err
+	return listActions(endpoint, operation, oid), true, err
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

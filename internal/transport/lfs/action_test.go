@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -49,13 +48,8 @@ func TestCredentialIsNeverDirectedToAGuessedPlainURL(t *testing.T) {
 func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 	const gitLFS = "git-lfs/3.7.1 (GitHub)"
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	newGrant := func(pattern string, lifetime time.Duration) *auth.Grant {
-		return &auth.Grant{Subject: "agent", Scope: auth.ScopeRead, Repositories: []string{pattern}, TokenID: "id", ExpiresAt: time.Now().Add(lifetime)}
-	}
-	narrow := newGrant("acme/app", time.Hour)
+	narrow := &auth.Grant{Subject: "agent", Scope: auth.ScopeRead, Repositories: []string{"acme/app"}, TokenID: "id", ExpiresAt: time.Now().Add(time.Hour)}
 	token, err := auth.SignToken(key, narrow)
-	require.NoError(t, err)
-	format2Token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.RegisteredClaims{ID: "ABCDEFGHIJKLM"}).SignedString(key)
 	require.NoError(t, err)
 	for index, test := range []struct {
 		userAgent, credential string
@@ -66,15 +60,12 @@ func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 		{gitLFS, "Basic " + base64.StdEncoding.EncodeToString([]byte("x:"+token)), narrow, auth.LFSTransferHeader},
 		{"JGit", "Bearer " + token, narrow, "Authorization"},
 		{gitLFS, "Bearer " + token, &auth.Grant{IsLFSOnly: true}, "Authorization"},
-		{gitLFS, "Bearer " + format2Token, narrow, "Authorization"},
-		{gitLFS, "Bearer " + format2Token, newGrant("acme/*", time.Hour), auth.LFSTransferHeader},
-		{gitLFS, "Bearer " + format2Token, newGrant("acme/app", 24*time.Hour), auth.LFSTransferHeader},
 	} {
 		request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/former.git/info/lfs/objects/batch", nil)
 		request.Header = http.Header{"Authorization": {test.credential}, "User-Agent": {test.userAgent}}
 		actions, _, err := NewHandler(Options{}).describeTransfer(Request{
 			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: test.grant, RemainingTime: time.Until(test.grant.ExpiresAt),
-		}, OperationDownload, "oid", true)
+		}, OperationDownload, "oid")
 		require.NoError(t, err)
 		header := actions[OperationDownload].Header
 		assert.Equal(t, []string{test.expectedHeader}, slices.Collect(maps.Keys(header)), "case %d", index)
@@ -104,7 +95,7 @@ func TestTransferActionsExpireWithTheirToken(t *testing.T) {
 	for remainingTime, expected := range map[time.Duration]int{3 * time.Second: 7, time.Minute: 64, math.MaxInt64: 86400} {
 		actions, _, err := NewHandler(Options{}).describeTransfer(Request{
 			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: grant, RemainingTime: remainingTime,
-		}, OperationUpload, "oid", false)
+		}, OperationUpload, "oid")
 		require.NoError(t, err)
 		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
 	}

@@ -70,8 +70,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	}
 	state, err := authorizeAndSync(request, batch.Operation)
 	// git-lfs uses the remote's URL even after git has followed a redirect, and would add its extra headers again to a redirected request.
-	target, isRenamed := repository.GetRenameTarget(err)
-	if isRenamed {
+	if target, isRenamed := repository.GetRenameTarget(err); isRenamed {
 		request.Repository = request.OpenRepository(target)
 		state, err = syncRenameTarget(request, batch.Operation)
 	}
@@ -95,7 +94,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
 			if needsTransfer {
-				answer.Actions, answer.Authenticated, err = h.describeTransfer(request, batch.Operation, requested.OID, isRenamed)
+				answer.Actions, answer.Authenticated, err = h.describeTransfer(request, batch.Operation, requested.OID)
 			}
 			return err
 		}))
