@@ -35,6 +35,7 @@ type commandLine struct {
 	Busy            bench.Busy            `cmd:"" help:"200 pushes per second to 30 repositories with Zipf popularity."`
 	Watchers        bench.Watchers        `cmd:"" help:"30 pushes per second among 3,000 event streams, and among 2,000 ref listings per second."`
 	Sweeps          bench.Sweeps          `cmd:"" help:"30 pushes per second while 35,000 other repositories are due for collection."`
+	Mixed           bench.Mixed           `cmd:"" help:"All traffic of a fleet at once: 2,750 pushes per second, merges, fetches, checkouts and event streams."`
 	Trunk           bench.Trunk           `cmd:"" help:"16 agents rebase and race for the default branch."`
 	Land            bench.Land            `cmd:"" help:"300 agents merge their branches into the default branch at once, through the API."`
 	History         bench.History         `cmd:"" help:"A cold instance on a repository with 50,000 pushes."`

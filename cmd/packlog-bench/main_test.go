@@ -45,6 +45,8 @@ func runTinyWorkload(t *testing.T, arguments string, extraArguments ...string) s
 	return stdout
 }
 
+const tinyMixedWorkload = "mixed --scale 0.03 --duration 1s --agents 200 --pushes-per-branch 2 --merge-rate 400 --streams 100 --agent-branches 1000 --repositories 500 --slow-rate 0"
+
 func TestEachWorkloadRuns(t *testing.T) {
 	for _, test := range []struct {
 		arguments string
@@ -67,6 +69,8 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"busy --repositories 3 --rates 40,80 --duration 100ms --store-tail 0.001", 1, "push", 12},
 		{"watchers --rate 40 --duration 100ms --streams 3 --listings 0", 1, "event after its ok", 12},
 		{"watchers --rate 40 --duration 100ms --streams 1 --listings 100", 2, "list one branch", 10},
+		{tinyMixedWorkload, 1, "push, busiest repository", 20},
+		{tinyMixedWorkload + " --balancer --failures kill,brown-out,backup --failure-duration 50ms", 1, "sparse checkout", 5},
 		{"sweeps --repositories 5 --rate 40 --duration 100ms", 2, "push", 4},
 		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
 		{"trunk --agents 4 --duration 1ns", 1, "push, won", 1},
@@ -154,6 +158,24 @@ func TestGeneratorsShareOneWorkload(t *testing.T) {
 				}
 				assert.Equal(t, expected.pushCount, results.Runs[0].GetOperation("push").Count)
 				assert.Equal(t, expected.pushCount+expected.cloneCount, operationCount)
+			})
+		})
+	}
+	generators.Wait()
+}
+
+func TestGeneratorsShareTheMixedWorkload(t *testing.T) {
+	e2e.SkipUnlessLong(t)
+	t.Parallel()
+	readyPath := filepath.Join(t.TempDir(), "ready.json")
+	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 3}).WriteFile(readyPath))
+	startAt := time.Now().Add(25 * time.Second).Format(time.RFC3339)
+	var generators sync.WaitGroup
+	for _, index := range []string{"0", "1"} {
+		generators.Go(func() {
+			t.Run(index, func(t *testing.T) {
+				table := runTinyWorkload(t, tinyMixedWorkload+" --age 2 --push-generators 2", "--generator", index, "--start-at", startAt, "--ready-file", readyPath)
+				assert.Contains(t, table, "p99 ms, push, busiest repository")
 			})
 		})
 	}

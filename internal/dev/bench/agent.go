@@ -21,6 +21,7 @@ type agent struct {
 	generator *repogen.Agent
 	branch    string
 	token     string
+	base      repogen.Version
 	// next is the prepared push, and previousID the branch's value before it.
 	next       repogen.Push
 	previousID object.ID
@@ -44,12 +45,19 @@ func (r *pushRecord) acknowledge() {
 
 // addAgent adds an agent that has no prepared push yet.
 func (f *fixture) addAgent(name string) *agent {
-	generator := f.repository.NewAgent(f.seed, name)
-	generator.HasRealisticSizes = f.hasRealisticSizes
-	added := &agent{fixture: f, generator: generator, branch: generator.GetBranch(), token: f.server.GetEndpoints().Token}
-	added.next.Version = f.repository.GetHeadVersion()
+	added := f.newAgent(name, f.repository.GetHeadVersion())
 	f.agents[added.branch] = added
 	return added
+}
+
+// newAgent returns an agent whose branch starts at base, and is not expected in listings.
+func (f *fixture) newAgent(name string, base repogen.Version) *agent {
+	generator := f.repository.NewAgent(f.seed, name)
+	generator.HasRealisticSizes = f.hasRealisticSizes
+	return &agent{
+		fixture: f, generator: generator, branch: generator.GetBranch(), token: f.server.GetEndpoints().Token,
+		base: base, next: repogen.Push{Version: base},
+	}
 }
 
 func (f *fixture) addUnpreparedAgents(count int) []*agent {

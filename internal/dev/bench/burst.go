@@ -20,6 +20,8 @@ const (
 	popularityStream
 	listingStream
 	checkoutStream
+	mergeStream
+	hotSetStream
 )
 
 const largePushSize = 10 << 20

@@ -16,7 +16,7 @@ import (
 const (
 	// stalledOperation is a push that waited for a paused instance, which no server can make faster.
 	stalledOperation = pushOperation + ", sent to a paused instance"
-	maxPushAttempts  = 10
+	maxAttempts      = 10
 )
 
 // BurstFaults measures the burst while collection runs, instances fail, and the store is slow, failing and throttled.
@@ -38,9 +38,14 @@ func (w *BurstFaults) Run(ctx context.Context, h *Harness) error {
 }
 
 func (w *BurstFaults) addStoreFaults(faults *faultproxy.Faults) {
-	faults.SlowRate, faults.SlowLatency = w.SlowRate, faultproxy.DurationRange{Min: 300 * time.Millisecond, Max: time.Second}
-	faults.UnavailableRate, faults.LostReplyRate, faults.ConflictRate = w.ErrorRate/2, w.ErrorRate/2, w.ErrorRate/2
+	setFaultRates(faults, w.SlowRate, w.ErrorRate)
 	faults.Throttle = true
+}
+
+// setFaultRates makes slowRate of the store requests take 0.3 to 1 s, and errorRate get 503, 409 or no reply.
+func setFaultRates(faults *faultproxy.Faults, slowRate, errorRate float64) {
+	faults.SlowRate, faults.SlowLatency = slowRate, faultproxy.DurationRange{Min: 300 * time.Millisecond, Max: time.Second}
+	faults.UnavailableRate, faults.LostReplyRate, faults.ConflictRate = errorRate/2, errorRate/2, errorRate/2
 }
 
 func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
@@ -136,7 +141,7 @@ func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent,
 			return
 		}
 		route := &route{injector: injector}
-		err := agents[index].pushWithRetries(ctx, f.client.WithRouter(route.pickURL), &retryCount)
+		err := agents[index].pushWithRetries(ctx, f.client.WithRouter(route.pickURL), func(error) { retryCount.Add(1) })
 		if route.isStalled() {
 			results.recordOperation(stalledOperation, scheduledAt, err)
 		} else {
@@ -147,25 +152,29 @@ func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent,
 	results.run.AddMetric("pushes repeated after a lost connection", float64(retryCount.Load()), "")
 }
 
-// pushWithRetries repeats the push after an error, as a user would. A push whose
-// outcome was unknown has succeeded once the advertisement shows its commit.
-func (a *agent) pushWithRetries(ctx context.Context, client *gitclient.Client, retryCount *atomic.Int64) error {
+// pushWithRetries is push with retryPush.
+func (a *agent) pushWithRetries(ctx context.Context, client *gitclient.Client, prepareRetry func(error)) error {
 	return a.pushWith(ctx, func(ctx context.Context) error {
-		var err error
-		mayBeApplied := false
-		for range maxPushAttempts {
-			result := client.Push(ctx, a.fixture.name, a.getRequest())
-			if err = getPushError(result); err == nil || result.Advertised[a.branch] == a.next.ID {
-				return nil
-			}
-			isRejected := result.Outcome == gitclient.OutcomeRejected || result.Outcome == gitclient.OutcomePossibleResend
-			if errors.Is(err, gitclient.ErrStale) || isRejected && !mayBeApplied {
-				return err
-			}
-			// A rejection is right only if an earlier attempt was applied, which the next advertisement shows.
-			mayBeApplied = !isRejected && (mayBeApplied || result.Outcome == gitclient.OutcomeUnknown)
-			retryCount.Add(1)
-		}
-		return err
+		return retryPush(ctx, client.WithToken(a.token), a.fixture.name, a.getRequest(), prepareRetry)
 	})
+}
+
+// retryPush repeats request after an error, as a user would. A push whose
+// outcome was unknown has succeeded once the advertisement shows its commit.
+func retryPush(ctx context.Context, client *gitclient.Client, repository string, request gitclient.PushRequest, prepareRetry func(error)) error {
+	update, mayBeApplied := request.Updates[0], false
+	for attemptCount := 1; ; attemptCount++ {
+		result := client.Push(ctx, repository, request)
+		err := getPushError(result)
+		if err == nil || result.Advertised[update.Name] == update.New {
+			return nil
+		}
+		isRejected := result.Outcome == gitclient.OutcomeRejected || result.Outcome == gitclient.OutcomePossibleResend
+		if errors.Is(err, gitclient.ErrStale) || isRejected && !mayBeApplied || attemptCount == maxAttempts || ctx.Err() != nil {
+			return err
+		}
+		// A rejection is right only if an earlier attempt was applied, which the next advertisement shows.
+		mayBeApplied = !isRejected && (mayBeApplied || result.Outcome == gitclient.OutcomeUnknown)
+		prepareRetry(err)
+	}
 }

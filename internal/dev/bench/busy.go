@@ -54,8 +54,9 @@ func (w *Busy) Run(ctx context.Context, h *Harness) error {
 	label := fmt.Sprintf("%g pushes/s, each for %s, on %d repositories", w.Rates, w.Duration, w.Repositories)
 	run, err := h.measureRun(ctx, h.cluster, label, func(results *recorder) {
 		duration := w.Duration * time.Duration(len(w.Rates))
+		results.divideIntoWindows(w.Windows*len(w.Rates), duration)
 		runLoads(results, func(results *recorder) { pushOnce(ctx, results, agents, arrivals) }, h.prepareKills(ctx, w.KillShare, duration))
-		results.addWindows(w.Windows*len(w.Rates), duration)
+		results.addWindows()
 	})
 	if err != nil {
 		return err

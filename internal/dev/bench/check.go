@@ -59,10 +59,9 @@ func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, start
 		return err
 	}
 	if kind.depth > 0 {
-		// HEAD is the first ref. A root commit has no parents to omit, but git reports it as shallow too.
-		head := result.Refs[0].ID
-		if !slices.Equal(result.Shallow, []object.ID{head}) {
-			return fmt.Errorf("shallow commits are %s, expected %s", result.Shallow, head)
+		head := result.Refs[0].ID // HEAD is the first ref.
+		if err := checkShallowCommits(result.FetchResult, head); err != nil {
+			return err
 		}
 		counts = f.getHeadVersion(head).SnapshotCounts
 	}
@@ -70,6 +69,14 @@ func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, start
 		return checkObjectCount(result.ObjectCount, counts.Blobless)
 	}
 	return checkObjectCount(result.ObjectCount, counts.Full)
+}
+
+// checkShallowCommits checks a depth-1 fetch of head. A root commit has no parents to omit, but git reports it as shallow too.
+func checkShallowCommits(result gitclient.FetchResult, head object.ID) error {
+	if !slices.Equal(result.Shallow, []object.ID{head}) {
+		return fmt.Errorf("shallow commits are %s, expected %s", result.Shallow, head)
+	}
+	return nil
 }
 
 func checkObjectCount(actual, expected int) error {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -20,40 +19,71 @@ const eventLagOperation = "event after its ok"
 // followPushes reads the event stream after afterSlot until it has had the first push of pushCount agents.
 // It fails unless the events are in the order of the log, and each reports a different one of those pushes.
 func (f *fixture) followPushes(ctx context.Context, results *recorder, afterSlot uint64, pushCount int) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, output := io.Pipe()
-	defer stream.Close()
-	go func() {
-		path := fmt.Sprintf("%s%s/events/stream?after=%d", gitclient.RepositoriesPath, f.name, afterSlot)
-		output.CloseWithError(f.client.SendHTTP(ctx, http.MethodGet, path, nil, nil, output))
-	}()
-	lines, isReported := bufio.NewScanner(stream), make(map[*agent]bool, pushCount)
-	for previous := (logevent.Event{}); len(isReported) < pushCount; {
-		event, err := readEvent(lines)
-		if err != nil {
-			return fmt.Errorf("event stream after %d of %d pushes: %w", len(isReported), pushCount, err)
+	var previous eventPosition
+	isReported := make(map[*agent]bool, pushCount)
+	err := f.readEvents(ctx, fmt.Sprint(afterSlot), func(data []byte) error {
+		var event logevent.Event
+		if err := json.Unmarshal(data, &event); err != nil {
+			return err
 		}
-		pusher := f.findPusher(event)
-		isInOrder := cmp.Or(cmp.Compare(previous.Slot, event.Slot), cmp.Compare(previous.Index, event.Index)) < 0
-		if pusher == nil || isReported[pusher] || !isInOrder {
-			return fmt.Errorf("event %d.%d is unknown, repeated or out of order: %v", event.Slot, event.Index, event.Updates)
+		pusher, position := f.findPusher(event), eventPosition{event.Slot, event.Index}
+		if pusher == nil || isReported[pusher] || !previous.isBefore(position) {
+			return fmt.Errorf("event %s is unknown, repeated or out of order: %v", position, event.Updates)
 		}
-		previous, isReported[pusher] = event, true
-		results.recordOperation(eventLagOperation, pusher.acknowledgeFirstPush(), nil)
+		previous, isReported[pusher] = position, true
+		if results.recordOperation(eventLagOperation, pusher.acknowledgeFirstPush(), nil); len(isReported) == pushCount {
+			return io.EOF
+		}
+		return nil
+	})
+	if len(isReported) < pushCount {
+		return fmt.Errorf("event stream after %d of %d pushes: %w", len(isReported), pushCount, err)
 	}
 	return nil
 }
 
-// readEvent returns the next server-sent event that has data.
-func readEvent(lines *bufio.Scanner) (event logevent.Event, err error) {
-	for lines.Scan() {
-		if data, isData := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); isData {
-			err = json.Unmarshal(data, &event)
-			return event, err
+// eventPosition is the position of an event in the log.
+type eventPosition struct {
+	slot  uint64
+	index int
+}
+
+func (p eventPosition) String() string { return fmt.Sprintf("%d.%d", p.slot, p.index) }
+
+func (p eventPosition) isBefore(other eventPosition) bool {
+	return cmp.Or(cmp.Compare(p.slot, other.slot), cmp.Compare(p.index, other.index)) < 0
+}
+
+// readEvents passes the data of each server-sent event that follows after to handle, until that or the stream fails.
+func (f *fixture) readEvents(ctx context.Context, after string, handle func(data []byte) error) error {
+	path := fmt.Sprintf("%s%s/events/stream?after=%s", gitclient.RepositoriesPath, f.name, after)
+	return cmp.Or(f.client.SendHTTP(ctx, http.MethodGet, path, nil, nil, &eventWriter{handle: handle}), io.ErrUnexpectedEOF)
+}
+
+// eventWriter calls handle for each complete data line that is written to it.
+type eventWriter struct {
+	handle      func(data []byte) error
+	partialLine []byte
+}
+
+func (w *eventWriter) Write(chunk []byte) (int, error) {
+	for line := range bytes.Lines(chunk) {
+		isComplete := line[len(line)-1] == '\n'
+		if len(w.partialLine) > 0 || !isComplete {
+			w.partialLine = append(w.partialLine, line...)
+			line = w.partialLine
+		}
+		if !isComplete {
+			break
+		}
+		w.partialLine = w.partialLine[:0]
+		if data, isData := bytes.CutPrefix(line[:len(line)-1], []byte("data: ")); isData {
+			if err := w.handle(data); err != nil {
+				return 0, err
+			}
 		}
 	}
-	return event, cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+	return len(chunk), nil
 }
 
 // findPusher returns the agent whose prepared push event reports, or nil.

@@ -38,9 +38,13 @@ func (f *fleet) generateFixture(prefix string, rank int) (*fixture, error) {
 	if err != nil {
 		return nil, err
 	}
-	generated := f.newNamedFixture(f.cluster, repository, fmt.Sprintf("%s-%d/%d", prefix, rank/repositoriesPerNamespace, rank))
+	generated := f.newNamedFixture(f.cluster, repository, formatRepositoryName(prefix, rank))
 	generated.hasForeignRefs = f.hasForeignRefs
 	return generated, nil
+}
+
+func formatRepositoryName(prefix string, rank int) string {
+	return fmt.Sprintf("%s-%d/%d", prefix, rank/repositoriesPerNamespace, rank)
 }
 
 func (f *fleet) getPrefix() string { return fmt.Sprintf("fleet-%d", f.options.Seed) }

@@ -25,11 +25,18 @@ type GeneratorOptions struct {
 var singleGenerator = GeneratorOptions{PushGenerators: 1}
 
 func (o GeneratorOptions) validate(options Options, traffic TrafficOptions, cloneGeneratorCount int) error {
+	if o.PushGenerators+cloneGeneratorCount > 1 && (options.Age > 0 || traffic.MainRate > 0) {
+		return errors.New("--push-generators or --clone-generators excludes --age and --main-rate")
+	}
+	return o.validateGenerators(options, cloneGeneratorCount)
+}
+
+func (o GeneratorOptions) validateGenerators(options Options, cloneGeneratorCount int) error {
 	switch count := o.PushGenerators + cloneGeneratorCount; {
 	case o.Generator >= count:
 		return fmt.Errorf("--generator is %d, but --push-generators and --clone-generators add up to %d", o.Generator, count)
-	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer || options.Age > 0 || traffic.MainRate > 0):
-		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer, --age and --main-rate")
+	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer):
+		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer")
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func (w *Land) Run(ctx context.Context, h *Harness) error {
 	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d merges in %s", w.Agents, w.Spread), func(results *recorder) {
 		runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
 			var err error
-			answers[index], err = agents[index].mergeBranch(ctx)
+			answers[index], err = f.mergeBranch(ctx, f.client, agents[index].branch)
 			results.recordOperation("merge", scheduledAt, err)
 		})
 	})
@@ -64,12 +64,12 @@ func (w *Land) pushBranches(ctx context.Context, h *Harness, f *fixture) ([]*age
 	return agents, h.resetInstances(ctx, f, "", false)
 }
 
-func (a *agent) mergeBranch(ctx context.Context) (mergeResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.fixture.timeout)
+func (f *fixture) mergeBranch(ctx context.Context, client *gitclient.Client, branch string) (mergeResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	var response struct{ Results [1]mergeResult }
-	body := map[string]any{"ref": a.fixture.repository.GetHead().Name, "sources": []string{a.branch}}
-	err := a.fixture.client.CallAPI(ctx, http.MethodPost, a.fixture.name+"/merges", body, &response)
+	body := map[string]any{"ref": f.repository.GetHead().Name, "sources": []string{branch}}
+	err := client.CallAPI(ctx, http.MethodPost, f.name+"/merges", body, &response)
 	return response.Results[0], err
 }
 

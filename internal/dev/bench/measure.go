@@ -22,35 +22,36 @@ const (
 	progressInterval = 2 * time.Second
 )
 
-// sample is one successful operation.
-type sample struct {
-	finishedAt time.Time
-	latency    time.Duration
-}
-
 // recorder collects the results of one run. It is safe for concurrent use.
 type recorder struct {
 	startedAt time.Time
 	mutex     sync.Mutex
-	samples   map[string][]sample
-	// failedLatencies holds those of the operations that failed.
-	failedLatencies map[string][]time.Duration
-	run             *report.Run
+	// histograms holds, for each kind of operation, one element for each window and one for the time after them.
+	histograms   map[string][]report.Histogram
+	windowCount  int
+	windowLength time.Duration
+	run          *report.Run
 	// pendingOperations holds operations that outlive the load that started them. The run ends after them.
 	pendingOperations sync.WaitGroup
 }
 
 // recordOperation adds an operation that was due at scheduledAt and has just ended with err.
 func (r *recorder) recordOperation(operation string, scheduledAt time.Time, err error) {
+	r.recordLatency(operation, scheduledAt, err == nil)
+	if err != nil {
+		r.recordFailure(fmt.Errorf("%s: %w", operation, err))
+	}
+}
+
+// recordLatency is recordOperation for an operation whose failure is recorded elsewhere.
+func (r *recorder) recordLatency(operation string, scheduledAt time.Time, isSuccess bool) {
 	now := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err != nil {
-		r.run.AddFailure(fmt.Errorf("%s: %w", operation, err))
-		r.failedLatencies[operation] = append(r.failedLatencies[operation], now.Sub(scheduledAt))
-		return
+	if r.histograms[operation] == nil {
+		r.histograms[operation] = make([]report.Histogram, r.windowCount+1)
 	}
-	r.samples[operation] = append(r.samples[operation], sample{finishedAt: now, latency: now.Sub(scheduledAt)})
+	r.histograms[operation][r.getWindowIndex(now)].AddLatency(now.Sub(scheduledAt), isSuccess)
 }
 
 // recordFailure adds an error or a wrong answer, unless err is nil.
@@ -64,21 +65,25 @@ func (r *recorder) formatProgress() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var text strings.Builder
-	for _, operation := range slices.Sorted(maps.Keys(r.samples)) {
-		fmt.Fprintf(&text, "%s %d, ", operation, len(r.samples[operation]))
+	for _, operation := range slices.Sorted(maps.Keys(r.histograms)) {
+		successCount := 0
+		for _, window := range r.histograms[operation] {
+			successCount += window.SuccessCount
+		}
+		fmt.Fprintf(&text, "%s %d, ", operation, successCount)
 	}
 	return fmt.Sprintf("%sfailures %d", text.String(), r.run.FailureCount)
 }
 
-// summarizeSamples counts only samples, but its percentiles cover failedLatencies too.
-func summarizeSamples(operation string, samples []sample, elapsed time.Duration, failedLatencies ...time.Duration) report.Operation {
-	latencies := slices.Clone(failedLatencies)
-	for _, sample := range samples {
-		latencies = append(latencies, sample.latency)
+// addOperations summarizes each kind of operation over the whole run.
+func (r *recorder) addOperations(elapsed time.Duration) {
+	for _, operation := range slices.Sorted(maps.Keys(r.histograms)) {
+		var total report.Histogram
+		for _, window := range r.histograms[operation] {
+			total.AddHistogram(window)
+		}
+		r.run.Operations = append(r.run.Operations, total.Summarize(operation, elapsed))
 	}
-	summary := report.Summarize(operation, latencies, elapsed)
-	summary.Count, summary.PerSecond = len(samples), float64(len(samples))/elapsed.Seconds()
-	return summary
 }
 
 // measureRun runs load against server, and adds a run with its latencies and resource use to the report.
@@ -93,7 +98,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	if err != nil {
 		return nil, err
 	}
-	results := &recorder{samples: map[string][]sample{}, failedLatencies: map[string][]time.Duration{}, run: run}
+	results := &recorder{histograms: map[string][]report.Histogram{}, run: run}
 	var elapsed time.Duration
 	err = h.runWithBreakdown(ctx, server, run, func() {
 		results.startedAt = time.Now()
@@ -112,9 +117,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	}
 	run.Seconds, run.CPUSeconds, run.Memory = elapsed.Seconds(), after.GetCPUSecondsSince(before), after.Memory
 	run.MachineLoad = min((after.MachineCPUSeconds-before.MachineCPUSeconds)/run.Seconds/float64(runtime.NumCPU()), 1)
-	for _, operation := range slices.Sorted(maps.Keys(results.samples)) {
-		run.Operations = append(run.Operations, summarizeSamples(operation, results.samples[operation], elapsed, results.failedLatencies[operation]...))
-	}
+	results.addOperations(elapsed)
 	if after.Store != nil {
 		run.Store = summarizeStore(after.Store.Subtract(*before.Store), countPushes(run))
 		run.Store.InjectedLatency = report.ToMilliseconds(after.Faults.GetMeanLatency(run.Store.Requests))
@@ -160,11 +163,7 @@ func addCostPerPush(run *report.Run) {
 	if pushCount == 0 || run.Store == nil {
 		return
 	}
-	var requestCount int64
-	for _, count := range run.Store.Requests {
-		requestCount += count
-	}
-	run.AddMetric("store requests per push", float64(requestCount)/pushCount, "")
+	run.AddMetric("store requests per push", float64(run.Store.CountRequests())/pushCount, "")
 	run.AddMetric("GETs and LISTs per push", float64(run.Store.Requests["GET"]+run.Store.Requests["LIST"])/pushCount, "")
 	run.AddMetric("server CPU per push", 1000*run.CPUSeconds[target.ComponentServer]/pushCount, "ms")
 }

@@ -22,22 +22,33 @@ var pushFetch = cloneKind{operation: "fetch of a push"}
 // measurePush sends the prepared push and records it as operation. If the fixture fetches pushes, it then starts that fetch.
 func (a *agent) measurePush(ctx context.Context, results *recorder, operation string, scheduledAt time.Time) error {
 	f, commit := a.fixture, a.next.Commit
+	pushClient, fetchClient := f.newPushAndFetchClients()
+	err := a.push(ctx, pushClient)
+	results.recordOperation(operation, scheduledAt, err)
+	if err == nil && f.fetchesPushes {
+		results.pendingOperations.Go(func() {
+			measurePushFetch(results, scheduledAt, func() error { return a.fetchCommit(ctx, fetchClient, commit) })
+		})
+	}
+	return err
+}
+
+// newPushAndFetchClients returns a client for one push, and a client that afterwards avoids the instance of that push.
+func (f *fixture) newPushAndFetchClients() (pushClient, fetchClient *gitclient.Client) {
 	urls, pushIndex := f.server.GetEndpoints().RequestURLs, 0
-	err := a.push(ctx, f.client.WithRouter(func() string {
+	pushClient = f.client.WithRouter(func() string {
 		pushIndex = rand.IntN(len(urls))
 		return urls[pushIndex]
-	}))
-	results.recordOperation(operation, scheduledAt, err)
-	if err != nil || !f.fetchesPushes {
-		return err
-	}
-	acknowledgedAt := time.Now()
-	results.pendingOperations.Go(func() {
-		err := a.fetchCommit(ctx, f.client.WithRouter(func() string { return urls[pickOtherIndex(len(urls), pushIndex)] }), commit)
-		results.recordOperation(pushFetch.operation, acknowledgedAt, err)
-		results.recordOperation(pushToFetchOperation, scheduledAt, err)
 	})
-	return nil
+	return pushClient, f.client.WithRouter(func() string { return urls[pickOtherIndex(len(urls), pushIndex)] })
+}
+
+// measurePushFetch records fetch, which follows the push that was due at scheduledAt.
+func measurePushFetch(results *recorder, scheduledAt time.Time, fetch func() error) {
+	startedAt := time.Now()
+	err := fetch()
+	results.recordOperation(pushFetch.operation, startedAt, err)
+	results.recordLatency(pushToFetchOperation, scheduledAt, err == nil)
 }
 
 // pickOtherIndex returns a random index below count, which differs from excludedIndex unless count is 1.

@@ -94,6 +94,7 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 	sendTraffic := w.prepareLoad(ctx, h, f, w.Duration)
 	var packCounts []int
 	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
+		results.divideIntoWindows(w.Windows, w.Duration)
 		results.pendingOperations.Go(func() { sendTraffic(results) })
 		results.pendingOperations.Go(func() { packCounts = w.sampleLivePacks(ctx, f, results) })
 		runConcurrently(len(agents), func(index int) {
@@ -105,7 +106,7 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 			})
 		})
 		results.pendingOperations.Wait()
-		results.addWindows(w.Windows, w.Duration)
+		results.addWindows()
 		addDrift(results.run)
 	})
 	if err != nil {

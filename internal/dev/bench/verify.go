@@ -76,15 +76,15 @@ func verifyFixtures(ctx context.Context, run *report.Run, fixtures ...*fixture) 
 	const workerCount = 8
 	results := &recorder{run: run}
 	results.recordFailure(runWorkers(ctx, workerCount, len(fixtures), func(index int) error {
+		if err := fixtures[index].sampleAgentBranches(ctx); err != nil {
+			results.recordFailure(fmt.Errorf("after the run: %w", err))
+		}
 		fixtures[index].verifySamples(ctx, results)
 		return nil
 	}))
 }
 
 func (f *fixture) verifySamples(ctx context.Context, results *recorder) {
-	if err := f.sampleAgentBranches(ctx); err != nil {
-		results.recordFailure(fmt.Errorf("after the run: %w", err))
-	}
 	errs := make([]error, len(f.samples))
 	runConcurrently(len(errs), func(index int) { errs[index] = f.samples[index].verify(ctx) })
 	for index, sample := range f.samples {
@@ -104,11 +104,7 @@ func (f *fixture) sampleAgentBranches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var wants []object.ID
-	for _, sample := range f.pushSamples {
-		wants = append(wants, sample.wants...)
-	}
-	objectCount := 0
+	wants, objectCount := f.listSampledPushes(), 0
 	for _, ref := range refs {
 		if agent := f.agents[ref.Name]; agent != nil && objectCount < maxVerifiedObjects {
 			wants = append(wants, ref.ID)
@@ -116,6 +112,13 @@ func (f *fixture) sampleAgentBranches(ctx context.Context) error {
 		}
 	}
 	return f.sampleFetch(ctx, wants)
+}
+
+func (f *fixture) listSampledPushes() (commits []object.ID) {
+	for _, sample := range f.pushSamples {
+		commits = append(commits, sample.wants...)
+	}
+	return commits
 }
 
 // sampleFetch fetches wants with their history, and keeps the pack for verify.

@@ -7,21 +7,28 @@ import (
 	"github.com/veltrane/packlog/internal/dev/bench/report"
 )
 
-// addWindows divides duration into windowCount intervals, and summarizes the pushes by the one in which they ended.
-func (r *recorder) addWindows(windowCount int, duration time.Duration) {
-	if windowCount < 2 {
-		return
+// divideIntoWindows makes r count each operation in the one of windowCount intervals of duration in which it ends.
+// It must precede the first operation.
+func (r *recorder) divideIntoWindows(windowCount int, duration time.Duration) {
+	if windowCount > 0 {
+		r.windowCount, r.windowLength = windowCount, max(duration/time.Duration(windowCount), 1)
 	}
-	length := duration / time.Duration(windowCount)
-	samplesByWindow := map[int][]sample{}
-	for _, sample := range r.samples[pushOperation] {
-		index := int(sample.finishedAt.Sub(r.startedAt) / length)
-		samplesByWindow[index] = append(samplesByWindow[index], sample)
+}
+
+// getWindowIndex returns the window that contains instant, or windowCount after the last.
+func (r *recorder) getWindowIndex(instant time.Time) int {
+	if r.windowCount == 0 {
+		return 0
 	}
-	for index := range windowCount {
-		if samples := samplesByWindow[index]; len(samples) > 0 {
-			name := fmt.Sprintf("until %s", length*time.Duration(index+1))
-			r.run.Windows = append(r.run.Windows, summarizeSamples(name, samples, length))
+	return min(int(instant.Sub(r.startedAt)/r.windowLength), r.windowCount)
+}
+
+// addWindows summarizes the pushes of each window.
+func (r *recorder) addWindows() {
+	for index, histogram := range r.histograms[pushOperation] {
+		if r.windowCount > 1 && index < r.windowCount && !histogram.IsEmpty() {
+			name := fmt.Sprintf("until %s", r.windowLength*time.Duration(index+1))
+			r.run.Windows = append(r.run.Windows, histogram.Summarize(name, r.windowLength))
 		}
 	}
 }

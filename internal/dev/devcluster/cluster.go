@@ -91,6 +91,19 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
+// StartEmpty returns a cluster without a store or an instance, for StartHAProxyFor.
+func StartEmpty() (*Cluster, error) {
+	cluster := &Cluster{}
+	err := cluster.prepareDirectory()
+	if err == nil {
+		cluster.group, err = startProcessGroup()
+	}
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
 func (c *Cluster) prepareDirectory() (err error) {
 	if c.options.DataDirectory == "" {
 		c.directory, err = os.MkdirTemp("", "packlog-dev-")

@@ -19,13 +19,18 @@ const (
 // StartHAProxy runs the haproxy in PATH in front of the instances, with a configuration in the
 // form of deploy.HAProxyConfig. It ends with the cluster, unless the caller kills it earlier.
 func (c *Cluster) StartHAProxy(ctx context.Context, template string) (*Process, error) {
+	return c.StartHAProxyFor(ctx, template, c.Describe().InstanceURLs)
+}
+
+// StartHAProxyFor is StartHAProxy for instances that need not belong to c.
+func (c *Cluster) StartHAProxyFor(ctx context.Context, template string, instanceURLs []string) (*Process, error) {
 	address, err := c.ports.reserveAddress(anyLoopbackPort)
 	if err != nil {
 		return nil, err
 	}
 	var instanceAddresses []string
-	for _, instance := range c.Instances {
-		instanceAddresses = append(instanceAddresses, strings.TrimPrefix(instance.URL, "http://"))
+	for _, url := range instanceURLs {
+		instanceAddresses = append(instanceAddresses, strings.TrimPrefix(url, "http://"))
 	}
 	configPath := filepath.Join(c.directory, "haproxy.cfg")
 	if err := os.WriteFile(configPath, []byte(expandHAProxyConfig(template, instanceAddresses)), 0o600); err != nil {

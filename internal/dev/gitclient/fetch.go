@@ -21,6 +21,8 @@ type FetchOptions struct {
 	Depth int
 	// Filter is a partial clone filter such as "blob:none".
 	Filter string
+	// IsSelfContained refuses a thin pack.
+	IsSelfContained bool
 	// Output receives the pack if it is not nil.
 	Output io.Writer
 }
@@ -110,7 +112,11 @@ func (c *Client) PrepareFetch(repository string, wants []object.ID) func(context
 
 func (r FetchRequest) encodeArguments() []byte {
 	const idPacketSize = pktline.HeaderSize + len("want \n") + 40
-	arguments := appendLines(nil, "thin-pack", "no-progress", "ofs-delta")
+	var arguments []byte
+	if !r.IsSelfContained {
+		arguments = appendLines(arguments, "thin-pack")
+	}
+	arguments = appendLines(arguments, "no-progress", "ofs-delta")
 	if r.Depth > 0 {
 		arguments = appendLines(arguments, "include-tag", "deepen "+strconv.Itoa(r.Depth))
 	}

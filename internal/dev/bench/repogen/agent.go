@@ -172,7 +172,7 @@ func (a *Agent) editFiles(root *node) []fileChange {
 	changes := make([]fileChange, 1+a.source.IntN(maxFilesPerPush))
 	for i, index := range a.source.Perm(len(a.workingSet))[:len(changes)] {
 		changes[i].path = a.workingSet[index]
-		if file := root.findFile(changes[i].path); file != nil {
+		if file := root.findFile(changes[i].path); file != nil && file.content != nil {
 			// An edit inserts more than it deletes, so a long run would quadruple the files.
 			edited := a.source.editText(file.content, agentEditSize)
 			changes[i].content = edited[:min(len(edited), max(len(file.content), agentFileSize))]
@@ -185,7 +185,7 @@ func (a *Agent) editFiles(root *node) []fileChange {
 
 // writeThinEntry writes current as a delta against previous if, as git requires, that halves its size.
 func writeThinEntry(writer *pack.Writer, previous, current *node) error {
-	if previous != nil {
+	if previous != nil && previous.content != nil {
 		if delta := pack.CreateDelta(nil, previous.content, current.content, len(current.content)/2); delta != nil {
 			return writer.CompressEntry(pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: previous.id}, delta)
 		}

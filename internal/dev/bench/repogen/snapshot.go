@@ -31,11 +31,25 @@ func (c *snapshotCounter) addPaths(entry *node, delta int) {
 		return
 	}
 	previousCount := c.pathCounts[entry.id]
-	c.pathCounts[entry.id] += delta
+	if c.pathCounts[entry.id] += delta; previousCount+delta == 0 {
+		delete(c.pathCounts, entry.id)
+	}
 	objectDelta := min(previousCount+delta, 1) - min(previousCount, 1)
 	c.counts.Full += objectDelta
 	if entry.mode == object.ModeTree {
 		c.counts.Blobless += objectDelta
+	}
+}
+
+// replaceNode counts current and everything below it in place of previous. Either may be nil.
+func (c *snapshotCounter) replaceNode(previous, current *node) {
+	if previous.getID() == current.getID() {
+		return
+	}
+	c.addPaths(previous, -1)
+	c.addPaths(current, 1)
+	for _, name := range listChildNames(previous, current) {
+		c.replaceNode(previous.getChild(name), current.getChild(name))
 	}
 }
 

@@ -15,7 +15,7 @@ type node struct {
 	mode object.Mode
 	id   object.ID
 	// content is the object's content. It is nil for a file that agents do not edit
-	// in a repository from Load.
+	// in a repository from Load, and for a file that a Replica has received.
 	content  []byte
 	children []*node
 }
@@ -53,11 +53,7 @@ func findChild(children []*node, name string) (index int, found bool) {
 // findFile returns the node at filePath, or nil.
 func (n *node) findFile(filePath string) *node {
 	for name := range strings.SplitSeq(filePath, "/") {
-		index, found := findChild(n.children, name)
-		if !found {
-			return nil
-		}
-		n = n.children[index]
+		n = n.getChild(name)
 	}
 	return n
 }
@@ -123,4 +119,38 @@ func updateChildren(children []*node, prefixLength int, changes []fileChange, re
 		changes = changes[count:]
 	}
 	return children
+}
+
+// getID returns the zero ID if n is nil.
+func (n *node) getID() object.ID {
+	if n == nil {
+		return object.ID{}
+	}
+	return n.id
+}
+
+func (n *node) getChildren() []*node {
+	if n == nil {
+		return nil
+	}
+	return n.children
+}
+
+// getChild returns nil if n is nil or has no child called name.
+func (n *node) getChild(name string) *node {
+	if index, found := findChild(n.getChildren(), name); found {
+		return n.children[index]
+	}
+	return nil
+}
+
+// listChildNames returns the distinct names in directories, any of which may be nil.
+func listChildNames(directories ...*node) (names []string) {
+	for _, directory := range directories {
+		for _, child := range directory.getChildren() {
+			names = append(names, child.name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

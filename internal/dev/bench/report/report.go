@@ -31,6 +31,8 @@ type Run struct {
 	Operations  []Operation `json:"operations"`
 	// Windows summarizes the pushes that ended in consecutive intervals of a long run.
 	Windows []Operation `json:"windows,omitempty"`
+	// Timeline is nil unless the workload reports every figure for each window.
+	Timeline *Timeline `json:"timeline,omitempty"`
 	// Store is nil if no proxy counts the store's requests.
 	Store *Store `json:"store,omitempty"`
 	// Breakdown is nil unless it was requested.
@@ -70,6 +72,14 @@ type Store struct {
 	BytesWritten            int64            `json:"bytes_written"`
 	Dollars                 float64          `json:"dollars"`
 	DollarsPerMillionPushes float64          `json:"dollars_per_million_pushes,omitempty"`
+}
+
+// CountRequests returns the requests of all kinds.
+func (s *Store) CountRequests() (requestCount int64) {
+	for _, count := range s.Requests {
+		requestCount += count
+	}
+	return requestCount
 }
 
 // Memory summarizes the instances' resident set sizes at the end of a run.
@@ -137,20 +147,6 @@ func (r *Report) GetFailureCount() int {
 		count += run.FailureCount
 	}
 	return count
-}
-
-// Summarize returns the nearest-rank percentiles of latencies, which must not be empty.
-func Summarize(name string, latencies []time.Duration, elapsed time.Duration) Operation {
-	sorted := slices.Sorted(slices.Values(latencies))
-	percentiles := make([]float64, 101)
-	for percent := range percentiles {
-		rank := max((percent*len(sorted)+99)/100, 1)
-		percentiles[percent] = ToMilliseconds(sorted[rank-1])
-	}
-	return Operation{
-		Name: name, Count: len(sorted), PerSecond: float64(len(sorted)) / elapsed.Seconds(),
-		P50: percentiles[50], P99: percentiles[99], Max: percentiles[100], Percentiles: percentiles,
-	}
 }
 
 // ToMilliseconds returns duration in milliseconds, rounded to two decimal places.

@@ -54,6 +54,9 @@ func (r *Run) appendTable(text *bytes.Buffer) {
 	if r.Breakdown != nil {
 		r.Breakdown.appendTables(text)
 	}
+	if r.Timeline != nil {
+		r.Timeline.appendTables(text)
+	}
 	if r.FailureCount > 0 {
 		fmt.Fprintf(text, "  FAILURES: %d\n    %s\n", r.FailureCount, strings.Join(r.Failures, "\n    "))
 	}

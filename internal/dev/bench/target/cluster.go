@@ -56,7 +56,9 @@ type Cluster struct {
 	// proxies is empty if the store's fault proxies are unknown.
 	proxies []*faultproxy.Client
 	// haproxy is nil without ClusterOptions.Affinity.
-	haproxy        *devcluster.Process
+	haproxy *devcluster.Process
+	// localProcesses holds haproxy for a cluster that was already running.
+	localProcesses *devcluster.Cluster
 	endpoints      Endpoints
 	binary         string
 	buildDirectory string
@@ -198,6 +200,9 @@ func (c *Cluster) Close() error {
 			errs = append(errs, process.CheckCrash())
 		}
 		errs = append(errs, c.Processes.Close())
+	}
+	if c.localProcesses != nil {
+		errs = append(errs, c.localProcesses.Close())
 	}
 	return errors.Join(append(errs, os.RemoveAll(c.buildDirectory))...)
 }

@@ -1,13 +1,10 @@
 package target
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -49,6 +46,9 @@ func (c *Cluster) Restart(ctx context.Context, strategy string) error {
 
 // RestartWithEnvironment restarts the instances that the benchmark started, with empty caches and with additional variables.
 func (c *Cluster) RestartWithEnvironment(ctx context.Context, environment ...string) error {
+	if c.Processes == nil {
+		return ErrNotOwned
+	}
 	defer c.endpoints.Client.Close()
 	keepOnlyLatency := func(faults *faultproxy.Faults) { *faults = c.options.getStartFaults() }
 	err := c.RunWithFaults(ctx, keepOnlyLatency, func() error { return c.Processes.RestartInstances(ctx, environment...) })
@@ -59,19 +59,21 @@ func (c *Cluster) RestartWithEnvironment(ctx context.Context, environment ...str
 	return c.haproxy.Start(ctx)
 }
 
-// StartHAProxy runs HAProxy in front of the instances, with ClusterOptions.HAProxyConfig or the shipped configuration.
-func (c *Cluster) StartHAProxy(ctx context.Context) (*devcluster.Process, error) {
-	if c.Processes == nil {
-		return nil, ErrNotOwned
+// StartHAProxy runs HAProxy on this machine in front of the instances, with ClusterOptions.HAProxyConfig or the shipped configuration.
+func (c *Cluster) StartHAProxy(ctx context.Context) (_ *devcluster.Process, err error) {
+	template := []byte(deploy.HAProxyConfig)
+	if c.options.HAProxyConfig != "" {
+		if template, err = os.ReadFile(c.options.HAProxyConfig); err != nil {
+			return nil, err
+		}
 	}
-	if c.options.HAProxyConfig == "" {
-		return c.Processes.StartHAProxy(ctx, deploy.HAProxyConfig)
+	if c.Processes != nil {
+		return c.Processes.StartHAProxy(ctx, string(template))
 	}
-	template, err := os.ReadFile(c.options.HAProxyConfig)
-	if err != nil {
+	if c.localProcesses, err = devcluster.StartEmpty(); err != nil {
 		return nil, err
 	}
-	return c.Processes.StartHAProxy(ctx, string(template))
+	return c.localProcesses.StartHAProxyFor(ctx, string(template), c.external.InstanceURLs)
 }
 
 // RunWithoutLatency runs set-up work with the store's faults and latency switched
@@ -83,21 +85,24 @@ func (c *Cluster) RunWithoutLatency(ctx context.Context, work func() error) erro
 	return c.RunWithFaults(ctx, func(faults *faultproxy.Faults) { *faults = faultproxy.Faults{} }, work)
 }
 
-// RunWithFaults runs work with the proxy's faults changed by change, and then restores them.
-func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Faults), work func() error) error {
-	if c.Processes == nil {
-		return ErrNotOwned
+// RunWithFaults runs work with the faults of each proxy changed by change, and then restores them.
+func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Faults), work func() error) (err error) {
+	if len(c.proxies) == 0 {
+		return errors.New("this workload changes the store's faults; set --stats-url")
 	}
-	original, err := c.Processes.Proxy.GetFaults(ctx)
-	if err != nil {
-		return err
+	for _, proxy := range c.proxies {
+		original, readErr := proxy.GetFaults(ctx)
+		if readErr != nil {
+			return readErr
+		}
+		defer func() { err = errors.Join(err, proxy.SetFaults(context.WithoutCancel(ctx), original)) }()
+		changed := original
+		change(&changed)
+		if err := proxy.SetFaults(ctx, changed); err != nil {
+			return err
+		}
 	}
-	changed := original
-	change(&changed)
-	if err := c.Processes.Proxy.SetFaults(ctx, changed); err != nil {
-		return err
-	}
-	return errors.Join(work(), c.Processes.Proxy.SetFaults(context.WithoutCancel(ctx), original))
+	return work()
 }
 
 // TraceStore returns the store requests that completed while work ran.
@@ -125,19 +130,11 @@ func (c *Cluster) Settle(ctx context.Context, name string) error {
 
 // Collect runs packlog gc with a grace period, on every active repository if name is empty.
 func (c *Cluster) Collect(ctx context.Context, name string, grace time.Duration) error {
-	environment := c.describe().FormatEnvironment()
-	if len(environment) == 0 {
-		return errors.New("packlog gc needs the store's credentials: pass --ready-file")
-	}
-	command := exec.CommandContext(ctx, c.binary, "gc", "--grace", grace.String())
+	arguments := []string{"gc", "--grace", grace.String()}
 	if name != "" {
-		command.Args = append(command.Args, name)
+		arguments = append(arguments, name)
 	}
-	command.Env = append(os.Environ(), environment...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("packlog gc %s: %w: %s", name, err, bytes.TrimSpace(output))
-	}
-	return nil
+	return c.RunCommand(ctx, arguments...)
 }
 
 // WaitUntilQuiet waits, for at most maxQuietWait, for an interval in which the

@@ -87,6 +87,25 @@ func readInstanceUsages(ctx context.Context, description devcluster.Description)
 	return usages
 }
 
+// SumMetrics returns the sum of each Prometheus sample over the instances that answer.
+func (c *Cluster) SumMetrics(ctx context.Context) map[string]float64 {
+	sums := map[string]float64{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, instanceURL := range c.endpoints.InstanceURLs {
+		group.Go(func() {
+			samples, _ := ScrapeMetrics(ctx, instanceURL)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, value := range samples {
+				sums[name] += value
+			}
+		})
+	}
+	group.Wait()
+	return sums
+}
+
 func isLoopback(rawURL string) bool {
 	parsed, err := url.Parse(rawURL)
 	return err == nil && (parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback())
