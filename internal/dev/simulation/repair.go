@@ -41,6 +41,7 @@ func (s *simulation) loseSlotsAndRepair(ctx context.Context) {
 	p.requireSuccess(ctx, "the first push", func() error { return p.pushRef(ctx, operator.newPushPlan(nil), defaultBranch, p.base) })
 	p.runWorkload(ctx, operator)
 	if p.repairAndCompare(ctx, operator); ctx.Err() == nil && operator.random.IntN(3) == 0 {
+		p.hasLostSlots.Store(true)
 		drawElement(operator.random, lossHazards...)(p, ctx, operator)
 		p.repairAndCompare(ctx, operator)
 	}
