@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -26,24 +27,38 @@ type meteredStore struct {
 	memory  *objstore.Memory
 	mutex   sync.Mutex
 	traffic map[string]traffic
+	// copyCounts counts the equal requests that a node has sent at one instant.
+	copyCounts map[string]int
 }
 
 type traffic struct{ requestCount, notFoundCount, bytesRead int }
 
 func newMeteredStore(memory *objstore.Memory) *meteredStore {
-	return &meteredStore{memory: memory, traffic: map[string]traffic{}}
+	return &meteredStore{memory: memory, traffic: map[string]traffic{}, copyCounts: map[string]int{}}
 }
 
 // connectNode returns the store of the node with nodeIndex.
 func (s *meteredStore) connectNode(nodeIndex int) objstore.Store {
 	return objstore.Intercept(s.memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		latency := minLatency + drawDuration(newRandom(nodeIndex, request.Kind, request.Key, request.Size, time.Now().UnixNano()), maxLatency-minLatency)
+		latency := minLatency + drawDuration(s.newRequestRandom(nodeIndex, request), maxLatency-minLatency)
 		ctxtime.Sleep(ctx, latency/2)
 		response, err := send(ctx)
 		ctxtime.Sleep(ctx, latency/2)
 		s.countRequest(request, response, err)
 		return response, err
 	})
+}
+
+// newRequestRandom returns an independent source for each copy of a duplicated request.
+func (s *meteredStore) newRequestRandom(nodeIndex int, request objstore.Request) *rand.Rand {
+	labels := []any{nodeIndex, request.Kind, request.Key, request.Size, time.Now().UnixNano()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := fmt.Sprint(labels)
+	if s.copyCounts[key]++; s.copyCounts[key] > 1 {
+		labels = append(labels, s.copyCounts[key])
+	}
+	return newRandom(labels...)
 }
 
 func (s *meteredStore) countRequest(request objstore.Request, response objstore.Response, err error) {
