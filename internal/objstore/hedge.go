@@ -28,7 +28,8 @@ const (
 // is slower than recent ones, and returns the first answer. A hedged Create may
 // return ErrExists for its own write. See journal/store-hedging.md.
 func WithHedging(store Store) Store {
-	reads, listings, writes := newHedger(), newHedger(), newHedger()
+	gate := &hedgeGate{}
+	reads, listings, writes := newHedger(gate), newHedger(gate), newHedger(gate)
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
 		case request.Size > maxHedgedSize && request.Kind == KindGet:
@@ -54,6 +55,8 @@ func DisableHedging(ctx context.Context) context.Context {
 
 // hedger holds the latency estimate and the budget of one class of requests.
 type hedger struct {
+	gate *hedgeGate
+
 	mutex       sync.Mutex
 	latencies   [maxLatencySamples]time.Duration
 	sampleCount int
@@ -61,12 +64,13 @@ type hedger struct {
 	tokens      int
 }
 
-func newHedger() *hedger {
-	return &hedger{delay: initialHedgeDelay, tokens: maxHedgeTokens}
+func newHedger(gate *hedgeGate) *hedger {
+	return &hedger{gate: gate, delay: initialHedgeDelay, tokens: maxHedgeTokens}
 }
 
 // recordLatency keeps the delay a quarter above the recent 90th percentile.
 func (h *hedger) recordLatency(latency time.Duration) {
+	h.gate.recordLatency(latency)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.tokens = min(h.tokens+1, maxHedgeTokens)
@@ -94,7 +98,7 @@ func (h *hedger) getDelay() time.Duration {
 func (h *hedger) spendTokens() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.tokens < hedgeCost {
+	if h.tokens < hedgeCost || !h.gate.admitHedge(h.delay) {
 		return false
 	}
 	h.tokens -= hedgeCost

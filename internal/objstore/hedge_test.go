@@ -181,18 +181,36 @@ func TestHedgeDelayGrowsOnceHalfOfTheBudgetIsSpent(t *testing.T) {
 	}
 }
 
-func TestHedgesStayInsideTheirBudget(t *testing.T) {
+// countHedgesOfSlowReads sends 100 reads that take a minute. It follows each with a write that takes writeLatency and is not hedged.
+func countHedgesOfSlowReads(t *testing.T, writeLatency time.Duration) (hedgeCount int) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 500
-		store := newHedgeFixture(t, slices.Repeat([]attempt{{latency: time.Second}}, 2*requestCount)...)
+		store := newHedgeFixture(t)
 		var requests sync.WaitGroup
-		for range requestCount {
+		for range 100 {
+			store.mutex.Lock()
+			store.script = append([]attempt{{latency: writeLatency}}, slices.Repeat([]attempt{{latency: time.Minute}}, 20)...)
+			store.mutex.Unlock()
+			requests.Go(func() {
+				assert.NoError(t, store.Put(objstore.DisableHedging(t.Context()), "key", objstore.NewBody(nil)))
+			})
+			synctest.Wait()
 			requests.Go(func() {
 				_, err := store.Get(t.Context(), "key", objstore.Range{})
 				assert.NoError(t, err)
 			})
+			time.Sleep(usualLatency + time.Millisecond)
 		}
 		requests.Wait()
-		assert.Equal(t, 16, store.hedgeCount)
+		hedgeCount = store.hedgeCount
 	})
+	return hedgeCount
+}
+
+func TestHedgesStayInsideTheirBudget(t *testing.T) {
+	assert.Equal(t, 16, countHedgesOfSlowReads(t, usualLatency*5/4))
+}
+
+func TestHedgesStopWhileEveryAnswerExceedsTheHedgeDelay(t *testing.T) {
+	assert.Equal(t, 3, countHedgesOfSlowReads(t, usualLatency*5/4+1))
+	assert.Equal(t, 3, countHedgesOfSlowReads(t, time.Minute))
 }

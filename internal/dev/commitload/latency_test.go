@@ -92,3 +92,16 @@ func TestBurstOnEachProfile(t *testing.T) {
 		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 26, writes: 1.5, seedCount: 8}},
 	})
 }
+
+func TestSlowStoreAddsFewRequests(t *testing.T) {
+	newStall := func(duration time.Duration) storeModel {
+		const start = 300 * time.Millisecond
+		return storeModel{serviceTime: 60 * time.Microsecond, stall: interval{start, start + duration}}
+	}
+	checkCases(t, []testCase{
+		{"stall of 0.5 s", long, newBurst(newStall(500 * time.Millisecond)), limits{p99: 22, cost: 33, seedCount: 4}},
+		{"stall of 2 s", short, newBurst(newStall(2 * time.Second)), limits{p99: 58, writes: 1.8, cost: 40, seedCount: 2}},
+		{"half the capacity", short, newBurst(storeModel{serviceTime: 250 * time.Microsecond}), limits{p99: 70, writes: 1.6, cost: 35, seedCount: 2}},
+		{"a quarter of the capacity", long, newBurst(storeModel{serviceTime: 500 * time.Microsecond}), limits{p99: 170, writes: 1.6, cost: 40, seedCount: 4}},
+	})
+}

@@ -72,6 +72,10 @@ type storeModel struct {
 	slotReadLockTime time.Duration
 	// profile defaults to objstore.GenericProfile.
 	profile objstore.Profile
+	// serviceTime is the time for which any request keeps all others waiting. A listing or write takes five times as long.
+	serviceTime time.Duration
+	// stall is when the store accepts requests but serves none. It requires serviceTime.
+	stall interval
 	// outage is when every request fails.
 	outage interval
 }
@@ -91,7 +95,7 @@ type simulatedStore struct {
 	mutex       sync.Mutex
 	loadStartAt time.Time
 	counts      requestCounts
-	// queueEndAt holds when each queue is empty: listingQueue, that of each instance by its index, and that of each slot by its key.
+	// queueEndAt holds when each queue is empty: listingQueue, storeQueue, that of each instance by its index, and that of each slot by its key.
 	queueEndAt map[any]time.Time
 	// readLockEndAt holds when the last reader of each slot releases its lock.
 	readLockEndAt map[string]time.Time
@@ -210,6 +214,7 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 }
 
 func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+	s.waitForService(ctx, request.Kind)
 	if _, isSlot := keys.ParseSlotKey(request.Key); isSlot && request.Kind == objstore.KindCreate {
 		s.waitForReaders(ctx, instanceIndex, request.Key)
 		s.occupyQueue(ctx, request.Key, s.slotLockTime)
@@ -247,7 +252,17 @@ func (s *simulatedStore) getProcessingTime(instanceIndex int, response objstore.
 	return starvedResponseTime + time.Duration(len(response.Page.Objects))*starvedKeyTime
 }
 
-const listingQueue = -1
+const listingQueue, storeQueue = -1, -2
+
+// waitForService applies serviceTime and stall. A canceled request keeps its position in the queue.
+func (s *simulatedStore) waitForService(ctx context.Context, kind objstore.Kind) {
+	s.update(func() {
+		if endAt := s.loadStartAt.Add(s.stall.end); time.Since(s.loadStartAt) >= s.stall.start && s.queueEndAt[storeQueue].Before(endAt) {
+			s.queueEndAt[storeQueue] = endAt
+		}
+	})
+	s.occupyQueue(ctx, storeQueue, time.Duration(selectByKind(kind, s.serviceTime, 5*s.serviceTime, 5*s.serviceTime)))
+}
 
 // occupyQueue waits for the earlier requests in queue, and then for serviceTime.
 func (s *simulatedStore) occupyQueue(ctx context.Context, queue any, serviceTime time.Duration) {
