@@ -102,6 +102,8 @@ func (f *fetch) removeOfferedObjects(ctx context.Context, snapshot *odb.Snapshot
 		return nil
 	}
 	offered, err := f.request.getCloneScope().FindObjects(ctx, snapshot, f.request.offeredTips)
-	objects.Subtract(offered)
-	return err
+	if objects.Subtract(offered); err != nil || !f.request.hasFilter {
+		return err
+	}
+	return objects.Add(ctx, f.query.Wants.Blobs...) // offered may have blobs, but a blobless pack has none.
 }
