@@ -168,6 +168,8 @@ func (v *version) applyMaintenance(operation *repostate.Operation) {
 	}
 	for key, isCondemned := range v.packs {
 		switch {
+		case operation.Retire != nil && operation.Retire.IsCancellation:
+			v.packs[key] = false
 		case operation.Retire != nil && isCondemned:
 			delete(v.packs, key)
 		case operation.Condemn != nil && slices.Contains(operation.Condemn.Inputs, key):

@@ -1,6 +1,7 @@
 package pruning
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -20,11 +21,21 @@ func (p *Pruner) retireCondemnedPacks(ctx context.Context, state *repostate.Stat
 	_, others = job.SplitPacks(others, job.NewPackMatcher(closed))
 	p.ReportProgress("retiring %d condemned packs", len(condemned))
 	rescued, err := p.listRescuedObjects(ctx, state, others, unchecked)
+	if err == nil && len(rescued) > p.queues.MaxSize.ObjectCount {
+		return p.cancelPruning(ctx, state)
+	}
 	if err != nil {
 		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
 	}
 	_, err = p.submitObjects(ctx, state, rescued, repostate.Operation{Retire: &repostate.Retire{Inputs: job.ListKeys(condemned)}})
 	return err
+}
+
+// cancelPruning ends a pruning whose plan is outdated by more than one Retire can carry, as after the
+// restoration of a large branch. It returns job.ErrSuperseded, so that the caller plans again.
+func (p *Pruner) cancelPruning(ctx context.Context, state *repostate.State) error {
+	_, err := job.SubmitUpload(ctx, p.Repository, repostate.Operation{ValidatedAt: state.Slot, Retire: &repostate.Retire{IsCancellation: true}}, nil)
+	return cmp.Or(err, job.ErrSuperseded)
 }
 
 // listRescuedObjects returns the objects that only condemned packs hold, and

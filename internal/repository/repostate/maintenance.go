@@ -82,20 +82,27 @@ func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
 }
 
 func (c *Condemn) apply(state *State, _ *Operation) {
-	isInput, liveInputCount := newKeyMatcher(c.Inputs), 0
-	state.Packs = slices.Clone(state.Packs)
-	for index, pack := range state.Packs {
-		if isInput(pack) {
-			condemned := *pack
-			condemned.Condemned = true
-			state.Packs[index], state.ValidationFloor = &condemned, state.Slot
-			liveInputCount++
-		}
+	liveInputCount := state.setCondemned(newKeyMatcher(c.Inputs), true)
+	if liveInputCount > 0 {
+		state.ValidationFloor = state.Slot
 	}
 	// If compaction replaced an input meanwhile, its unreachable objects survive in the replacement.
 	if liveInputCount == len(c.Inputs) {
 		state.PrunedThroughSlot = max(state.PrunedThroughSlot, c.PrunedThroughSlot)
 	}
+}
+
+// setCondemned sets Pack.Condemned in the live packs that match, and returns their count.
+func (s *State) setCondemned(matches func(*Pack) bool, value bool) (matchCount int) {
+	s.Packs = slices.Clone(s.Packs)
+	for index, pack := range s.Packs {
+		if matches(pack) {
+			changed := *pack
+			changed.Condemned, s.Packs[index] = value, &changed
+			matchCount++
+		}
+	}
+	return matchCount
 }
 
 // recordDiscard notes that the current slot may have made objects unreachable.
@@ -111,6 +118,8 @@ func (s *State) recordDiscard() {
 type Retire struct {
 	// Inputs holds the keys of the condemned packs, so that the log shows when each was retired.
 	Inputs KeyList `cbor:"1,keyasint,omitempty"`
+	// IsCancellation keeps the packs live and clears Pack.Condemned instead. Inputs is then empty.
+	IsCancellation bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (*Retire) evaluateOperation(state *State, operation *Operation) Verdict {
@@ -120,6 +129,11 @@ func (*Retire) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkValidation(operation)
 }
 
-func (*Retire) apply(state *State, _ *Operation) {
-	state.Packs = state.removePacks(state.Packs, isCondemned)
+func (r *Retire) apply(state *State, _ *Operation) {
+	if !r.IsCancellation {
+		state.Packs = state.removePacks(state.Packs, isCondemned)
+		return
+	}
+	state.setCondemned(isCondemned, false)
+	state.recordDiscard()
 }
