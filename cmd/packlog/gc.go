@@ -20,7 +20,7 @@ import (
 )
 
 // gcCacheShare is the reciprocal of the share of --maintenance-memory that gc adds for its memory cache.
-const gcCacheShare = 4
+const gcCacheShare = 8
 
 type gcCommand struct {
 	storeFlags

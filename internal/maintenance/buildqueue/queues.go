@@ -27,6 +27,8 @@ const (
 	MaxSmallRepackSize  = 4 << 20
 	// ContentMemoryPerByte estimates the inflated objects that a job holds from the size of its inputs.
 	ContentMemoryPerByte = 8
+	// minContentMemory lets a job search deltas of small files under any memory limit.
+	minContentMemory = 256 << 10
 	// diskSpacePerByte covers the staged inputs and the output.
 	diskSpacePerByte = 2
 )
@@ -64,7 +66,7 @@ func New(env *job.Environment) *Queues {
 			env:                env,
 			permits:            semaphore.NewWeighted(concurrency),
 			MaxObjectCount:     int(objectMemory / repack.MemoryPerObject),
-			contentMemoryLimit: contentMemory,
+			contentMemoryLimit: max(contentMemory, minContentMemory),
 		}
 	}
 	queues := &Queues{
@@ -148,14 +150,20 @@ func (q *Queue) BuildPack(ctx context.Context, size Size, build func() (*repack.
 	return build()
 }
 
+// RunJob is BuildPack for a job without an output.
+func (q *Queue) RunJob(ctx context.Context, size Size, run func() error) error {
+	_, err := q.BuildPack(ctx, size, func() (*repack.Result, error) { return nil, run() })
+	return err
+}
+
 // IsOversized reports whether pack must be split into segments of at most s. A segment never is, so every split ends.
 func (s Size) IsOversized(pack *repostate.Pack) bool {
 	return !odb.IsSegment(pack) && !(Size{}).AddPack(pack).IsWithin(s)
 }
 
-// IsFull reports whether pack is optimized and exceeds half of s. Only a pruning rewrites a full segment.
+// IsFull reports whether pack is a blob segment, or is optimized and exceeds half of s. No repack rewrites a full segment.
 func (s Size) IsFull(pack *repostate.Pack) bool {
-	return odb.IsOptimized(pack) && !(Size{}).AddPack(pack).AddPack(pack).IsWithin(s)
+	return odb.IsBlobSegment(pack) || odb.IsOptimized(pack) && !(Size{}).AddPack(pack).AddPack(pack).IsWithin(s)
 }
 
 // GetMaxBacklog returns the size of the unoptimized packs above which a repack starts, however large the repository is.

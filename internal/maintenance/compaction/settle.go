@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/maintenance/pruning"
+	"github.com/veltrane/packlog/internal/maintenance/regroup"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -31,16 +32,44 @@ func (c *Compactor) NewSettlement(run *job.Run) *Settlement {
 
 // IsSettled reports whether a Settlement would leave the packs of state as they are.
 func (c *Compactor) IsSettled(state *repostate.State) bool {
-	return len(planSettlement(job.ListMergeablePacks(state), false, c.queues.MaxSize)) == 0
+	packs := job.ListMergeablePacks(state)
+	_, needsRegrouping := regroup.NewPlan(packs, c.queues.MaxSize)
+	return !needsRegrouping && len(planSettlement(packs, false, c.queues.MaxSize)) == 0
 }
 
 // SettlePacks moves the repository's packs out of uploads/ and optimizes them.
-// Background merges may replace small inputs meanwhile, so a repeated attempt
-// takes only the inputs that are still live.
 func (s *Settlement) SettlePacks(ctx context.Context) error {
 	if err := job.IgnoreSuperseded(s.repackRenamed(ctx, s.GetState())); err != nil {
 		return err
 	}
+	if err := s.repackLivePacks(ctx); err != nil {
+		return err
+	}
+	return job.IgnoreSuperseded(s.regroupBlobs(ctx))
+}
+
+// regroupBlobs then merges the segments of history that have become small.
+func (s *Settlement) regroupBlobs(ctx context.Context) error {
+	if s.Policy.DryRun || s.Policy.IsPurge() {
+		return nil
+	}
+	if err := s.Pruner.ResumePruning(ctx, s.GetState()); err != nil { // A repack may have shared its slot with the Condemn of a crashed instance.
+		return err
+	}
+	state := s.GetState()
+	plan, isDue := regroup.NewPlan(job.ListMergeablePacks(state), s.compactor.queues.MaxSize)
+	if !isDue || state.HasCondemnedPacks() {
+		return nil
+	}
+	defer s.compactor.startRenewingClaim(ctx, s.Repository.Name)()
+	if err := plan.Execute(ctx, s.Pruner, s.compactor.queues, state); err != nil {
+		return err
+	}
+	return s.repackLivePacks(ctx)
+}
+
+// repackLivePacks may lose small inputs to background merges, so a repeated attempt takes only those that are still live.
+func (s *Settlement) repackLivePacks(ctx context.Context) error {
 	wasLive := job.NewPackMatcher(s.GetState().Packs)
 	for range job.MaxStepAttempts {
 		packs, _ := job.SplitPacks(job.ListMergeablePacks(s.GetState()), wasLive)
@@ -107,6 +136,10 @@ func (c *Compactor) RequestFirstRepack(ctx context.Context, name reponame.Name) 
 func (s *Settlement) ShouldSettle(ctx context.Context, isQuiet bool) bool {
 	state := s.GetState()
 	group, isDue := findRepack(s.compactor.planMerges(state))
+	if _, needsRegrouping := regroup.NewPlan(job.ListMergeablePacks(state), s.compactor.queues.MaxSize); needsRegrouping && !s.Policy.Exhaustive && !s.Policy.DryRun {
+		isClaimed, err := s.compactor.tryClaimRepack(ctx, s.Repository.Name) // A monorepo is never quiet.
+		return isClaimed || err != nil
+	}
 	if s.Policy.Exhaustive || s.Policy.DryRun || !isDue || buildqueue.MeasurePacks(group.packs).IsWithin(s.compactor.queues.MaxSize.GetMaxBacklog()) {
 		return s.Policy.Exhaustive || isQuiet || len(s.DueMarkers) > 0 && !slices.ContainsFunc(state.Packs, odb.IsOptimized)
 	}

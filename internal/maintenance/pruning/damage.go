@@ -61,12 +61,18 @@ func (p *Pruner) mayBeRedundant(ctx context.Context, state *repostate.State, pac
 
 // checkStoredPack reads pack from the store, because the shared cache may hold an intact copy of a damaged pack.
 func (p *Pruner) checkStoredPack(ctx context.Context, state *repostate.State, pack *repostate.Pack) error {
+	if slices.Contains(p.intactKeys, pack.Key) {
+		return nil
+	}
 	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: 1}) // A reader pins the blocks that it needs.
 	if err != nil {
 		return err
 	}
 	defer cache.Close()
-	return checkPackContent(ctx, cache.OpenSnapshot(state, nil), pack)
+	if err = checkPackContent(ctx, cache.OpenSnapshot(state, nil), pack); err == nil && odb.IsBlobSegment(pack) {
+		p.intactKeys = append(p.intactKeys, pack.Key)
+	}
+	return err
 }
 
 // checkPackContent verifies the block checksums of the entries of pack.

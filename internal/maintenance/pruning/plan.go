@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -21,6 +22,8 @@ type prunePlan struct {
 	objects           *odb.Snapshot
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
+	// role is that of the output of a regrouping.
+	role storedpack.Role
 	// unreadablePacks holds the inputs whose objects are unknown.
 	unreadablePacks []*repostate.Pack
 	// inheritedObjectCount counts the unreachable objects that stay in inherited packs.

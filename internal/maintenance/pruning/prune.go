@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -20,6 +21,8 @@ type Pruner struct {
 	queues *buildqueue.Queues
 	// unreadableKeys names the live packs that the run found lost or damaged.
 	unreadableKeys []string
+	// intactKeys names the blob segments that the run has read whole. A regrouping relies on each in many steps.
+	intactKeys []string
 }
 
 // NewPruner returns a Pruner that builds its packs in queues.
@@ -144,7 +147,8 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 		return err
 	}
 	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
-	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), lastSegment, repostate.Operation{Condemn: condemn}, p.listSources(plan)...)
+	content := segmentContent{ids: lastSegment, sources: p.listSources(plan), regrouping: repack.Regrouping{Role: plan.role}}
+	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), repostate.Operation{Condemn: condemn}, content)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func (p *Pruner) retireCondemnedPacks(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
 	}
-	_, err = p.submitObjects(ctx, state, rescued, repostate.Operation{Retire: &repostate.Retire{Inputs: job.ListKeys(condemned)}})
+	_, err = p.submitObjects(ctx, state, repostate.Operation{Retire: &repostate.Retire{Inputs: job.ListKeys(condemned)}}, segmentContent{ids: rescued})
 	return err
 }
 

@@ -16,9 +16,17 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// submitObjects commits operation, validated on state, with a pack of the objects with the given IDs.
-// sources, unless empty, holds all of them. The pack then keeps the deltas and change lists of sources, if those are intact.
-func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, ids []object.ID, operation repostate.Operation, sources ...*repostate.Pack) (repolog.Result, error) {
+// segmentContent describes the pack of an operation, which has none if ids is empty.
+type segmentContent struct {
+	ids []object.ID
+	// sources, unless empty, holds all of ids. The pack then keeps their deltas and change lists, if they are intact.
+	sources    []*repostate.Pack
+	regrouping repack.Regrouping
+}
+
+// submitObjects commits operation, validated on state.
+func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, operation repostate.Operation, content segmentContent) (repolog.Result, error) {
+	ids, sources := content.ids, content.sources
 	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
 		return job.SubmitUpload(ctx, p.Repository, operation, nil)
 	}
@@ -29,6 +37,7 @@ func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, ids 
 	}
 	output, err := queue.BuildPack(ctx, buildqueue.Size{ObjectCount: max(len(ids), job.SumObjectCounts(sources)), ByteCount: min(job.SumSizes(state.Packs), buildqueue.MaxSegmentSize)}, func() (_ *repack.Result, err error) {
 		options := queue.GetRepackOptions(state.Format)
+		options.Regrouping = content.regrouping
 		if options.Tips, err = job.ListTips(ctx, p.Repository, state); err != nil {
 			return nil, err
 		}
@@ -76,10 +85,10 @@ func (p *Pruner) stageSegments(ctx context.Context, state *repostate.State, plan
 			return err
 		}
 		p.ReportProgress("writing a segment with %d of %d remaining objects", len(ids), remainingCount)
-		result, err := p.submitObjects(ctx, state, ids, repostate.Operation{Condemn: &repostate.Condemn{}})
+		added, err := p.AddSegment(ctx, state, ids, repack.Regrouping{})
 		if remainingCount -= len(ids); err == nil {
-			staged = append(staged, result.Pack)
-			state = addPacksToView(state, result.Pack)
+			staged = append(staged, added)
+			state = addPacksToView(state, added)
 		}
 		return err
 	}
@@ -94,9 +103,9 @@ func (p *Pruner) stageSegments(ctx context.Context, state *repostate.State, plan
 	return staged, ids, nil
 }
 
-// listSources returns the inputs of plan, oldest first, if they fit one segment and most of their objects stay.
+// listSources returns the inputs of plan, oldest first, if they fit one segment and a quarter of their objects stay.
 func (p *Pruner) listSources(plan prunePlan) []*repostate.Pack {
-	if size := buildqueue.MeasurePacks(plan.inputs); !size.IsWithin(p.queues.MaxSize) || 2*plan.keptObjects.Len() < size.ObjectCount || len(plan.unreadablePacks) > 0 {
+	if size := buildqueue.MeasurePacks(plan.inputs); !size.IsWithin(p.queues.MaxSize) || 4*plan.keptObjects.Len() < size.ObjectCount || len(plan.unreadablePacks) > 0 {
 		return nil
 	}
 	return slices.SortedStableFunc(slices.Values(plan.inputs), job.CompareAges)

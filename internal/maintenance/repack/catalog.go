@@ -34,6 +34,8 @@ type node struct {
 type catalog struct {
 	// largeDeltas is trailer.GraphInput.KnownDeltas.
 	largeDeltas odb.DeltaEntries
+	// sortKeys, unless nil, orders the families of blobs by path, so that a regrouping reads a few ranges of each segment.
+	sortKeys []uint64
 
 	options Options
 	format  object.Format

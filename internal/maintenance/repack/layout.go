@@ -52,11 +52,13 @@ func getSection(current *node) uint32 {
 // block for nearly every object: see journal/long-histories.md.
 func (c *catalog) listOutputOrder(ranks map[int32]commitRank, separateChains bool) []int32 {
 	families := c.listFamilies()
-	getSequence := func(members family) int32 {
-		if c.nodes[members[0]].Type != object.TypeCommit {
-			return 0
+	getSequence := func(members family) uint64 {
+		if c.nodes[members[0]].Type == object.TypeCommit {
+			return uint64(ranks[members[0]].sequence)
+		} else if c.sortKeys != nil {
+			return c.sortKeys[members[0]]
 		}
-		return ranks[members[0]].sequence
+		return 0
 	}
 	slices.SortFunc(families, func(a, b family) int {
 		return cmp.Or(cmp.Compare(getSequence(a), getSequence(b)), cmp.Compare(a[0], b[0]))

@@ -15,10 +15,12 @@ type pathTable struct {
 	// links holds the index + 1 of a tree that lists the object, above the hash
 	// of its name there. It is 0 for a root tree.
 	links []atomic.Uint64
+	// visitAbsent, if not nil, is called concurrently with the link of each blob that the catalog lacks.
+	visitAbsent func(id object.ID, link uint64)
 }
 
-func (c *catalog) findPaths(ctx context.Context, families []family) (*pathTable, error) {
-	paths := &pathTable{links: make([]atomic.Uint64, len(c.nodes))}
+func (c *catalog) findPaths(ctx context.Context, families []family, visitAbsent func(object.ID, uint64)) (*pathTable, error) {
+	paths := &pathTable{links: make([]atomic.Uint64, len(c.nodes)), visitAbsent: visitAbsent}
 	treeFamilies := slices.DeleteFunc(slices.Clone(families), func(members family) bool {
 		return c.nodes[members[0]].Type != object.TypeTree
 	})
@@ -42,8 +44,11 @@ func (p *pathTable) addTree(w *worker, tree int32) error {
 		return err
 	}
 	return object.VisitChangedEntries(w.format, content, baseContent, func(entry object.TreeEntry, _ bool) error {
+		link := uint64(tree+1)<<32 | uint64(hashName(entry.Name))
 		if child, found := w.indexes[entry.ID]; found {
-			storeMinimum(&p.links[child], uint64(tree+1)<<32|uint64(hashName(entry.Name)))
+			storeMinimum(&p.links[child], link)
+		} else if p.visitAbsent != nil && entry.Mode.GetType() == object.TypeBlob {
+			p.visitAbsent(entry.ID, link)
 		}
 		return nil
 	})
@@ -56,17 +61,17 @@ func storeMinimum(target *atomic.Uint64, value uint64) {
 	}
 }
 
-// getSortKey orders objects by the ends of their names, so that similar kinds
-// of file are close, and equal names by their directories.
-func (p *pathTable) getSortKey(index int32) uint64 {
+// hashPath returns the sort key of the object with firstLink. It orders objects by the ends of their names,
+// so that similar kinds of file are close, and equal names by their directories.
+func (p *pathTable) hashPath(firstLink uint64) uint64 {
 	const multiplier, maxComponentCount = 0x9e3779b1, 32
 	var pathHash uint32
-	link := p.links[index].Load()
+	link := firstLink
 	for count := 0; link != 0 && count < maxComponentCount; count++ {
 		pathHash = (pathHash + uint32(link)) * multiplier
 		link = p.links[link>>32-1].Load()
 	}
-	return p.links[index].Load()<<32 | uint64(pathHash)
+	return firstLink<<32 | uint64(pathHash)
 }
 
 // hashName is git's pack_name_hash, in which the last bytes weigh the most.

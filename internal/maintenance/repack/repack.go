@@ -9,11 +9,13 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -45,6 +47,16 @@ type Options struct {
 	Tips []object.ID
 	// KeptIDs, unless nil, limits the output to those objects of the input packs.
 	KeptIDs []object.ID
+	Regrouping
+}
+
+// Regrouping describes the output of a regrouping. Any other output has the role that all its inputs share.
+type Regrouping struct {
+	Role storedpack.Role
+	// SortKeys maps the GetIDPrefix of each blob that is in no tree of the output to a result of FindSortKeys.
+	SortKeys map[uint64]uint64
+	// CurrentBlobIDs holds those of them that are in the default branch's tree.
+	CurrentBlobIDs []object.ID
 }
 
 // Result is a stored pack that is ready for upload. The caller must close it.
@@ -104,7 +116,11 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 	if err != nil {
 		return nil, err
 	}
-	if graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs); err == nil && !graph.IsMerge {
+	role := storedpack.GetRole(packs[0].Summary)
+	if !slices.ContainsFunc(packs, func(input *repostate.Pack) bool { return storedpack.GetRole(input.Summary) != role }) {
+		options.Role = cmp.Or(options.Role, role)
+	}
+	if err = readKnownChanges(ctx, objects, packs, inputs, graph); err == nil && !graph.IsMerge {
 		graph.KnownDeltas, err = readLargeDeltas(ctx, objects, packs, inputs)
 	}
 	if err != nil {
@@ -129,7 +145,7 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	if !graph.IsMerge {
 		graph.Tips, graph.IsHistorical = c.options.Tips, len(c.options.Tips) > len(options.Tips)
 	}
-	graph.MinPrefixCount = c.countPrefixObjects()
+	graph.MinPrefixCount, graph.Role = c.countPrefixObjects(), options.Role
 	spool := indexed.Spool
 	graph.MaxForwardBytes = min(spool.Size()/forwardShare, maxForwardBytes)
 	stored, err := trailer.Write(ctx, spool, trailer.Input{
@@ -146,7 +162,8 @@ func (c *catalog) buildPack(ctx context.Context, isMerge bool) (*pack.IndexedPac
 	if err != nil {
 		return nil, err
 	}
-	if !isMerge {
+	if !isMerge && c.findHead() == noNode {
+		c.sortKeys = make([]uint64, len(c.nodes))
 		c.chooseHead(ranks)
 	}
 	if err := c.chooseEncodings(ctx, isMerge); err != nil {

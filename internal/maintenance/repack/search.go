@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
 )
 
 const (
@@ -24,13 +26,17 @@ type searchItem struct {
 // deltas are kept, so the cost follows the new objects and not the repository.
 func (c *catalog) searchDeltas(ctx context.Context) error {
 	families := c.listFamilies()
-	paths, err := c.findPaths(ctx, families)
+	paths, err := c.findPaths(ctx, families, nil)
 	if err != nil {
 		return err
 	}
 	var small, large []searchItem
 	for _, members := range families {
-		item := searchItem{index: members[0], sortKey: paths.getSortKey(members[0])}
+		item := searchItem{index: members[0], sortKey: paths.hashPath(paths.links[members[0]].Load())}
+		item.sortKey = cmp.Or(item.sortKey, c.options.SortKeys[GetIDPrefix(c.nodes[item.index].ID)])
+		if c.sortKeys != nil && c.nodes[item.index].Type == object.TypeBlob {
+			c.sortKeys[item.index] = item.sortKey
+		}
 		switch {
 		case c.nodes[item.index].Size < minSearchSize:
 		case c.fitsWorker(item.index, c.options.Concurrency):

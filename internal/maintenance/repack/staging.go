@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -100,17 +101,20 @@ func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.Snapshot,
 	return offset, err
 }
 
-// readChangeLists returns the change lists of packs, which were staged as inputs.
-func readChangeLists(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, inputs []stagedPack) (odb.ChangeLists, error) {
-	all := odb.ChangeLists{}
+// readKnownChanges adds to graph the change lists and changed paths of packs, which were staged as inputs.
+func readKnownChanges(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, inputs []stagedPack, graph *trailer.GraphInput) error {
+	graph.KnownChanges = odb.ChangeLists{}
 	for index, stored := range packs {
 		lists, err := objects.ReadChangeLists(ctx, stored, inputs[index].entries)
-		if err != nil {
-			return nil, wrapReadError(stored, err)
+		if err == nil {
+			err = graph.KnownPaths.AddPack(ctx, objects.GetReader().Blocks, stored, inputs[index].entries)
 		}
-		maps.Copy(all, lists)
+		if err != nil {
+			return wrapReadError(stored, err)
+		}
+		maps.Copy(graph.KnownChanges, lists)
 	}
-	return all, nil
+	return nil
 }
 
 func wrapReadError(stored *repostate.Pack, err error) error {

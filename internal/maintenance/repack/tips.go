@@ -25,6 +25,11 @@ func (c *catalog) markTips(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, id := range c.options.CurrentBlobIDs {
+		if index, found := c.indexes[id]; found {
+			c.nodes[index].tier = tierTip
+		}
+	}
 	budgets := map[object.Type]int64{object.TypeCommit: refTargetBudget, object.TypeTag: refTargetBudget}
 	mark := func(current *node) {
 		if current.tier < tierTip && current.Length < budgets[current.Type] {
@@ -45,10 +50,10 @@ func (c *catalog) markTips(ctx context.Context) error {
 	return nil
 }
 
-// chooseHead makes the start of the longest first-parent chain the first tip, if the catalog lacks the
+// chooseHead makes the start of the longest first-parent chain the first tip of a catalog that lacks the
 // default branch's commit. That chain is most likely the older history of the default branch.
 func (c *catalog) chooseHead(ranks map[int32]commitRank) {
-	if c.findHead() != noNode || len(ranks) == 0 {
+	if len(ranks) == 0 {
 		return
 	}
 	lengths := map[int32]int{}

@@ -59,6 +59,11 @@ func IsOptimized(stored *repostate.Pack) bool { return storedpack.IsOptimized(st
 // IsSegment reports whether a pack is optimized, and was built within the size limit of a segment. It does no I/O.
 func IsSegment(stored *repostate.Pack) bool { return storedpack.IsSegment(stored.Summary) }
 
+// IsBlobSegment reports whether a pack has storedpack.RoleBlobs. It does no I/O.
+func IsBlobSegment(stored *repostate.Pack) bool {
+	return storedpack.GetRole(stored.Summary) == storedpack.RoleBlobs
+}
+
 // MatchesFilter reports whether the pack has a filter that holds the key of id. It does no I/O.
 func MatchesFilter(stored *repostate.Pack, id object.ID) bool {
 	filter, _ := storedpack.GetFilter(stored.Summary, stored.ObjectCount)

@@ -24,6 +24,7 @@ const (
 
 // Commit is an input of Build.
 type Commit struct {
+	ID       object.ID
 	Position uint32
 	// FirstParent is a storedpack.Reference.
 	FirstParent uint32
@@ -33,7 +34,7 @@ type Commit struct {
 }
 
 // Build returns the index of commits, which are in the first pack of reader, in ascending order. It is nil if it would cover none.
-func Build(ctx context.Context, reader *packreader.Reader, commits []Commit) ([]byte, error) {
+func Build(ctx context.Context, reader *packreader.Reader, known *KnownChanges, commits []Commit) ([]byte, error) {
 	objectCount := reader.Packs.Starts[1]
 	output, remainingCount := encoder{postings: map[pathKey]postingList{}}, maxChangesPerObject*int(objectCount)
 	for batch := range slices.Chunk(commits, concurrentGroupCount*commitsPerGroup) {
@@ -41,7 +42,7 @@ func Build(ctx context.Context, reader *packreader.Reader, commits []Commit) ([]
 		comparisons := make([]comparison, len(batch))
 		for first := 0; first < len(batch); first += commitsPerGroup {
 			end := min(first+commitsPerGroup, len(batch))
-			group.Go(panicguard.Wrap(func() error { return compareCommits(ctx, reader, batch[first:end], comparisons[first:end]) }))
+			group.Go(panicguard.Wrap(func() error { return compareCommits(ctx, reader, known, batch[first:end], comparisons[first:end]) }))
 		}
 		if err := group.Wait(); err != nil {
 			return nil, err
@@ -63,8 +64,12 @@ func Build(ctx context.Context, reader *packreader.Reader, commits []Commit) ([]
 }
 
 // compareCommits sets comparisons. That of a commit which cannot be indexed keeps pending directories.
-func compareCommits(ctx context.Context, reader *packreader.Reader, commits []Commit, comparisons []comparison) error {
+func compareCommits(ctx context.Context, reader *packreader.Reader, known *KnownChanges, commits []Commit, comparisons []comparison) error {
 	for index, commit := range commits {
+		if changes, isKnown := known.listChanges(commit.ID); isKnown {
+			comparisons[index].changes = changes
+			continue
+		}
 		root := changedDirectory{own: commit.Tree, firstParent: commit.ParentTrees[0], secondParent: commit.ParentTrees[len(commit.ParentTrees)-1]}
 		comparisons[index] = comparison{reader: reader, isMerge: len(commit.ParentTrees) > 1, pending: []changedDirectory{root}}
 	}

@@ -125,20 +125,32 @@ func decodeRuns(encoded []byte) (runs []commitRun, isValid bool) {
 
 // findPostings returns the postings of key in bucket.
 func findPostings(bucket []byte, key pathKey) (postings []posting, isValid bool) {
-	for len(bucket) > keySize {
-		byteCount, length := binary.Uvarint(bucket[keySize:])
-		if length <= 0 || byteCount > uint64(len(bucket)-keySize-length) {
+	for len(bucket) > 0 {
+		candidate, encoded, rest, isValid := cutPath(bucket)
+		if !isValid {
 			return nil, false
 		}
-		rest := bucket[keySize+length:]
-		if pathKey(bucket) == key {
-			postings, isValid = decodeVarints(rest[:byteCount])
-			for index := 1; index < len(postings); index++ {
-				postings[index] += postings[index-1]
-			}
-			return postings, isValid
+		if bucket = rest; candidate == key {
+			return decodePostings(encoded)
 		}
-		bucket = rest[byteCount:]
 	}
-	return nil, len(bucket) == 0
+	return nil, true
+}
+
+// cutPath returns the key and the encoded postings of the first path in buckets, and the bytes after it.
+func cutPath(buckets []byte) (key pathKey, encoded, rest []byte, isValid bool) {
+	byteCount, length := binary.Uvarint(buckets[min(keySize, len(buckets)):])
+	if length <= 0 || byteCount > uint64(len(buckets)-keySize-length) {
+		return key, nil, nil, false
+	}
+	rest = buckets[keySize+length:]
+	return pathKey(buckets), rest[:byteCount], rest[byteCount:], true
+}
+
+func decodePostings(encoded []byte) (postings []posting, isValid bool) {
+	postings, isValid = decodeVarints(encoded)
+	for index := 1; index < len(postings); index++ {
+		postings[index] += postings[index-1]
+	}
+	return postings, isValid
 }

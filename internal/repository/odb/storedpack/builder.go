@@ -205,7 +205,7 @@ func (b *Builder) encodeGraph(graph *Graph) (sections [][]byte, err error) {
 		BitmapCount:   int64(len(bitmapRecords)), BitmapBytes: int64(len(bitmaps)),
 		ForwardCount: int64(len(graph.ForwardDeltas)), ForwardBytes: int64(len(graph.ForwardEntries)),
 		PathIndexBytes: int64(len(graph.PathIndex)),
-		IsMerge:        graph.IsMerge, IsSegment: graph.IsSegment,
+		IsMerge:        graph.IsMerge, IsSegment: graph.IsSegment, Role: graph.Role,
 	}
 	return [][]byte{commitTable, commits, externals, bitmapTable, bitmaps, b.encodePrefixLookup(graph)}, nil
 }

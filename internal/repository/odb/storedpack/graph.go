@@ -36,6 +36,7 @@ type Graph struct {
 	IsMerge bool
 	// IsSegment marks an optimized pack whose inputs had a bounded size. Releases before 0.4.0 wrote none.
 	IsSegment bool
+	Role      Role
 	// PrefixCount is GraphSummary.PrefixCount.
 	PrefixCount uint32
 	// Head is the commit that the prefix holds with its whole tree, or the zero ID.

@@ -56,8 +56,9 @@ type GraphSummary struct {
 	CommitCount, CommitBytes int64
 	ExternalCount            int64
 	BitmapCount, BitmapBytes int64
-	// IsMerge and IsSegment are those of Graph.
+	// IsMerge, IsSegment and Role are those of Graph.
 	IsMerge, IsSegment bool
+	Role               Role
 	// HasPrefixLookup reports a second lookup table, of the prefix alone. HeadKey
 	// is then the key of the commit whose whole tree the prefix holds.
 	HasPrefixLookup bool
@@ -111,13 +112,21 @@ func GetKey(id *object.ID) uint32 {
 	return binary.BigEndian.Uint32(id.Bytes())
 }
 
+// hasHeader reports whether encoded starts with a known version, which is also the number of bytes that follow it in the header.
+func hasHeader(encoded []byte) bool {
+	return len(encoded) > 0 && (encoded[0] == version || encoded[0] == versionWithRole) && len(encoded) > int(encoded[0])
+}
+
 func hasFlag(encoded []byte, flag byte) bool {
-	return len(encoded) >= 2 && encoded[0] == version && encoded[1]&flag != 0
+	return hasHeader(encoded) && encoded[1]&flag != 0
 }
 
 // Encode returns the bytes that ParseSummary accepts.
 func (s *Summary) Encode() []byte {
 	encoded := []byte{version, 0}
+	if s.Graph != nil && s.Graph.Role != RoleNone {
+		encoded = []byte{versionWithRole, 0, byte(s.Graph.Role)}
+	}
 	if s.Format == object.SHA256 {
 		encoded[1] |= flagSHA256
 	}
@@ -153,18 +162,18 @@ func (s *Summary) Encode() []byte {
 
 // ParseSummary decodes a summary. The result refers to encoded.
 func ParseSummary(encoded []byte) (*Summary, error) {
-	if len(encoded) < 2 || encoded[0] != version {
-		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads version %d",
-			encoded[:min(len(encoded), 2)], version)
+	if !hasHeader(encoded) {
+		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads up to version %d",
+			encoded[:min(len(encoded), 2)], versionWithRole)
 	}
-	summary, input := &Summary{}, decoder{data: encoded[2:]}
+	summary, input := &Summary{}, decoder{data: encoded[1+encoded[0]:]}
 	if hasFlag(encoded, flagSHA256) {
 		summary.Format = object.SHA256
 	}
 	summary.ObjectCount = uint32(input.readInteger(math.MaxUint32))
 	summary.PackSize = input.readInteger(maxFileSize)
 	if hasFlag(encoded, flagGraph) {
-		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge), IsSegment: IsSegment(encoded)}
+		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge), IsSegment: IsSegment(encoded), Role: GetRole(encoded)}
 		for _, field := range summary.Graph.listFields() {
 			*field = input.readInteger(maxFileSize)
 		}

@@ -53,7 +53,7 @@ func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphIn
 		graphBuilder := graphBuilder{
 			reader: live.PrependPack(stored), stored: stored, entries: builder.GetEntries(), externals: map[object.ID]storedpack.Reference{},
 			graph: &storedpack.Graph{
-				IsMerge: input.IsMerge, IsSegment: input.IsSegment, PrefixCount: input.MinPrefixCount,
+				IsMerge: input.IsMerge, IsSegment: input.IsSegment, Role: input.Role, PrefixCount: input.MinPrefixCount,
 				Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{},
 			},
 		}

@@ -27,20 +27,22 @@ func (b *graphBuilder) addPathIndex(ctx context.Context, commits []packlist.Loca
 		return nil
 	}
 	if !input.IsMerge || input.Objects == nil {
-		return b.buildPathIndex(ctx, b.reader, commits)
+		return b.buildPathIndex(ctx, b.reader, commits, &input.KnownPaths)
 	}
 	objects, err := input.Objects.OpenFreshSnapshot(ctx) // A merge sees only the newest packs.
 	if err != nil {
 		return err
 	}
-	err = objects.Retry(ctx, func() error { return b.buildPathIndex(ctx, objects.GetReader().PrependPack(b.stored), commits) })
+	err = objects.Retry(ctx, func() error {
+		return b.buildPathIndex(ctx, objects.GetReader().PrependPack(b.stored), commits, &input.KnownPaths)
+	})
 	if odb.NeedsOtherPack(err) || errors.Is(err, odb.ErrDamaged) { // The merge does not depend on that pack.
 		return nil
 	}
 	return err
 }
 
-func (b *graphBuilder) buildPathIndex(ctx context.Context, reader *packreader.Reader, commits []packlist.Location) error {
+func (b *graphBuilder) buildPathIndex(ctx context.Context, reader *packreader.Reader, commits []packlist.Location, known *pathindex.KnownChanges) error {
 	indexed := make([]pathindex.Commit, len(commits))
 	err := reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) (err error) {
 		parents := b.graph.Commits[commits[index]].Parents
@@ -53,11 +55,11 @@ func (b *graphBuilder) buildPathIndex(ctx context.Context, reader *packreader.Re
 				return err
 			}
 		}
-		indexed[index] = pathindex.Commit{Position: commits[index], FirstParent: parents[0], Tree: trees[0], ParentTrees: trees[1:]}
+		indexed[index] = pathindex.Commit{ID: b.entries[commits[index]].ID, Position: commits[index], FirstParent: parents[0], Tree: trees[0], ParentTrees: trees[1:]}
 		return nil
 	})
 	if err == nil {
-		b.graph.PathIndex, err = pathindex.Build(ctx, reader, slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil }))
+		b.graph.PathIndex, err = pathindex.Build(ctx, reader, known, slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil }))
 	}
 	return err
 }

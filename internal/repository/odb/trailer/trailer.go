@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -44,6 +45,7 @@ type GraphInput struct {
 	MaxChangeCount int
 	// KnownChanges holds the change lists that need not be computed.
 	KnownChanges odb.ChangeLists
+	KnownPaths   pathindex.KnownChanges
 	// KnownDeltas supplies the forward deltas of objects above MaxForwardObjectBytes.
 	KnownDeltas odb.DeltaEntries
 	// MinPrefixCount extends the prefix past the default branch's tree.
@@ -52,8 +54,9 @@ type GraphInput struct {
 	MaxForwardBytes int64
 	// IsMerge marks a pack that is not optimized, although it has a graph.
 	IsMerge bool
-	// IsSegment is storedpack.Graph.IsSegment.
+	// IsSegment and Role are those of storedpack.Graph.
 	IsSegment bool
+	Role      storedpack.Role
 }
 
 // Write writes what follows the git pack in a stored pack, and returns

@@ -1,0 +1,53 @@
+package pruning
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// AddSegment commits a segment with copies of ids, which state has.
+func (p *Pruner) AddSegment(ctx context.Context, state *repostate.State, ids []object.ID, regrouping repack.Regrouping) (*repostate.Pack, error) {
+	result, err := p.submitObjects(ctx, state, repostate.Operation{Condemn: &repostate.Condemn{}}, segmentContent{ids: ids, regrouping: regrouping})
+	return result.Pack, err
+}
+
+// RemoveCopies replaces input, which fits one segment, with one that lacks the objects of the intact, live ones
+// among blobSegments. Like a split, it is a pruning that drops no object from the repository.
+func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSegments []*repostate.Pack) error {
+	state, inputs := p.GetState(), []*repostate.Pack{input}
+	if !job.AreLive(slices.Concat(inputs, blobSegments), job.ListMergeablePacks(state)) {
+		return job.ErrSuperseded
+	}
+	release, err := p.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
+	view := *state
+	view.Packs = slices.Concat(inputs, blobSegments)
+	survey := inventory.Survey{Objects: p.Repository.OpenObjects(&view)}
+	plan := prunePlan{
+		inputs: inputs, objects: survey.Objects, prunedThroughSlot: state.PrunedThroughSlot,
+		role: cmp.Or(storedpack.GetRole(input.Summary), storedpack.RoleHistory),
+	}
+	plan.keptObjects, _, err = survey.ReadObjects(ctx, input)
+	for index := 0; err == nil && index < len(blobSegments); index++ {
+		var members *reach.Set
+		if members, _, err = survey.ReadObjects(ctx, blobSegments[index]); err == nil {
+			p.subtractIfIntact(ctx, state, blobSegments[index], plan.keptObjects, members)
+		}
+	}
+	if err != nil {
+		return job.ClassifyReadError(ctx, p.Repository, state, view.Packs, err)
+	}
+	return p.executePrune(ctx, state, plan)
+}

@@ -1,0 +1,87 @@
+// Package regroup moves the versions of each file out of the segments of history, each of which stores one
+// of them whole, into one blob segment, where they share deltas. See journal/blob-segments.md.
+package regroup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/pruning"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// growthDivisor divides the size of the blob segments to give the new history from which they are rewritten.
+	growthDivisor = 4
+	// minSourceDivisor divides the limits of a segment to give the size of the smallest source.
+	minSourceDivisor = 6
+)
+
+// Plan is one regrouping. It is a pure function of the live packs, so any instance can resume it after any step.
+type Plan struct {
+	// sources holds the segments of history that lose blobs.
+	sources []*repostate.Pack
+	// finished holds the blob segments that an interrupted run has committed, and replaced the older ones.
+	finished, replaced []*repostate.Pack
+}
+
+// NewPlan reports whether a regrouping of packs, which must be the repository's own, is due.
+func NewPlan(packs []*repostate.Pack, maxSize buildqueue.Size) (plan Plan, isDue bool) {
+	minSize := buildqueue.Size{ObjectCount: maxSize.ObjectCount / minSourceDivisor, ByteCount: maxSize.ByteCount / minSourceDivisor}
+	plan.sources, _ = job.SplitPacks(packs, func(pack *repostate.Pack) bool {
+		size := buildqueue.Size{}.AddPack(pack)
+		return !size.IsWithin(minSize) && size.IsWithin(maxSize) && storedpack.GetRole(pack.Summary) == storedpack.RoleNone && hasHistory(pack)
+	})
+	if len(plan.sources) == 0 || buildqueue.MeasurePacks(packs).IsWithin(maxSize) {
+		return plan, false
+	}
+	newest := slices.MaxFunc(plan.sources, job.CompareAges)
+	blobSegments, _ := job.SplitPacks(packs, odb.IsBlobSegment)
+	plan.finished, plan.replaced = job.SplitPacks(blobSegments, func(pack *repostate.Pack) bool { return job.CompareAges(pack, newest) > 0 })
+	return plan, len(plan.finished) > 0 || slices.ContainsFunc(plan.sources, maxSize.IsFull) &&
+		len(plan.sources)+len(plan.replaced) > 1 && growthDivisor*job.SumSizes(plan.sources) >= job.SumSizes(plan.replaced)
+}
+
+func hasHistory(pack *repostate.Pack) bool {
+	summary, err := storedpack.ParseSummary(pack.Summary)
+	return err == nil && odb.IsOptimized(pack) && summary.Graph.CommitCount > 0
+}
+
+// Execute commits the blob segments, and then rewrites each other pack of the plan without the objects that those hold.
+// state is that of the plan. It returns job.ErrSuperseded if another job changes those packs.
+func (p Plan) Execute(ctx context.Context, pruner *pruning.Pruner, queues *buildqueue.Queues, state *repostate.State) error {
+	pruner.ReportProgress("grouping the blobs of %d segments by path", len(p.sources)+len(p.replaced))
+	partitioner := partitioner{Plan: p, repository: pruner.Repository, state: state, queues: queues}
+	err := partitioner.visitSegments(ctx, func(ids []object.ID, regrouping repack.Regrouping) error {
+		if !job.AreLive(p.listOtherBlobSegments(pruner.GetState()), p.replaced) { // Another instance is regrouping.
+			return job.ErrSuperseded
+		}
+		pruner.ReportProgress("writing a segment with %d blobs", len(ids))
+		added, err := pruner.AddSegment(ctx, state, ids, regrouping)
+		p.finished = append(p.finished, added)
+		return err
+	})
+	if err != nil {
+		return job.ClassifyReadError(ctx, pruner.Repository, state, state.Packs, err)
+	}
+	for _, input := range slices.Concat(p.listOtherBlobSegments(pruner.GetState()), p.sources) {
+		pruner.ReportProgress("removing the moved blobs from a segment with %d objects", input.ObjectCount)
+		if err := pruner.RemoveCopies(ctx, input, p.finished); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listOtherBlobSegments returns the blob segments of state that are not in p.finished.
+func (p Plan) listOtherBlobSegments(state *repostate.State) []*repostate.Pack {
+	blobSegments, _ := job.SplitPacks(job.ListMergeablePacks(state), odb.IsBlobSegment)
+	_, others := job.SplitPacks(blobSegments, job.NewPackMatcher(p.finished))
+	return others
+}
