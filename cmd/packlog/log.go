@@ -53,7 +53,7 @@ func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog
 	if state.Slot == 0 || state.CreatedSlot == 0 && !c.All {
 		return newNotFoundError(c.Name)
 	}
-	for record, err := range log.ReadRecords(ctx, c.FromSlot, state.Slot) {
+	for record, err := range log.History.ReadRecords(ctx, c.FromSlot, state.Slot) {
 		if err != nil {
 			return err
 		}

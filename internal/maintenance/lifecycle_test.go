@@ -88,7 +88,7 @@ func restoreRepository(c *cluster, name reponame.Name) {
 	state := c.Sync(name)
 	for _, pin := range slices.Backward(state.Pins) {
 		if pin.Holder == "" {
-			deleted, err := c.Open(name).Log.LoadStateAt(c.t.Context(), pin.Slot-1)
+			deleted, err := c.Open(name).Log.History.LoadStateAt(c.t.Context(), pin.Slot-1)
 			require.NoError(c.t, err)
 			c.Submit(name, repostate.Operation{ValidatedAt: state.Slot, Create: &repostate.Create{
 				RestoredPinID: pin.ID, Refs: slices.Collect(deleted.MustViewRefs().All()), LargeObjects: slices.Collect(deleted.LargeObjects.All()),

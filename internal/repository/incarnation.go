@@ -85,7 +85,7 @@ func (r *Repository) scanIncarnations(ctx context.Context, lastSlot uint64) (Inc
 		scan.incarnations = slices.Clone(scan.incarnations)
 	}
 	defer r.scannedIncarnations.CompareAndSwap(cached, &scan)
-	for record, err := range r.Log.ReadRecords(ctx, scan.slot+1, lastSlot) {
+	for record, err := range r.Log.History.ReadRecords(ctx, scan.slot+1, lastSlot) {
 		if err != nil {
 			return nil, err
 		}

@@ -50,7 +50,7 @@ type LargeObjectWriter struct {
 
 // OpenLargeObjectWriter returns a writer for the repository of slot. The caller must close it.
 func (r *Repository) OpenLargeObjectWriter(ctx context.Context, store objstore.Store, slot uint64) (*LargeObjectWriter, error) {
-	w := &LargeObjectWriter{repository: r, store: store, slot: slot, markerKey: keys.GetLFSWriteKey(r.Name, slot, r.Log.DrawNonce())}
+	w := &LargeObjectWriter{repository: r, store: store, slot: slot, markerKey: keys.GetLFSWriteKey(r.Name, slot, r.Log.Runtime.DrawNonce())}
 	ctx, w.stopRenewal = context.WithCancel(admission.WithPriority(ctx, admission.High)) // A renewal must not wait behind transfers.
 	if err := w.renewMarker(ctx); err != nil {
 		w.Close(ctx)

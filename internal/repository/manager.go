@@ -78,7 +78,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 		m.scheduleTrimLocked()
 	}
 	opened := m.entries[name]
-	if opened == nil || opened.repository.Log.IsRolledBack() {
+	if opened == nil || opened.repository.Log.IsOutdated() {
 		log := m.logs.Open(name)
 		opened = &entry{repository: &Repository{
 			Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
@@ -150,7 +150,7 @@ func (m *Manager) evictExcessStates() {
 	defer m.mutex.Unlock()
 	m.evictDownToLimitsLocked(maxMemoryOvershoot*m.options.MemoryLimit, func(cached *entry) bool {
 		log := cached.repository.Log
-		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.IsBusy() && cached.repository.countRequests() == 0
+		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.Activity.IsBusy() && cached.repository.countRequests() == 0
 	})
 }
 

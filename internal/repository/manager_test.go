@@ -112,7 +112,7 @@ func TestRepositoriesWithManyRefsDoNotEvictEachOther(t *testing.T) {
 			require.Same(t, repo, manager.Open(repo.Name))
 			state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 			require.NoError(t, err)
-			ref, err := repo.Log.GetRef(t.Context(), state, "refs/heads/7")
+			ref, err := repo.Log.Refs.GetRef(t.Context(), state, "refs/heads/7")
 			require.NoError(t, err)
 			require.Equal(t, create.Refs[7].ID, ref.ID)
 			time.Sleep(3 * time.Second)

@@ -39,10 +39,10 @@ func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wa
 	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
 	timeout := minMergeTimeout + time.Duration(wantedCount)*mergeTimeoutPerPack
 	for ; wantedCount >= MinAwaitedPackCount; wantedCount = r.countWantedPacks(state, wantedKeys, MinAwaitedPackCount) {
-		if state, err = r.Log.PollState(ctx); err != nil {
+		if state, err = r.Log.Reader.PollState(ctx); err != nil {
 			return err
 		}
-		if max(time.Since(startedAt), r.Log.GetQuietTime()) > timeout {
+		if max(time.Since(startedAt), r.Log.Activity.GetQuietTime()) > timeout {
 			r.overdueSlot.Store(firstSlot)
 			break
 		}

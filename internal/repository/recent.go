@@ -68,7 +68,7 @@ func (r *Repository) listRefPacks(state *repostate.State, update repostate.RefUp
 	if update.Old.IsZero() {
 		return nil, nil
 	}
-	uploads = slices.DeleteFunc(r.Log.ListRecentPacks(state, update.Name), func(pack *repostate.Pack) bool { return !packlist.IsFiltered(pack) })
+	uploads = slices.DeleteFunc(r.Log.RecentPushes.ListPacks(state, update.Name), func(pack *repostate.Pack) bool { return !packlist.IsFiltered(pack) })
 	if slices.ContainsFunc(uploads, func(upload *repostate.Pack) bool { return odb.MatchesFilter(upload, update.Old) }) {
 		return uploads, nil
 	}

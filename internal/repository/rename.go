@@ -42,7 +42,7 @@ func (r Rename) FindCreation(ctx context.Context, targetLog *repolog.Log, target
 	if targetState.CreatedSlot > r.TargetSlot && r.IsOriginOf(targetState.Settings) {
 		return targetState, nil
 	}
-	for record, err := range targetLog.ReadRecords(ctx, r.TargetSlot+1, targetState.CreatedSlot) {
+	for record, err := range targetLog.History.ReadRecords(ctx, r.TargetSlot+1, targetState.CreatedSlot) {
 		if err != nil {
 			return nil, err
 		}

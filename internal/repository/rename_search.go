@@ -58,7 +58,7 @@ func (r *Repository) findLastRename(ctx context.Context, state *repostate.State,
 // searchRename is findLastRename, but skips the slots between each deletion and its observed slot.
 func (r *Repository) searchRename(ctx context.Context, state *repostate.State, createdSlot uint64) (_ Rename, isConclusive bool, _ error) {
 	search := renameSearch{nextSlot: max(state.CreatedSlot, state.DeletedSlot), observedSlot: state.Slot}
-	created, err := r.Log.ReadRecord(ctx, createdSlot)
+	created, err := r.Log.History.ReadRecord(ctx, createdSlot)
 	if err != nil {
 		return Rename{}, false, err
 	}
@@ -69,7 +69,7 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 	}
 	for batchCount := 0; search.nextSlot > createdSlot; batchCount++ {
 		firstSlot := search.nextSlot - min(search.nextSlot-createdSlot, renameSearchBatchSize) + 1
-		for record, err := range r.Log.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
+		for record, err := range r.Log.History.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
 			if err != nil {
 				return Rename{}, false, err
 			}

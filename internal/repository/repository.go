@@ -90,5 +90,5 @@ func (r *Repository) estimateSize() int64 {
 	if known := r.knownCommits.Load(); known != nil {
 		size += int64(cap(known.ids) * bytesPerID)
 	}
-	return size + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
+	return size + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.RecentPushes.CountPushes())*bytesPerPack)
 }

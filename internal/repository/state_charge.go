@@ -96,7 +96,7 @@ func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
 
 // awaitLoadAdmission spends a listing, so that neither a small or absent repository nor the error of an outage waits in the queue.
 func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge) error {
-	if size, err := r.Log.EstimateLoadSize(); err != nil || size <= maxUnadmittedLoadSize {
+	if size, err := r.Log.Store.EstimateLoadSize(); err != nil || size <= maxUnadmittedLoadSize {
 		return err
 	}
 	select {
@@ -144,7 +144,7 @@ func (r *Repository) updateCharge(charge *stateCharge) {
 		return
 	}
 	charge.timer.Reset(stateChargeInterval)
-	if !r.Log.IsLoading() {
+	if !r.Log.Reader.IsLoading() {
 		r.chargeRefsLocked(charge)
 		charge.lease.ForceResize(0)
 	}

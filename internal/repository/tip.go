@@ -60,7 +60,7 @@ func (r *Repository) StartTipLoad() {
 	done := make(chan struct{})
 	isFirst := r.tip.done.CompareAndSwap(nil, &done)
 	if isFirst {
-		r.Log.StartTask(func(ctx context.Context) {
+		r.Log.Runtime.StartTask(func(ctx context.Context) {
 			defer close(done)
 			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
 			defer cancel()
@@ -71,7 +71,7 @@ func (r *Repository) StartTipLoad() {
 
 // SyncForPush is SyncCreatable for the advertisement of a push, whose pack often comes to the same instance.
 func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) {
-	r.Log.ExpectPush()
+	r.Log.Activity.ExpectPush()
 	r.StartTipLoad()
 	state, err := r.SyncCreatable(ctx)
 	if err == nil {
@@ -82,7 +82,7 @@ func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) 
 
 // prefetchTip starts the reads of a push on top of the default branch if a burst is under way, so that one will soon arrive.
 func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
-	if r.tip.done.Load() != nil || !r.Log.HasBurst() {
+	if r.tip.done.Load() != nil || !r.Log.Activity.HasBurst() {
 		return
 	}
 	wasPrefetched := r.tip.isPrefetched.Swap(true)

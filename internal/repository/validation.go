@@ -41,7 +41,7 @@ func (r *Repository) NewValidationReader(state *repostate.State, update repostat
 
 // Close frees the uploads that r has read if the repository is busy. They would fill the cache long before they become idle.
 func (r *ValidationReader) Close() {
-	if len(r.uploads) > 0 && r.repo.Log.CountRecentPushes() >= minBusyPushCount {
+	if len(r.uploads) > 0 && r.repo.Log.RecentPushes.CountPushes() >= minBusyPushCount {
 		r.repo.DiscardCachedPacks(r.uploads)
 	}
 }

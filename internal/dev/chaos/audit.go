@@ -50,7 +50,7 @@ func auditLog(ctx context.Context, logs *repolog.Client, name reponame.Name) err
 		return err
 	}
 	deletedSlot, cause := uint64(0), ""
-	for record, err := range log.ReadRecords(ctx, 1, state.Slot) {
+	for record, err := range log.History.ReadRecords(ctx, 1, state.Slot) {
 		if err != nil {
 			return err
 		}

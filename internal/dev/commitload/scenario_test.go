@@ -244,12 +244,12 @@ var errAppliedEarlier = errors.New("branch exists")
 func (e *execution) attemptPush(branch int, reader, writer *instance) (submittedAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(e.t.Context(), cmp.Or(e.timeout, defaultTimeout))
 	defer cancel()
-	reader.log.ExpectPush()
+	reader.log.Activity.ExpectPush()
 	state, err := reader.log.ReadState(ctx, repolog.Fresh)
 	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {
 		return time.Now(), err
 	}
-	writer.log.ExpectPush()
+	writer.log.Activity.ExpectPush()
 	if state, err = writer.log.ReadState(ctx, repolog.Recent); err != nil {
 		return time.Now(), err
 	}
@@ -300,7 +300,7 @@ func (e *execution) checkLog() {
 	state, err := log.ReadState(e.t.Context(), repolog.Fresh)
 	require.NoError(e.t, err)
 	isDecided := map[string]bool{}
-	for record, err := range log.ReadRecords(e.t.Context(), initialSlotCount+1, state.Slot) {
+	for record, err := range log.History.ReadRecords(e.t.Context(), initialSlotCount+1, state.Slot) {
 		require.NoError(e.t, err)
 		e.result.slotCount++
 		if len(record.Decisions) == 0 {

@@ -51,7 +51,7 @@ func listSlotsWithUploads(t *testing.T, store objstore.Store, name reponame.Name
 		}
 	}
 	isKindCovered := map[string]bool{}
-	for record, err := range instance.Open(name).Log.ReadRecords(t.Context(), 1, instance.Sync(name).Slot-1) {
+	for record, err := range instance.Open(name).Log.History.ReadRecords(t.Context(), 1, instance.Sync(name).Slot-1) {
 		require.NoError(t, err)
 		if len(record.Decisions) == 0 || slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return !isStored[decision.ID] }) {
 			continue

@@ -24,12 +24,12 @@ var mutations = []struct {
 	patches []patch
 }{
 	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/append.go",
-		"store.Create(ctx, keys.GetSlotKey(r.name, record.Slot), encoded)",
-		"store.Put(ctx, keys.GetSlotKey(r.name, record.Slot), objstore.NewBody(encoded))"}}},
-	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint_retention.go",
+		"Bucket.Create(ctx, keys.GetSlotKey(a.store.Name, record.Slot), encoded)",
+		"Bucket.Put(ctx, keys.GetSlotKey(a.store.Name, record.Slot), objstore.NewBody(encoded))"}}},
+	{"invariant 1 slot is deleted", []patch{{"repository/logstore/retention.go",
 		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},
 	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/append.go",
-		"case err == nil:\n\t\tr.publishRecord", "case !errors.Is(err, objstore.ErrExists):\nr.publishRecord"}}},
+		"case err == nil:\n\t\ta.prober.PublishRecord", "case !errors.Is(err, objstore.ErrExists):\na.prober.PublishRecord"}}},
 	{"invariant 2 own slot counts as lost", []patch{{"repository/logwriter/propose.go",
 		"w.proposedSlot.Store(record.Slot)\n", `w.proposedSlot.Store(record.Slot)
 		defer func() {
@@ -50,21 +50,21 @@ var mutations = []struct {
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
 	{"invariant 3 failed commit counts as no change", []patch{{"repository/logwriter/writer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, `fmt.Errorf("%w", cause)`}}},
-	{"invariant 3 rejection on old state", []patch{{"repository/repolog/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
+	{"invariant 3 rejection on old state", []patch{{"repository/logreader/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
 	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/logwriter/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
 		{"repository/logwriter/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
-	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
-		"r.joinRoundAfter(c.earlierRoundCount, r.canDeferSync(current))", "r.joinAnyRound()"}}},
+	{"invariant 5 read joins a probe in flight", []patch{{"repository/logreader/freshness.go",
+		"r.rounds.joinRoundAfter(c.earlierRoundCount, r.activity.canDeferSync(current))", "r.rounds.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
 		"t.listExternalTips(), t.externalReferences[lastBatchStart:])", "t.listExternalTips())"}}},
 	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpointer.go",
-		"name = keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.reader.client.drawRandom()\nname = keys.Checkpoint{Slot: state.Slot,"}}},
+		"name = keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.runtime.DrawRandom()\nname = keys.Checkpoint{Slot: state.Slot,"}}},
 	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > previous.Slot", "false"}}},
 	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
 	{"invariant 8 packs have no fixed order", []patch{
@@ -118,7 +118,7 @@ var mutations = []struct {
 	{"absent object is reported as another error", []patch{{"service/uploadpack/wants.go", `"not our ref %s"`, `"cannot read %s"`}}},
 	{"restoration of a ref compares with cached state", []patch{{"service/repoadmin/restore_ref.go",
 		"state, err := LoadExisting(ctx, repo)", `if cached := repo.Log.NewCursor().State; cached.Exists() && cached.CreatedSlot <= slot && slot <= cached.Slot {
-			ref, _ := repo.Log.GetRef(ctx, cached, refName)
+			ref, _ := repo.Log.Refs.GetRef(ctx, cached, refName)
 			if id, _, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
 				return &RefRestoration{Ref: refName, Old: id.String(), New: id.String(), Slot: cached.Slot}, nil
 			}
@@ -134,11 +134,11 @@ var mutations = []struct {
 	{"late write trusts whole seconds", []patch{{"repository/commit/slot_order.go", "listed.ModifiedAt.Add(storeTimeResolution)", "listed.ModifiedAt"}}},
 	{"late write refuses a new commit", []patch{{"repository/commit/displaced.go", "if lacksSharedObject {", "if lacksSharedObject && false {"}}},
 	{"lost slot: hashes are not compared", []patch{{"repository/repostate/position.go", "r.PredecessorHash == state.GetPosition().Hash", "true"}}},
-	{"lost slot: verdict is not confirmed", []patch{{"repository/repolog/write_guard.go", "c.reader.confirmVerdictSlots(ctx, c.epoch, c.evidence)", "error(nil)"},
+	{"lost slot: verdict is not confirmed", []patch{{"repository/logguard/verdicts.go", "u.epoch, u.window[1:]...", "u.epoch"},
 		{"repository/logwriter/announcement.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
 	{"lost slot: upload of another history is adopted", []patch{{"repository/logwriter/adoption.go", "actual != *expected", "actual.Slot != expected.Slot"}}},
-	{"lost slot: detached slots are not limited", []patch{{"repository/repolog/append.go", "return a.limitDetachedSlots(ctx)", "return nil"}}},
-	{"lost slot: gap is not refilled", []patch{{"repository/repolog/rollback.go", "r.refillGap(ctx, applied.slot)", "false, nil"}}},
+	{"lost slot: detached slots are not limited", []patch{{"repository/repolog/append.go", "return a.checks.LimitDetachedSlots(ctx)", "return nil"}}},
+	{"lost slot: gap is not refilled", []patch{{"repository/logguard/verifier.go", "v.refillGap(ctx, applied.slot)", "false, nil"}}},
 	{"repair: revived packs are not copied", []patch{{"maintenance/repair/pack_copy.go", "pack.Slot > p.lastUnprovenSlot", "true"}}},
 	{"repair: slot is not reserved", []patch{{"maintenance/repair/execute.go", "reserveSlot(ctx, committer, record.Slot, 1<<lostCount)", "_ = committer"}}},
 	{"repair: reset keeps the state", []patch{{"repository/repostate/reset.go", "*state = *next", "if state.Sequence == 1 {\n*state = *next\n}"}}},

@@ -143,7 +143,7 @@ func (c *consistencyChecker) listAnnouncedHolders(ctx context.Context, objects [
 			announcementKeys = append(announcementKeys, stored.key)
 		}
 	}
-	operations, err := job.MapConcurrently(ctx, c.CollectionConcurrency, announcementKeys, c.Repository.Log.ReadAnnouncement)
+	operations, err := job.MapConcurrently(ctx, c.CollectionConcurrency, announcementKeys, c.Repository.Log.Writer.ReadAnnouncement)
 	isPlaced := make(map[repostate.AddPin]bool)
 	for _, pin := range state.Pins {
 		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot, Kind: pin.Kind, SourceAddedAt: pin.SourceAddedAt}] = true

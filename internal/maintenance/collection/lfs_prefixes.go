@@ -47,7 +47,7 @@ func (c *garbageRemover) deleteLFSPrefixes(ctx context.Context, isLinked map[str
 func (c *garbageRemover) deletePrefixOfLoggedCreation(ctx context.Context, prefix string) (isDeferred bool, _ error) {
 	createdSlot, _ := keys.ParseLFSKey(prefix)
 	if createdSlot != c.GetState().CreatedSlot && !c.ownsLinks() {
-		record, err := c.Repository.Log.ReadRecord(ctx, createdSlot)
+		record, err := c.Repository.Log.History.ReadRecord(ctx, createdSlot)
 		switch {
 		case errors.Is(err, repostate.ErrDamaged):
 			return true, nil

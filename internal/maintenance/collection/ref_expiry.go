@@ -18,7 +18,7 @@ func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.Sta
 	if !state.HasExpiringRefs() {
 		return nil
 	}
-	refs, err := c.Repository.Log.LoadAllRefs(ctx, state)
+	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *collection) findNextExpiry(ctx context.Context, state *repostate.State)
 	if !state.HasExpiringRefs() {
 		return next, nil
 	}
-	refs, err := c.Repository.Log.LoadAllRefs(ctx, state)
+	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)
 	if err != nil {
 		return next, err
 	}

@@ -31,7 +31,7 @@ func (c *garbageRemover) closeUploadWindows(ctx context.Context, objects []store
 			continue
 		}
 		if upload.Expiry > c.GetState().Slot+maxClosedWindowLength {
-			operation, err := c.Repository.Log.ReadAnnouncement(ctx, stored.key)
+			operation, err := c.Repository.Log.Writer.ReadAnnouncement(ctx, stored.key)
 			if err != nil {
 				return err
 			}

@@ -28,13 +28,13 @@ func (e *Environment) GuardWrites(ctx context.Context, repo *repository.Reposito
 const guardSuffix = "-guard"
 
 func (e *Environment) PutDueMarker(ctx context.Context, repo *repository.Repository, dueAt time.Time) error {
-	return e.Store.Put(ctx, keys.GetDueKey(dueAt, repo.Name, repo.Log.DrawNonce()), objstore.NewBody(nil))
+	return e.Store.Put(ctx, keys.GetDueKey(dueAt, repo.Name, repo.Log.Runtime.DrawNonce()), objstore.NewBody(nil))
 }
 
 // PutGuardMarker precedes a write outside uploads/. A collection that runs before that
 // write cannot see it, so only the writer deletes the marker before it is due.
 func (e *Environment) PutGuardMarker(ctx context.Context, repo *repository.Repository) (key string, err error) {
-	key = keys.GetDueKey(e.Clock.ReadTime().Add(DefaultGrace), repo.Name, repo.Log.DrawNonce()) + guardSuffix
+	key = keys.GetDueKey(e.Clock.ReadTime().Add(DefaultGrace), repo.Name, repo.Log.Runtime.DrawNonce()) + guardSuffix
 	return key, e.Store.Put(ctx, key, objstore.NewBody(nil))
 }
 

@@ -68,7 +68,7 @@ func IsCondemned(pack *repostate.Pack) bool { return pack.Condemned }
 
 // ListTips returns the values of the refs, the default branch first.
 func ListTips(ctx context.Context, repo *repository.Repository, state *repostate.State) ([]object.ID, error) {
-	refs, err := repo.Log.LoadAllRefs(ctx, state)
+	refs, err := repo.Log.Refs.LoadAllRefs(ctx, state)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func (r *Run) VisitRecentOperations(
 		return nil
 	}
 	var pending []*repostate.Record
-	for record, err := range r.Repository.Log.ReadRecordsBackward(ctx, first, last) {
+	for record, err := range r.Repository.Log.History.ReadRecordsBackward(ctx, first, last) {
 		if err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func (p *Pruner) GetPruneTime(ctx context.Context, state *repostate.State) (time
 	if !state.Exists() || state.LastDiscardSlot <= state.PrunedThroughSlot {
 		return time.Time{}, nil
 	}
-	record, err := p.Repository.Log.ReadRecord(ctx, state.PrunedThroughSlot+1)
+	record, err := p.Repository.Log.History.ReadRecord(ctx, state.PrunedThroughSlot+1)
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/logreader"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -134,7 +134,7 @@ func AwaitCachedStates(ctx context.Context, name reponame.Name, observer job.Obs
 	if observer.OnProgress != nil {
 		observer.OnProgress(name, CacheWaitMessage)
 	}
-	ctxtime.Sleep(ctx, repolog.MaxBoundedAge)
+	ctxtime.Sleep(ctx, logreader.MaxBoundedAge)
 	return context.Cause(ctx)
 }
 

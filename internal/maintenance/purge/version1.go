@@ -21,7 +21,7 @@ type version1History struct {
 }
 
 func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (history version1History, _ error) {
-	for record, err := range repo.Log.ReadRecords(ctx, 1, repo.State.Slot) {
+	for record, err := range repo.Log.History.ReadRecords(ctx, 1, repo.State.Slot) {
 		if err != nil || record.LegacyVersion != 1 {
 			return history, err
 		}

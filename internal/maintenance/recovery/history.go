@@ -70,7 +70,7 @@ func (p *planner) readChain(
 ) iter.Seq2[*repostate.Record, error] {
 	return func(yield func(*repostate.Record, error) bool) {
 		for slot := uint64(1); slot <= lastSlot; {
-			for record, err := range p.logs.Open(name).ReadRecords(ctx, slot, lastSlot) {
+			for record, err := range p.logs.Open(name).History.ReadRecords(ctx, slot, lastSlot) {
 				if slot++; isMissingOrDamaged(err) {
 					break
 				} else if err != nil {
@@ -126,7 +126,7 @@ func (h *history) hasArrival(rename repository.Rename) bool {
 
 // readIntactRecord returns nil for a slot that is missing or damaged.
 func (p *planner) readIntactRecord(ctx context.Context, name reponame.Name, slot uint64) (*repostate.Record, error) {
-	record, err := p.logs.Open(name).ReadRecord(ctx, slot)
+	record, err := p.logs.Open(name).History.ReadRecord(ctx, slot)
 	if isMissingOrDamaged(err) {
 		record, err = nil, nil
 	}

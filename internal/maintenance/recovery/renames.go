@@ -93,7 +93,7 @@ func (p *planner) loadPinnedState(ctx context.Context, source *draft, pin repost
 	if err != nil {
 		return nil, err
 	}
-	record, err := p.logs.Open(source.name).ReadRecord(ctx, pin.Slot)
+	record, err := p.logs.Open(source.name).History.ReadRecord(ctx, pin.Slot)
 	if err != nil {
 		return nil, err
 	}

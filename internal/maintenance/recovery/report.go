@@ -75,7 +75,7 @@ func (p *planner) describeLosses(ctx context.Context, d *draft) error {
 		if !isUpload || isDiscarded[repostate.UploadID(upload.Hash[:])] {
 			continue
 		}
-		operation, err := log.ReadAnnouncement(ctx, key)
+		operation, err := log.Writer.ReadAnnouncement(ctx, key)
 		if err != nil {
 			return err
 		} else if operation == nil {

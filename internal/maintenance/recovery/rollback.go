@@ -57,7 +57,7 @@ func (p *planner) readLatestSlot(ctx context.Context, listed *listing) (uint64, 
 	if !slices.Contains(listed.derivedKeys, keys.GetLatestKey(listed.name)) {
 		return 0, nil
 	}
-	latest, err := p.logs.Open(listed.name).ReadLatestCheckpoint(ctx)
+	latest, err := p.logs.Open(listed.name).History.Checkpoints.ReadLatestCheckpoint(ctx)
 	if isMissingOrDamaged(err) {
 		return 0, nil
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -50,7 +51,7 @@ func (p *Plan) reportHistoryConflict(ctx context.Context, logs *repolog.Client) 
 	discardedSlots := slices.Clone(p.replacedSlots)
 	remaining := p.stored.withoutSlots(discardedSlots)
 	// If more slots follow a replacement than can be detached, the store has overwritten their predecessor.
-	if p.stored.head-lastReplacedSlot <= repolog.MaxDetachedSlotCount {
+	if p.stored.head-lastReplacedSlot <= logguard.MaxDetachedSlotCount {
 		discardedSlots = discardedSlots[:len(discardedSlots)-1]
 		remaining = p.stored.withoutSlots(discardedSlots)
 		remaining.head = lastReplacedSlot
@@ -107,7 +108,7 @@ func (p *Plan) findDiscardedRecords(ctx context.Context, logs *repolog.Client, p
 		if err := lost.rebuildSlots(ctx, logs, lost.stored, nil); err != nil && !errors.Is(err, ErrUnrepairable) && !errors.Is(err, repostate.ErrDamaged) {
 			return err
 		}
-		replacement, err := p.stored.log.ReadRecord(ctx, slot)
+		replacement, err := p.stored.log.History.ReadRecord(ctx, slot)
 		if err != nil {
 			return err
 		}
@@ -117,7 +118,7 @@ func (p *Plan) findDiscardedRecords(ctx context.Context, logs *repolog.Client, p
 		}
 	}
 	for _, slot := range discardedSlots {
-		record, err := p.stored.log.ReadRecord(ctx, slot)
+		record, err := p.stored.log.History.ReadRecord(ctx, slot)
 		if err != nil {
 			return err
 		}

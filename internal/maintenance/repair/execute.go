@@ -26,7 +26,7 @@ var ErrPlanOutdated = errors.New("the log has changed since the repair was plann
 // which incremental backups see after its next write or repair.
 func (p *Plan) Execute(ctx context.Context) error {
 	options := p.LogOptions
-	options.ReadWallClock = p.stored.log.ReadWallClock
+	options.ReadWallClock = p.stored.log.Runtime.ReadWallClock
 	logs := repolog.NewClient(p.store, options)
 	defer logs.Close()
 	substitutes, err := p.fillGaps(ctx)
@@ -89,7 +89,7 @@ func (p *Plan) addEarlierSubstitutes(ctx context.Context, log *repolog.Log, subs
 	if p.stored.lastReset.Slot == 0 {
 		return substitutes, nil
 	}
-	record, err := log.ReadRecord(ctx, p.stored.lastReset.Slot)
+	record, err := log.History.ReadRecord(ctx, p.stored.lastReset.Slot)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (p *Plan) appendReset(ctx context.Context, logs *repolog.Client, reset *rep
 		}
 		reset.State = p.state.NewCheckpoint(0)
 		hash := p.state.GetPosition().Hash // As a writer ID, it gives the Resets of different histories different stamps.
-		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.ReadWallClock()), WriterID: binary.BigEndian.Uint64(hash[:])})
+		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.Runtime.ReadWallClock()), WriterID: binary.BigEndian.Uint64(hash[:])})
 		frame := record.Seal()
 		switch isStored, err := p.createSlot(ctx, record.Slot, frame); {
 		case err != nil:
@@ -163,10 +163,10 @@ func (p *Plan) catchUp(ctx context.Context, log *repolog.Log) error {
 	if err != nil {
 		return err
 	}
-	if head, err = log.SkipUnlistedSlots(ctx, max(head, p.state.Slot)); err != nil {
+	if head, err = log.Store.SkipUnlistedSlots(ctx, max(head, p.state.Slot)); err != nil {
 		return err
 	}
-	for record, err := range log.ReadRecords(ctx, p.state.Slot+1, head) {
+	for record, err := range log.History.ReadRecords(ctx, p.state.Slot+1, head) {
 		if err != nil {
 			return err
 		}

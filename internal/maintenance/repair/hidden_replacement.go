@@ -24,7 +24,7 @@ func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client,
 		}
 		replacements := maps.Collect(maps.All(t.replacements))
 		for slot := g.firstSlot - 1; slot > 0 && g.firstSlot-slot <= maxHiddenReplacementCount && !t.isMissing(slot); slot-- {
-			if replacements[slot], err = t.log.ReadRecord(ctx, slot); err != nil {
+			if replacements[slot], err = t.log.History.ReadRecord(ctx, slot); err != nil {
 				return nil, err
 			}
 			extended, err := p.loadReplacedTail(ctx, logs, replacements)
@@ -46,7 +46,7 @@ func (t *tail) findReplacementsBeforeCopies(ctx context.Context) (map[uint64]*re
 		if t.records[slot] == nil || slot == 1 || t.isMissing(slot-1) || t.lastReset.InterruptsChainAt(slot) {
 			continue
 		}
-		if predecessor, err := t.log.ReadRecord(ctx, slot-1); err != nil {
+		if predecessor, err := t.log.History.ReadRecord(ctx, slot-1); err != nil {
 			return nil, err
 		} else if !t.records[slot].FollowsRecord(predecessor) {
 			replacements[slot-1] = predecessor

@@ -61,12 +61,12 @@ func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, 
 	}
 	var err error
 	listedHead := stored.head
-	if stored.head, err = log.SkipUnlistedSlots(ctx, stored.head); err != nil || stored.head == 0 {
+	if stored.head, err = log.Store.SkipUnlistedSlots(ctx, stored.head); err != nil || stored.head == 0 {
 		return nil, cmp.Or(err, repolog.ErrNoLog)
 	}
 	for slot := uint64(1); slot <= stored.head; slot++ {
 		if !isPresent[slot] && slot <= listedHead && len(stored.missingSlots) < maxConfirmedMissingCount {
-			if isPresent[slot], err = log.MayHaveSlot(ctx, slot); err != nil {
+			if isPresent[slot], err = log.Store.MayHaveSlot(ctx, slot); err != nil {
 				return nil, err
 			}
 		}
@@ -87,7 +87,7 @@ func (i *inventory) loadLastReset(ctx context.Context) {
 			continue
 		}
 		var err error
-		if i.lastReset, err = i.log.LoadLastReset(ctx, slot); err == nil {
+		if i.lastReset, err = i.log.History.LoadLastReset(ctx, slot); err == nil {
 			return
 		}
 		attemptCount++
@@ -103,12 +103,12 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 			i.checkpointKeys = append(i.checkpointKeys, info.Key)
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			i.checkpointKeys = append(i.checkpointKeys, info.Key)
-			if err := i.addCheckpoint(log.LoadStateAt(ctx, checkpoint.Slot)); err != nil {
+			if err := i.addCheckpoint(log.History.LoadStateAt(ctx, checkpoint.Slot)); err != nil {
 				return err
 			}
 		}
 	}
-	latest, err := log.ReadLatestCheckpoint(ctx)
+	latest, err := log.History.Checkpoints.ReadLatestCheckpoint(ctx)
 	if err != nil {
 		return i.addCheckpoint(nil, err)
 	}
@@ -130,7 +130,7 @@ func (i *inventory) addCheckpoint(state *repostate.State, readErr error) error {
 // readSlotCopies returns the missing slots that the tail holds together with the stored slot after their gap.
 // Without that slot, the tail may be that of a history which the store lost earlier.
 func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) (map[uint64][]byte, error) {
-	copies, err := log.ReadSlotCopies(ctx)
+	copies, err := log.Store.ReadSlotCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (i *inventory) scanSlots(ctx context.Context, isUnreadable func(context.Con
 		if slot == 1 || predecessor.Slot+1 < slot || record.FollowsRecord(predecessor) || i.lastReset.InterruptsChainAt(slot) {
 			return nil
 		}
-		isContinued, err := i.log.IsContinuedByEarlierRelease(ctx, slot)
+		isContinued, err := i.log.History.IsContinuedByEarlierRelease(ctx, slot)
 		if !isContinued {
 			replacements[predecessor.Slot] = predecessor
 		}
@@ -187,7 +187,7 @@ func (i *inventory) visitRecords(ctx context.Context, visit func(slot uint64, re
 	slot := uint64(1)
 	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
 		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.
-			for record, err := range i.log.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
+			for record, err := range i.log.History.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
 				err = visit(slot, record, err)
 				if slot++; err != nil {
 					return err

@@ -37,7 +37,7 @@ func TestRepairKeepsTheStateOfACheckpointAfterTheUploadsAreCollected(t *testing.
 			assert.Equal(t, expectedRefs, slices.Collect(cold.Sync(project).MustViewRefs().All()))
 			log := cold.Open(project).Log
 			for slot, expected := range map[uint64]error{lostSlot - 1: nil, lostSlot: repostate.ErrLostHistory, plan.ResetSlot - 1: repostate.ErrLostHistory, plan.ResetSlot: nil} {
-				_, err := log.LoadStateAt(t.Context(), slot)
+				_, err := log.History.LoadStateAt(t.Context(), slot)
 				require.ErrorIs(t, err, expected, "slot %d", slot)
 			}
 		}

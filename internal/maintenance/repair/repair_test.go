@@ -69,7 +69,7 @@ func (f *fixture) loseSlots(slots ...uint64) {
 
 // removeDigest stores the newest slot without the digest of accepted uploads, which earlier format versions lack.
 func (f *fixture) removeDigest(slot uint64) {
-	record, err := f.Open(project).Log.ReadRecord(f.t.Context(), slot)
+	record, err := f.Open(project).Log.History.ReadRecord(f.t.Context(), slot)
 	require.NoError(f.t, err)
 	f.Stop()
 	record.AcceptedDigest = repostate.UploadDigest{}

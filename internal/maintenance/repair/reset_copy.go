@@ -59,6 +59,6 @@ func (i *inventory) isInHistory(ctx context.Context, record *repostate.Record) (
 		checkpoint := i.checkpoints[record.Slot]
 		return checkpoint != nil && checkpoint.state.GetPosition() == record.GetPosition(), nil
 	}
-	next, err := i.log.ReadRecord(ctx, record.Slot+1)
+	next, err := i.log.History.ReadRecord(ctx, record.Slot+1)
 	return err == nil && next.PredecessorHash == record.GetPosition().Hash, err
 }

@@ -86,7 +86,7 @@ func TestPushWhoseUploadARebuiltSlotDecidesEnds(t *testing.T) {
 		}()
 		time.Sleep(time.Second)
 		state := f.readColdState()
-		proposals, err := f.Open(project).Log.ReadProposals(t.Context(), state, 2)
+		proposals, err := f.Open(project).Log.Writer.ReadProposals(t.Context(), state, 2)
 		require.NoError(t, err)
 		stored, rebuilt := state.Decide(nil, repostate.Stamp{WriterID: 1}), state.Decide(proposals, repostate.Stamp{})
 		reset := &repostate.Reset{State: state.Apply(rebuilt).NewCheckpoint(0), Substitutes: []repostate.Substitute{{Slot: 2, Frame: rebuilt.Encode()}}}

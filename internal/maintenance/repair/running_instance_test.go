@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -128,7 +129,7 @@ func TestHistoryHasTheRebuiltSlotsOfEveryRepair(t *testing.T) {
 		cold := maintenancetest.StartInstance(t, f.store)
 		require.Equal(t, []uint64{2, 4}, cold.Sync(project).LastReset.SupersededSlots)
 		for slot := uint64(1); slot <= 7; slot++ {
-			state, err := cold.Open(project).Log.LoadStateAt(t.Context(), slot)
+			state, err := cold.Open(project).Log.History.LoadStateAt(t.Context(), slot)
 			require.NoError(t, err)
 			assert.Equal(t, f.commits[slot].ID, state.GetHeadID())
 		}
@@ -150,7 +151,7 @@ func TestRepairThatCrashesBeforeItsResetLeavesDamageAndCanBeRepeated(t *testing.
 		require.NoError(t, err)
 		require.ErrorIs(t, plan.Execute(t.Context()), assert.AnError)
 		_, err = maintenancetest.StartInstance(t, f.store).Open(project).Log.ReadState(t.Context(), repolog.Fresh)
-		require.ErrorIs(t, err, repolog.ErrPlaceholder)
+		require.ErrorIs(t, err, logstore.ErrPlaceholder)
 		f.requireRepaired(1)
 	})
 }

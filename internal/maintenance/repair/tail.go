@@ -105,7 +105,7 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 		return nil
 	}
 	t.addReplacementCandidates(isDecided)
-	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
+	proposals, err := log.Writer.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -31,7 +30,7 @@ func (p *Plan) isUnreadable(ctx context.Context, key string, readErr error) bool
 	}
 	for offset := int64(0); ; offset += readChunkSize {
 		if chunk, err := p.store.Get(ctx, key, objstore.Range{Offset: offset, Length: readChunkSize}); err != nil || len(chunk) < readChunkSize {
-			return repolog.MayReportDamage(err)
+			return p.store.GetProfile().MayReportCorruption(err)
 		}
 	}
 }

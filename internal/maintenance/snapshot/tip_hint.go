@@ -20,7 +20,7 @@ import (
 // UpdateTipHint makes the tip hint agree with the cached state. Deleting a hint is always safe.
 func (r *Refresher) UpdateTipHint(ctx context.Context, repo *repository.Repository) error {
 	key := keys.GetHintKey(repo.Name, keys.TipHint)
-	stored, err := repo.Log.ReadDerivedObject(ctx, key, objstore.Range{Length: tiphint.HeaderSize})
+	stored, err := repo.Log.Store.ReadDerivedObject(ctx, key, objstore.Range{Length: tiphint.HeaderSize})
 	if errors.Is(err, repostate.ErrDamaged) {
 		err = r.Store.Delete(ctx, key)
 	}

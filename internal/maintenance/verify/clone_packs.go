@@ -51,13 +51,13 @@ func verifyClonePack(ctx context.Context, log *repolog.Log, info objstore.Object
 		return repostate.ErrDamaged
 	}
 	for offset := int64(0); offset < trailerOffset; offset += readSize {
-		data, err := log.ReadDerivedObject(ctx, info.Key, objstore.Range{Offset: offset, Length: min(readSize, trailerOffset-offset)})
+		data, err := log.Store.ReadDerivedObject(ctx, info.Key, objstore.Range{Offset: offset, Length: min(readSize, trailerOffset-offset)})
 		if err != nil {
 			return err
 		}
 		hash.Write(data)
 	}
-	trailer, err := log.ReadDerivedObject(ctx, info.Key, objstore.Range{Offset: trailerOffset, Length: int64(format.Size())})
+	trailer, err := log.Store.ReadDerivedObject(ctx, info.Key, objstore.Range{Offset: trailerOffset, Length: int64(format.Size())})
 	if err == nil && (!bytes.Equal(trailer, hash.Sum(nil)) || object.NewID(trailer).String() != checksum) {
 		return repostate.ErrDamaged
 	}

@@ -56,12 +56,12 @@ func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, erro
 		}
 	}
 	c.report.CheckpointCount = len(checkpoints)
-	latest, err := c.log.ReadLatestCheckpoint(ctx)
+	latest, err := c.log.History.Checkpoints.ReadLatestCheckpoint(ctx)
 	return c.appendCheckpoint(checkpoints, storedCheckpoint{latest, keys.GetLatestKey(c.name)}, err)
 }
 
 func (c *checker) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*repostate.Checkpoint, error) {
-	data, err := c.log.ReadDerivedObject(ctx, name.GetKey(c.name), objstore.Range{})
+	data, err := c.log.Store.ReadDerivedObject(ctx, name.GetKey(c.name), objstore.Range{})
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (c *checker) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*re
 	if err != nil {
 		return nil, err
 	}
-	return checkpoint, c.log.AttachRefs(ctx, checkpoint)
+	return checkpoint, c.log.History.Checkpoints.AttachRefs(ctx, checkpoint)
 }
 
 // appendCheckpoint takes the result of reading a checkpoint. It reports a damaged one, and ignores one that was collected.
@@ -99,19 +99,19 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 	if err != nil {
 		return false, err
 	}
-	lastSlot, err := c.log.SkipUnlistedSlots(ctx, listedSlot)
+	lastSlot, err := c.log.Store.SkipUnlistedSlots(ctx, listedSlot)
 	if err != nil || lastSlot <= c.state.Slot {
 		return err == nil, err
 	}
 	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
-	lastReset, err := c.log.LoadLastReset(ctx, lastSlot)
+	lastReset, err := c.log.History.LoadLastReset(ctx, lastSlot)
 	if err != nil && !errors.Is(err, repostate.ErrDamaged) { // The replay reports damage.
 		return false, err
 	}
 	// Every reader of an earlier checkpoint goes on to the Reset, which replaces its state.
 	checkpoints = slices.DeleteFunc(slices.Clone(checkpoints), func(stored storedCheckpoint) bool { return stored.Metadata.Slot < lastReset.Slot })
 	var detachedSlots []uint64
-	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
+	for record, err := range c.log.History.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
 		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
 			return false, nil
@@ -136,7 +136,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 // reportDetachedSlots omits the slots that instances apply, unless the log has another problem, which they may have caused.
 func (c *checker) reportDetachedSlots(ctx context.Context, slots []uint64) error {
 	for _, slot := range slots {
-		isContinued, err := c.log.IsContinuedByEarlierRelease(ctx, slot)
+		isContinued, err := c.log.History.IsContinuedByEarlierRelease(ctx, slot)
 		if err != nil {
 			return err
 		}

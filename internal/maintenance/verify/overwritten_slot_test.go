@@ -28,7 +28,7 @@ func TestOverwriteOfAnySlotIsReported(t *testing.T) {
 		f.RequireCollect(project, maintenance.Policy{Exhaustive: true})
 		for slot := uint64(1); slot < f.Sync(project).Slot; slot++ {
 			key := keys.GetSlotKey(project, slot)
-			original, err := f.Open(project).Log.ReadRecord(t.Context(), slot)
+			original, err := f.Open(project).Log.History.ReadRecord(t.Context(), slot)
 			require.NoError(t, err)
 			replacement := *original
 			replacement.Decisions, replacement.WriterID = nil, original.WriterID+1

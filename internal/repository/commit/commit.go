@@ -44,7 +44,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			if upload, err = prepare(ctx, minState); err != nil {
 				return repolog.Result{}, err
 			}
-			operation, submission = upload.Operation, w.log.NewSubmission(logwriter.SubmissionOptions{
+			operation, submission = upload.Operation, w.log.Writer.NewSubmission(logwriter.SubmissionOptions{
 				StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess,
 			})
 			operation.Actor, operation.RequestID = w.request.Actor, w.request.ID
@@ -57,7 +57,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 		// after that state violates the precondition, and is found after the rejection.
 		observedSlot := max(w.GetObservedSlot(), verifiedSlot)
 		if operation.MayBeDuplicate() {
-			state := w.log.GetState()
+			state := w.log.Reader.GetState()
 			if result, err := w.replayEarlierCopy(ctx, state, &operation); !errors.Is(err, errNoEarlierCopy) {
 				return result, err
 			}
@@ -131,7 +131,7 @@ func (w *Write) CommitOperation(ctx context.Context, operation repostate.Operati
 
 // checkRequest rejects what the log cannot: a slot that does not exist, and a name that the store does not list.
 func (w *Write) checkRequest(ctx context.Context, operation *repostate.Operation) (repostate.Verdict, error) {
-	if _, err := w.log.ReadRecentHead(ctx); err != nil { // The upload needs it too.
+	if _, err := w.log.Reader.ReadRecentHead(ctx); err != nil { // The upload needs it too.
 		return repostate.Verdict{}, err
 	}
 	verdict, err := w.CheckStatedSlot(ctx)
@@ -143,7 +143,7 @@ func (w *Write) checkRequest(ctx context.Context, operation *repostate.Operation
 
 // findConflict returns the rejection of operation by the first conflicting slot after afterSlot and up to lastSlot.
 func (w *Write) findConflict(ctx context.Context, operation *repostate.Operation, afterSlot, lastSlot uint64) (repostate.Verdict, error) {
-	for record, err := range w.log.ReadRecords(ctx, afterSlot+1, lastSlot) {
+	for record, err := range w.log.History.ReadRecords(ctx, afterSlot+1, lastSlot) {
 		if err != nil {
 			return repostate.Verdict{}, err
 		}

@@ -43,21 +43,21 @@ type firstHead struct {
 }
 
 func watchFirstHead(ctx context.Context, log *repolog.Log, precondition Precondition, isArriving bool) *firstHead {
-	initial, changed := log.WatchHead()
+	initial, changed := log.Reader.WatchPosition()
 	now := time.Now()
 	h := &firstHead{
-		log: log, ctx: ctx, startedAt: now, initialFreshAt: initial.FreshAt, roundTrip: log.GetRoundTrip(),
-		arrival: estimateArrival(log.GetStoreClock(), precondition), slot: initial.Slot, readAt: now,
-		arrivalTimestamp: repostate.NewTimestamp(log.ReadWallClock().Add(-now.Sub(precondition.ArrivedAt))),
+		log: log, ctx: ctx, startedAt: now, initialFreshAt: initial.FreshAt, roundTrip: log.Runtime.ToDuration(1),
+		arrival: estimateArrival(log.StoreClock, precondition), slot: initial.Head, readAt: now,
+		arrivalTimestamp: repostate.NewTimestamp(log.Runtime.ReadWallClock().Add(-now.Sub(precondition.ArrivedAt))),
 	}
 	if isArriving && precondition.PausedAt.IsZero() {
-		h.knownSlot = initial.Slot
+		h.knownSlot = initial.Head
 	}
 	go func() {
 		for isFinal := false; !isFinal; _, isFinal = h.refresh() {
 			select {
 			case <-changed:
-				_, changed = log.WatchHead()
+				_, changed = log.Reader.WatchPosition()
 			case <-ctx.Done():
 				return
 			}
@@ -68,8 +68,8 @@ func watchFirstHead(ctx context.Context, log *repolog.Log, precondition Precondi
 
 // refresh advances slot to the head that the log knows.
 func (h *firstHead) refresh() (slot uint64, isFinal bool) {
-	head, _ := h.log.WatchHead()
-	return h.advance(head.Slot, head.FreshAt.After(h.initialFreshAt) && !head.FreshAt.Before(h.startedAt))
+	head, _ := h.log.Reader.WatchPosition()
+	return h.advance(head.Head, head.FreshAt.After(h.initialFreshAt) && !head.FreshAt.Before(h.startedAt))
 }
 
 // advance takes a head of the log. isFresh means that it was read after the start of the watch.
@@ -110,7 +110,7 @@ func (h *firstHead) recordUpload() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.uploadDeadline.IsZero() {
-		h.uploadDeadline = time.Now().Add(maxUploadRoundTrips * h.log.GetRoundTrip())
+		h.uploadDeadline = time.Now().Add(maxUploadRoundTrips * h.log.Runtime.ToDuration(1))
 	}
 }
 
@@ -119,7 +119,7 @@ func (h *firstHead) scheduleSync(roundTripCount int) (stop func()) {
 	if h == nil {
 		return func() {}
 	}
-	timer := time.AfterFunc(min(time.Duration(roundTripCount)*h.log.GetRoundTrip(), maxWriteDelay/2), h.readHead)
+	timer := time.AfterFunc(min(time.Duration(roundTripCount)*h.log.Runtime.ToDuration(1), maxWriteDelay/2), h.readHead)
 	return func() { timer.Stop() }
 }
 

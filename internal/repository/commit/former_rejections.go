@@ -43,7 +43,7 @@ func (w *Write) findRejectionUnderFormerName(ctx context.Context, scan *formerRe
 // isInheritedRejection reports whether receipt holds under the later names of the repository that was frozen in frozenSlot.
 // A redirect does not, nor does a rejection after the deletion of the redirect.
 func isInheritedRejection(ctx context.Context, log *repolog.Log, receipt repostate.Receipt, frozenSlot uint64) (bool, error) {
-	record, err := log.ReadRecord(ctx, receipt.Slot)
+	record, err := log.History.ReadRecord(ctx, receipt.Slot)
 	if err != nil {
 		return false, err
 	}
@@ -53,7 +53,7 @@ func isInheritedRejection(ctx context.Context, log *repolog.Log, receipt reposta
 	if receipt.Slot <= frozenSlot+1 {
 		return true, nil
 	}
-	for record, err := range log.ReadRecords(ctx, frozenSlot+1, receipt.Slot-1) {
+	for record, err := range log.History.ReadRecords(ctx, frozenSlot+1, receipt.Slot-1) {
 		if err != nil || slices.ContainsFunc(record.Decisions, isDeletionWithoutRedirect) {
 			return false, err
 		}
@@ -71,7 +71,7 @@ func (w *Write) findPreviousFreeze(ctx context.Context, scan *formerRequests, fr
 	if previous, found := cached.(slotAddress); found || state.CreatedSlot > freeze.slot || state.CreatedAt.ToTime().Before(cutoff) {
 		return previous, nil
 	}
-	record, err := w.committer.openLog(freeze.name).ReadRecord(ctx, state.CreatedSlot)
+	record, err := w.committer.openLog(freeze.name).History.ReadRecord(ctx, state.CreatedSlot)
 	if err != nil {
 		return previous, err
 	}

@@ -44,7 +44,7 @@ func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.
 	address, err := w.findCopyUnderFormerName(ctx, state, operation.RequestID)
 	var record *repostate.Record
 	if address != nil {
-		record, err = w.committer.openLog(address.name).ReadRecord(ctx, address.slot)
+		record, err = w.committer.openLog(address.name).History.ReadRecord(ctx, address.slot)
 	}
 	if err != nil {
 		return repolog.Result{}, markOutcomeUnknown(err)
@@ -115,7 +115,7 @@ func (c *Committer) searchFormerNames(
 	}
 	start := scan.next
 	batchSize := min(start.slot, maxSearchBatchSize, uint64(maxSlotCount-scan.slotCount))
-	for record, err := range c.openLog(start.name).ReadRecordsBackward(ctx, start.slot-batchSize+1, start.slot) {
+	for record, err := range c.openLog(start.name).History.ReadRecordsBackward(ctx, start.slot-batchSize+1, start.slot) {
 		if err != nil {
 			return nil, false, err
 		}

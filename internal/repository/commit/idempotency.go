@@ -31,7 +31,7 @@ func (w *Write) Refuse(ctx context.Context, refusal *repostate.Refusal) (repolog
 	}
 	operation := repostate.Operation{RequestID: w.request.ID, Refusal: refusal}
 	if refusal.Verdict.Code == repostate.Invalid {
-		if result, err := w.replayEarlierCopy(ctx, w.log.GetState(), &operation); !errors.Is(err, errNoEarlierCopy) {
+		if result, err := w.replayEarlierCopy(ctx, w.log.Reader.GetState(), &operation); !errors.Is(err, errNoEarlierCopy) {
 			return result, err
 		}
 		return repolog.Result{Verdict: refusal.Verdict}, nil
@@ -111,7 +111,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 	var record *repostate.Record
 	var readErr error
 	var read sync.WaitGroup
-	read.Go(func() { record, readErr = w.log.ReadRecord(ctx, slot) })
+	read.Go(func() { record, readErr = w.log.History.ReadRecord(ctx, slot) })
 	state, err := w.log.ReadState(ctx, repolog.Fresh)
 	read.Wait()
 	if err := errors.Join(err, readErr); err != nil {
@@ -129,7 +129,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 		isCurrent, err = w.keepsEffect(ctx, state, decision.Operation, slot)
 	}
 	if err == nil && isCurrent {
-		err = w.log.ConfirmRecord(ctx, record)
+		err = w.log.Verdicts.ConfirmRecord(ctx, record)
 	}
 	if err != nil {
 		return repolog.Result{}, markOutcomeUnknown(err)
@@ -159,7 +159,7 @@ func (w *Write) keepsEffect(ctx context.Context, state *repostate.State, operati
 
 // getArrivalTime returns the wall time at which the request arrived.
 func (w *Write) getArrivalTime() time.Time {
-	return w.log.ReadWallClock().Add(-time.Since(w.request.Precondition.getEarliestArrival()))
+	return w.log.Runtime.ReadWallClock().Add(-time.Since(w.request.Precondition.getEarliestArrival()))
 }
 
 // isExpired counts the age of record until this copy arrived, so that a pause does not make the copy a new request.

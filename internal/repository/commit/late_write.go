@@ -34,7 +34,7 @@ func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) 
 		return nil
 	}
 	var err error
-	state := w.log.GetState()
+	state := w.log.Reader.GetState()
 	if state.Slot < headSlot {
 		if state, err = w.log.ReadState(ctx, repolog.Fresh); err != nil {
 			return err
@@ -95,7 +95,7 @@ func (w *Write) mayViolate(ctx context.Context, state *repostate.State, order *s
 			return copySlot > 0, err
 		}
 		// The slot belongs to a deleted repository, whose objects show whether it can hold a copy.
-		if state, err = w.log.LoadStateAt(ctx, state.DeletedSlot-1); err != nil {
+		if state, err = w.log.History.LoadStateAt(ctx, state.DeletedSlot-1); err != nil {
 			return false, err
 		}
 		if lastSlot, err = hints.limitSearch(ctx, state, copySlot); err != nil {
@@ -144,7 +144,7 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 		}
 		afterSlot = order.lastEarlierSlot
 	}
-	for record, err := range w.log.ReadRecordsBackward(ctx, afterSlot+1, lastSlot) {
+	for record, err := range w.log.History.ReadRecordsBackward(ctx, afterSlot+1, lastSlot) {
 		hasConflict := false
 		if err == nil {
 			hasConflict, err = isConflict(record)

@@ -321,7 +321,7 @@ func TestUploadedPushDoesNotReachARepositoryOfUnprovenOrder(t *testing.T) {
 		synctest.Wait()
 		resumeAt = time.Now().Add(time.Minute)
 		time.AfterFunc(time.Nanosecond, func() { requireCommits(t, writer, deletion, creation) })
-		committer.log.GetStoreClock().AddSample(time.Now(), time.Now())
+		committer.log.StoreClock.AddSample(time.Now(), time.Now())
 		_, err := committer.StartWrite(t.Context(), Request{}).CommitOperation(t.Context(), push)
 		require.ErrorIs(t, err, ErrUnorderedChange)
 	})

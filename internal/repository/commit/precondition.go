@@ -115,7 +115,7 @@ func (p Precondition) startAttempt() (end func(verdictSlot uint64)) {
 // CheckStatedSlot rejects a stated slot after the head, which would hide every change up to it.
 func (w *Write) CheckStatedSlot(ctx context.Context) (repostate.Verdict, error) {
 	stated := w.request.Precondition.ObservedSlot
-	if head, _ := w.log.WatchHead(); stated == nil || *stated <= head.Slot {
+	if head, _ := w.log.Reader.WatchPosition(); stated == nil || *stated <= head.Head {
 		return repostate.Verdict{}, nil
 	}
 	state, err := w.ReadState(ctx)

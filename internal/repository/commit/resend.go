@@ -18,7 +18,7 @@ var ErrPossibleResend = fmt.Errorf("%w: a push with the same actor and updates w
 // CheckNotResent takes the updates of a stale push without an idempotency key. It returns
 // ErrPossibleResend if the last push to move its stale ref from the old value has the same actor and updates.
 func (w *Write) CheckNotResent(ctx context.Context, updates []repostate.RefUpdate) error {
-	state := w.log.GetState()
+	state := w.log.Reader.GetState()
 	stale, err := w.findStaleUpdate(ctx, state, updates)
 	if err != nil {
 		return markOutcomeUnknown(err)
@@ -33,7 +33,7 @@ func (w *Write) CheckNotResent(ctx context.Context, updates []repostate.RefUpdat
 	isEqual := func(left, right repostate.RefUpdate) bool {
 		return left.Name == right.Name && left.Old == right.Old && left.New == right.New
 	}
-	for record, err := range w.log.ReadRecordsBackward(ctx, state.Slot-min(state.Slot, maxResendSlotCount), lastSlot) {
+	for record, err := range w.log.History.ReadRecordsBackward(ctx, state.Slot-min(state.Slot, maxResendSlotCount), lastSlot) {
 		if err != nil {
 			return markOutcomeUnknown(err)
 		}

@@ -135,7 +135,7 @@ func (x *slotIndex) loadSlots(ctx context.Context, firstSlot, lastSlot uint64) e
 			continue
 		}
 		reads.Go(func() error {
-			for record, err := range x.log.ReadRecords(ctx, slot, slot) { // Unlike ReadRecord, it reports an absent slot as damage.
+			for record, err := range x.log.History.ReadRecords(ctx, slot, slot) { // Unlike ReadRecord, it reports an absent slot as damage.
 				if err != nil {
 					return err
 				}

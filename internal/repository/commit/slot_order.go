@@ -41,7 +41,7 @@ func (w *Write) findKnownSlot(ctx context.Context, headSlot uint64, maxDelay tim
 	}
 	slot := headSlot
 	for ; slot > head.knownSlot && headSlot-slot < maxPromptSlotCount; slot-- {
-		if record, err := w.log.ReadRecord(ctx, slot); err != nil {
+		if record, err := w.log.History.ReadRecord(ctx, slot); err != nil {
 			return 0, err
 		} else if record.Time <= head.arrivalTimestamp {
 			break
@@ -58,10 +58,10 @@ func (w *Write) orderSlots(ctx context.Context, knownSlot, headSlot uint64) (*sl
 	}
 	// The union of two estimates holds even if the store's clock was stepped during the stall.
 	head := w.request.Precondition.head
-	before, after := head.arrival, estimateArrival(w.log.GetStoreClock(), w.request.Precondition)
+	before, after := head.arrival, estimateArrival(w.log.StoreClock, w.request.Precondition)
 	precedesArrival := func(instant time.Time) bool { return !instant.After(before.earliest) && !instant.After(after.earliest) }
 	order := &slotOrder{lastEarlierSlot: knownSlot, lastUnorderedSlot: knownSlot, headSlot: headSlot}
-	for listed, err := range w.log.ListSlotTimes(ctx, headSlot) {
+	for listed, err := range w.log.Store.ListSlotTimes(ctx, headSlot) {
 		if err != nil {
 			return nil, err
 		}

@@ -78,7 +78,7 @@ type Page struct {
 // state.Slot. It skips the slots of former repositories, which may belong to somebody else.
 func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repostate.State, limit int) (Page, error) {
 	if after.Slot < state.FirstSlot {
-		createdSlot, err := log.FindFirstSlot(ctx, state)
+		createdSlot, err := log.History.FindFirstSlot(ctx, state)
 		if err != nil {
 			return Page{}, err
 		}
@@ -93,7 +93,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	lastSlot := min(state.Slot, after.Slot+maxSlotsPerPage)
 	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
 	updateCount, textBytes := 0, 0
-	for record, err := range log.ReadCachedRecords(ctx, firstSlot, lastSlot) {
+	for record, err := range log.History.ReadCachedRecords(ctx, firstSlot, lastSlot) {
 		if err != nil {
 			return Page{}, err
 		}

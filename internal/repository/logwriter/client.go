@@ -1,6 +1,6 @@
 // Package logwriter gets operations into the slots of a log. Submission.Attempt stores an upload and
 // waits for its verdict. Meanwhile a driver executes the actions of package commitpolicy: it lists
-// the uploads of all instances, and proposeSlot decides them. Package repolog implements Log and Guard.
+// the uploads of all instances, and proposeSlot decides them. Package repolog implements Log, and logguard Guard.
 package logwriter
 
 import (

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -46,9 +47,9 @@ func TestCombinerSkipsUploadsThatFollowALostSlot(t *testing.T) {
 
 func TestCombinerReadsAnAnchorThatACheckpointSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, _ := newHistory(t, checkpointInterval-1)
+		memory, _ := newHistory(t, logstore.CheckpointInterval-1)
 		storeUndecidedUpload(t, memory)
-		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), checkpointInterval, checkpointInterval)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), logstore.CheckpointInterval, logstore.CheckpointInterval)
 		time.Sleep(time.Second)
 		runCombiner(t, memory, Options{})
 		assert.Equal(t, 1, countDecisions(t, memory)["refs/heads/crashed"])
@@ -68,7 +69,7 @@ func isOrphanAdopted(t *testing.T, store objstore.Store, operation repostate.Ope
 		require.NoError(t, err)
 	}
 	isDecided := false
-	for record, err := range combiner.ReadRecords(t.Context(), 1, syncLog(t, combiner).Slot) {
+	for record, err := range combiner.History.ReadRecords(t.Context(), 1, syncLog(t, combiner).Slot) {
 		require.NoError(t, err)
 		for _, decision := range record.Decisions {
 			isDecided = isDecided || decision.Operation.Actor == operation.Actor

@@ -9,79 +9,95 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logreader"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func (a appender) PrepareAppend(slot uint64) {
-	a.prepareWrite()
-	a.renewAbsenceProof(slot)
+// appender creates the slots that a logwriter.Writer proposes.
+type appender struct {
+	runtime *logruntime.Runtime
+	store   *logstore.Store
+	reader  *logreader.Reader
+	prober  *logreader.Prober
+	checks  *logguard.WriteChecks
+	tail    *tailWriter
 }
 
-func (a appender) AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error {
-	if err := a.waitForReservedSlot(ctx, state); err != nil || a.getState().Slot > state.Slot {
+func (a *appender) PrepareAppend(slot uint64) { a.checks.PrepareSlot(slot) }
+
+func (a *appender) AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error {
+	if err := a.waitForReservedSlot(ctx, state); err != nil || a.reader.GetState().Slot > state.Slot {
 		return err
 	}
+	if state.Slot == 0 && !a.prober.HasSynced() { // Otherwise the write could replace a lost first slot.
+		return a.reader.ReadNewerSlots(ctx)
+	}
 	if needsSync {
-		if err := a.syncDuringAttachmentCheck(ctx); err != nil || a.getState().Slot > state.Slot {
+		if err := a.checks.SyncDuringAttachmentCheck(ctx, a.reader.ReadNewerSlots); err != nil || a.reader.GetState().Slot > state.Slot {
 			return err
 		}
 	}
-	return a.limitDetachedSlots(ctx)
+	return a.checks.LimitDetachedSlots(ctx)
 }
 
-func (a appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.Record, isDuplicated bool) (isWon bool, err error) {
-	r := a.Reader
+// waitForReservedSlot returns once the slot after state exists, or is no longer reserved for a Reset.
+func (a *appender) waitForReservedSlot(ctx context.Context, state *repostate.State) error {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := time.Now().Add(state.GetNextSlotDelay(a.runtime.ReadWallClock())); time.Now().Before(deadline); {
+		ctxtime.Sleep(ctx, pollInterval)
+		if fresh, err := a.reader.ReadState(ctx, Fresh); err != nil || fresh.Slot > state.Slot {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.Record, isDuplicated bool) (isWon bool, err error) {
 	encoded := record.Seal()
-	r.tail.publishProposal(record, encoded)
-	if r.store.GetProfile().LocksKeys && state.WriterID != record.WriterID { // Others race for this slot too.
+	a.tail.publishProposal(record, encoded)
+	if a.store.Bucket.GetProfile().LocksKeys && state.WriterID != record.WriterID { // Others race for this slot too.
 		ctx, isDuplicated = objstore.DisableHedging(ctx), false
 	}
 	var duplicate errgroup.Group
 	var isDuplicateWon bool
 	if isDuplicated {
 		duplicate.Go(func() (err error) {
-			isDuplicateWon, err = r.createSlot(ctx, state, record, encoded)
+			isDuplicateWon, err = a.createSlot(ctx, record, encoded)
 			return err
 		})
 	}
-	isWon, err = r.createSlot(ctx, state, record, encoded)
+	isWon, err = a.createSlot(ctx, record, encoded)
 	err = errors.Join(err, duplicate.Wait())
 	switch {
 	case isWon || isDuplicateWon:
 		return true, nil
 	case err == nil:
-		r.observeHead(record.Slot, time.Time{})
+		a.prober.ObserveHead(record.Slot, time.Time{})
 		return false, nil
 	default:
-		_, syncErr := r.ReadState(ctx, Fresh)
-		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, r.name, err), syncErr)
+		_, syncErr := a.reader.ReadState(ctx, Fresh)
+		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, a.store.Name, err), syncErr)
 	}
 }
 
 // createSlot is the commit point. It applies record if the store creates its slot. It returns false and nil if the slot exists.
-func (r *Reader) createSlot(ctx context.Context, state *repostate.State, record *repostate.Record, encoded []byte) (isWon bool, err error) {
-	known, _ := r.watchPosition()
-	r.suspectAfterSlowRequest(state, known.getLastContactTime())
-	sentAt, epoch := time.Now(), r.getEpoch()
-	err = r.writeOnConfirmedSlots(ctx, func(ctx context.Context) error {
-		if err := r.probeBeforeWrite(ctx, record.Slot); err != nil {
-			return err
-		}
+func (a *appender) createSlot(ctx context.Context, record *repostate.Record, encoded []byte) (isWon bool, _ error) {
+	known, _ := a.reader.WatchPosition()
+	var sentAt time.Time
+	epoch, err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {
 		sentAt = time.Now()
-		return r.store.Create(ctx, keys.GetSlotKey(r.name, record.Slot), encoded)
-	}, func(ctx context.Context) error {
-		if err := r.checkNoLaterSlot(ctx, record.Slot); err != nil {
-			return err
-		}
-		return r.probeBeforeWrite(ctx, record.Slot)
+		return a.store.Bucket.Create(ctx, keys.GetSlotKey(a.store.Name, record.Slot), encoded)
 	})
-	r.suspectAfterSlowRequest(state, sentAt)
 	switch {
 	case err == nil:
-		r.publishRecord(record, epoch)
-		r.scheduleAttachmentCheck(known.findEvidence(state))
-		r.observeHead(record.Slot, sentAt)
+		a.prober.PublishRecord(record, epoch)
+		a.checks.HandleSlotWon()
+		a.prober.ObserveHead(record.Slot, sentAt)
 		return true, nil
 	case errors.Is(err, objstore.ErrExists):
 		return false, nil

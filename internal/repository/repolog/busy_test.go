@@ -12,13 +12,14 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// newBusyRecord returns a paced slot 1, which adds minBusyPackCount packs.
+// newBusyRecord returns a paced slot 1, which adds logstore.MinBusyPackCount packs.
 func newBusyRecord() *repostate.Record {
 	record := &repostate.Record{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now())}, IntervalMilliseconds: 150}
-	for index := range minBusyPackCount {
+	for index := range logstore.MinBusyPackCount {
 		record.Decisions = append(record.Decisions, repostate.Decision{Operation: &repostate.Operation{
 			Pack: &repostate.Pack{Key: fmt.Sprint(index)},
 			Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(-index, object.ID{}, newID(index))}},
@@ -40,7 +41,7 @@ func TestSyncOfStalledPacedLogSendsOneProbe(t *testing.T) {
 		for range 2 {
 			recorder.Reset()
 			for range syncCount {
-				log.ExpectPush()
+				log.Activity.ExpectPush()
 				syncLog(t, log)
 			}
 		}
@@ -53,23 +54,23 @@ func TestLogWithManyPacksWritesAndReadsFewCheckpoints(t *testing.T) {
 		store, checkpointPrefix := newBusyStore(t), keys.GetPrefix(keys.LogRoot, testRepository)+"checkpoints/"
 		reader, writer := openLog(t, store, Options{}), openLog(t, store, Options{})
 		syncLog(t, reader)
-		createBranches(t, writer, 2, busyCheckpointInterval-1)
+		createBranches(t, writer, 2, logstore.BusyCheckpointInterval-1)
 		time.Sleep(time.Minute)
 		assert.Empty(t, listKeys(t, store, checkpointPrefix))
 
-		createBranches(t, writer, busyCheckpointInterval, busyCheckpointInterval)
+		createBranches(t, writer, logstore.BusyCheckpointInterval, logstore.BusyCheckpointInterval)
 		time.Sleep(time.Minute)
 
 		assert.Len(t, listKeys(t, store, checkpointPrefix), 1)
 		state := syncLog(t, reader)
-		assert.Len(t, state.Packs, reader.CountRecentPushes(), "the reader must apply every slot")
+		assert.Len(t, state.Packs, reader.RecentPushes.CountPushes(), "the reader must apply every slot")
 	})
 }
 
 func TestRecentPushCountFollowsTheRefCount(t *testing.T) {
 	record := newBusyRecord()
 	for refCount, expectedCount := range map[int]int{1: minRecentPushCount, 5000: 100_000, 1_000_000: maxRecentPushCount} {
-		var recent recentPushes
+		var recent RecentPushes
 		for range 2 * maxRecentPushCount / len(record.Decisions) {
 			recent.addRecord(record, refCount)
 		}
@@ -83,7 +84,7 @@ func TestUploadOnPacedLogSendsNoProbe(t *testing.T) {
 		syncLog(t, log)
 		time.Sleep(2 * testLatency)
 		recorder.Reset()
-		log.ExpectUpload()
+		log.Reader.ExpectUpload()
 		time.Sleep(time.Second)
 		assert.Empty(t, recorder.GetStats().Requests)
 	})

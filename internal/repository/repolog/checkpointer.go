@@ -10,19 +10,19 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logreader"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// MaxLoadedRefCount is the number of refs up to which an instance checks a push's old values before it uploads the push.
+const MaxLoadedRefCount = defaultMaxInlineRefCount
+
 const (
-	// checkpointInterval is the distance between the slots whose winners write a checkpoint.
-	checkpointInterval = 8
-	// From minBusyPackCount live packs on, a checkpoint is larger than checkpointInterval slots, so
-	// busyCheckpointInterval applies. It is below maxReplayLength. See journal/high-rates.md.
-	minBusyPackCount       = 1024
-	busyCheckpointInterval = 3 * checkpointInterval
 	// A checkpoint is a delta if the state has at least minDeltaEntryCount entries
 	// and at most one in deltaRatio of them changed since the last full checkpoint.
 	minDeltaEntryCount = 256
@@ -33,7 +33,7 @@ const (
 	// and cost a reader a round trip but only the blocks that it needs. See journal/many-refs.md.
 	defaultMaxInlineRefCount = 16384
 	// A sole writer stores no tail. So after minIdleLatestSlotCount slots it renews the latest checkpoint, once it is idle for idleLatestDelay.
-	minIdleLatestSlotCount = 2 * checkpointInterval
+	minIdleLatestSlotCount = 2 * logstore.CheckpointInterval
 	idleLatestDelay        = 2 * time.Second
 )
 
@@ -51,7 +51,13 @@ const (
 
 // checkpointer writes the checkpoints of one repository, and deletes the obsolete ones.
 type checkpointer struct {
-	reader *Reader
+	runtime           *logruntime.Runtime
+	store             *logstore.Store
+	reader            *logreader.Reader
+	refs              *logreader.Refs
+	checks            *logguard.WriteChecks
+	maxInlineRefCount int
+
 	// isWriting is true while a background checkpoint is in progress.
 	isWriting atomic.Bool
 	// wonSlotCount counts the slots that this Log has won since it last stored the latest checkpoint.
@@ -64,35 +70,26 @@ type checkpointer struct {
 func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
 	if c.wonSlotCount.Add(1) >= minIdleLatestSlotCount && !state.Combining && !c.needsDetachedRefs(state) {
 		slot := state.Slot // The task does not retain state.
-		c.reader.client.startTask(func(ctx context.Context) { c.writeLatestWhenIdle(ctx, slot) })
+		c.runtime.StartTask(func(ctx context.Context) { c.writeLatestWhenIdle(ctx, slot) })
 	}
 	isOutdated := outdatesLatest(previous, state)
 	if isOutdated && c.needsDetachedRefs(state) {
-		c.reader.client.startTask(func(ctx context.Context) {
+		c.runtime.StartTask(func(ctx context.Context) {
 			c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonLatest))
 		})
 		return
 	} else if isOutdated {
-		c.reader.client.startTask(func(ctx context.Context) { c.logCheckpointError(ctx, state, c.writeLatest(ctx, state)) })
+		c.runtime.StartTask(func(ctx context.Context) { c.logCheckpointError(ctx, state, c.writeLatest(ctx, state)) })
 	}
-	if isCheckpointDue(state) || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
+	if logstore.IsCheckpointDue(state) || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
 		c.startCheckpoint(state)
 	}
-}
-
-func hasLargeCheckpoint(state *repostate.State) bool { return len(state.Packs) >= minBusyPackCount }
-
-func isCheckpointDue(state *repostate.State) bool {
-	if hasLargeCheckpoint(state) {
-		return state.Slot%busyCheckpointInterval == 0
-	}
-	return state.Slot%checkpointInterval == 0
 }
 
 // writeLatestWhenIdle stores the latest checkpoint if slot is still the head after idleLatestDelay, and has no tail.
 func (c *checkpointer) writeLatestWhenIdle(ctx context.Context, slot uint64) {
 	ctxtime.Sleep(ctx, idleLatestDelay)
-	if current, _ := c.reader.watchPosition(); ctx.Err() != nil || current.head != slot || current.expectsTail() {
+	if current, _ := c.reader.WatchPosition(); ctx.Err() != nil || current.Head != slot || current.ExpectsTail() {
 		return
 	}
 	if state, err := c.reader.ReadState(ctx, Fresh); err == nil && state.Slot == slot {
@@ -102,7 +99,7 @@ func (c *checkpointer) writeLatestWhenIdle(ctx context.Context, slot uint64) {
 
 func (c *checkpointer) putLatest(ctx context.Context, data []byte) error {
 	c.wonSlotCount.Store(0)
-	return c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), data)
+	return c.checks.PutDerivedObject(ctx, keys.GetLatestKey(c.store.Name), data)
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless one is in progress.
@@ -111,23 +108,15 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 	if wasWriting {
 		return
 	}
-	c.reader.client.startTask(func(ctx context.Context) {
+	c.runtime.StartTask(func(ctx context.Context) {
 		defer c.isWriting.Store(false)
 		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonReplay))
 	})
 }
 
-// putDerivedObject stores data, unless it may derive from a slot that the store has lost.
-func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
-	if err := c.reader.confirmAttachment(ctx); err != nil {
-		return err
-	}
-	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
-}
-
 func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.State, err error) {
 	if err != nil && ctx.Err() == nil {
-		c.reader.client.options.Logger.WarnContext(ctx, "checkpoint failed", "repository", c.reader.name, "slot", state.Slot, "error", err)
+		c.runtime.Logger.WarnContext(ctx, "checkpoint failed", "repository", c.store.Name, "slot", state.Slot, "error", err)
 	}
 }
 
@@ -141,32 +130,29 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		}
 		defer c.tablePermit.Release(1)
 	}
-	listing, err := c.reader.listLog(ctx)
-	if err == nil {
-		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
-	}
+	listing, err := c.checks.ListConfirmedLog(ctx, state.Slot)
 	if err != nil {
 		return err
 	}
-	newest := listing.findNewestCheckpoint()
-	needsLatest := (reason != reasonReplay || c.isLatestDue(state)) && (!listing.isLatestCurrent || newest.Slot < state.Slot)
+	newest := listing.FindNewestCheckpoint()
+	needsLatest := (reason != reasonReplay || c.isLatestDue(state)) && (!listing.IsLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
-	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.tableSlots) == 0)
+	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.TableSlots) == 0)
 	if newest.Slot < state.Slot || needsTable {
 		baseSlot := uint64(0)
 		if !needsTable {
-			baseSlot = listing.findFullCheckpointBefore(state.Slot)
+			baseSlot = listing.FindFullCheckpointBefore(state.Slot)
 		}
 		name, err := c.storeCheckpoint(ctx, state, baseSlot)
 		if err != nil {
-			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
+			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.store.Name, err)
 		}
-		c.reader.observeCheckpoint(state.Slot)
-		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
+		c.checks.HandleCheckpoint(state.Slot)
+		listing.Checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.Checkpoints...), needsLatest && name.BaseSlot != 0
 	}
-	if obsoleteKeys := listing.listObsoleteKeys(c.reader.name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {
-		if err := c.reader.store.Delete(ctx, obsoleteKeys...); err != nil {
-			return fmt.Errorf("delete old checkpoints of %s: %w", c.reader.name, err)
+	if obsoleteKeys := listing.ListObsoleteKeys(c.store.Name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {
+		if err := c.store.Bucket.Delete(ctx, obsoleteKeys...); err != nil {
+			return fmt.Errorf("delete old checkpoints of %s: %w", c.store.Name, err)
 		}
 	}
 	if needsLatest {
@@ -177,12 +163,12 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 
 // isLatestDue keeps the latest checkpoint within the tail, unless that needs a new ref table.
 func (c *checkpointer) isLatestDue(state *repostate.State) bool {
-	current, _ := c.reader.watchPosition()
-	return state.Slot%busyCheckpointInterval == 0 && current.expectsTail() && !c.needsDetachedRefs(state)
+	current, _ := c.reader.WatchPosition()
+	return state.Slot%logstore.BusyCheckpointInterval == 0 && current.ExpectsTail() && !c.needsDetachedRefs(state)
 }
 
 func (c *checkpointer) needsDetachedRefs(state *repostate.State) bool {
-	return state.Refs.Len() > c.reader.client.options.MaxInlineRefCount
+	return state.Refs.Len() > c.maxInlineRefCount
 }
 
 // storeCheckpoint stores state as a delta against baseSlot if that is small. A full checkpoint also becomes the latest.
@@ -193,12 +179,12 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 	}
 	name = keys.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
 	if name.BaseSlot == 0 && c.needsDetachedRefs(state) {
-		if err := c.putDerivedObject(ctx, keys.GetRefTableKey(c.reader.name, state.Slot), checkpoint.DetachRefs()); err != nil {
+		if err := c.checks.PutDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, state.Slot), checkpoint.DetachRefs()); err != nil {
 			return name, err
 		}
 	}
 	data := checkpoint.Encode()
-	if err := c.putDerivedObject(ctx, name.GetKey(c.reader.name), data); err != nil || name.BaseSlot != 0 {
+	if err := c.checks.PutDerivedObject(ctx, name.GetKey(c.store.Name), data); err != nil || name.BaseSlot != 0 {
 		return name, err
 	}
 	return name, c.putLatest(ctx, data)
@@ -210,7 +196,7 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 	if entryCount < minDeltaEntryCount {
 		baseSlot = 0
 	}
-	_, err = c.reader.readRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
+	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
 	if err != nil || checkpoint.BaseSlot == 0 {
 		return checkpoint, err
 	}
@@ -227,7 +213,7 @@ func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) 
 		err = c.putLatest(ctx, checkpoint.Encode())
 	}
 	if err != nil {
-		return fmt.Errorf("write latest checkpoint of %s: %w", c.reader.name, err)
+		return fmt.Errorf("write latest checkpoint of %s: %w", c.store.Name, err)
 	}
 	return nil
 }

@@ -1,21 +1,18 @@
-// Package repolog reads and appends to the log of a repository in object
-// storage. Any number of processes may do so at once, with no coordination but
-// the store's put-if-absent. docs/commit-protocol.md derives the protocol.
+// Package repolog connects the parts of a repository's log, and stores its slots, tail and checkpoints. Any number of
+// processes may use one log, with no coordination but the store's put-if-absent. docs/commit-protocol.md derives the protocol.
 package repolog
 
 import (
 	"cmp"
-	"context"
 	cryptorand "crypto/rand"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logreader"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -56,25 +53,13 @@ type Options struct {
 
 // Client holds what the logs of one process share.
 type Client struct {
-	// store is unmeteredStore behind latency. Manifest reads bypass that, because their delays are not those of the followers.
-	store, unmeteredStore objstore.Store
-	options               Options
-	latency               latencyMeter
-	// interruptionCount only rises. See countInterruptions.
-	interruptionCount atomic.Uint64
-	// listedInterruptionCount is interruptionCount at the last successful listing of a log, or nil before the first.
-	listedInterruptionCount atomic.Pointer[uint64]
-	// hasDigestETags is true once a listed ETag was the MD5 digest of a slot.
-	hasDigestETags atomic.Bool
-	writers        *logwriter.Client
-
-	// ctx governs the work that several requests share or that outlives a request.
-	ctx    context.Context //nolint:containedctx // It is the lifetime of the client, not of a call.
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
-
-	mutex  sync.Mutex
-	random *rand.ChaCha8
+	options       Options
+	runtime       *logruntime.Runtime
+	interruptions logguard.Interruptions
+	// bucket counts interruptions, and measures the round trip.
+	bucket  objstore.Store
+	readers logreader.Client
+	writers *logwriter.Client
 }
 
 // NewClient returns a client for the logs in store.
@@ -94,50 +79,17 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
-	client.unmeteredStore = client.countInterruptions(store)
-	client.store = client.latency.wrapStore(client.unmeteredStore)
-	client.ctx, client.cancel = context.WithCancel(context.Background())
-	process := logwriter.Process{StartTask: client.startTask, ReadRandom: client.readRandom, DrawRandom: client.drawRandom, GetLatency: client.latency.getMeans}
-	client.writers = logwriter.NewClient(client.unmeteredStore, process, logwriter.Options{
+	runtime := logruntime.New(options.Logger, options.ReadWallClock, *options.RandomSeed)
+	client := &Client{options: options, runtime: runtime, readers: logreader.Client{Runtime: runtime}}
+	unmeteredBucket := client.interruptions.WrapBucket(store)
+	client.bucket = runtime.MeterStore(unmeteredBucket)
+	process := logwriter.Process{StartTask: runtime.StartTask, ReadRandom: runtime.ReadRandom, DrawRandom: runtime.DrawRandom, GetLatency: runtime.GetLatency}
+	client.writers = logwriter.NewClient(unmeteredBucket, process, logwriter.Options{
 		Strategy: options.Strategy, Tuning: options.Tuning, ManifestInBodyOnly: options.ManifestInBodyOnly, IsShortLived: options.IsShortLived,
 		Logger: options.Logger, ReadWallClock: options.ReadWallClock, GetStartTime: options.GetStartTime, OnResult: options.OnResult,
 	})
 	return client
 }
 
-// Close cancels all background work and waits for it to end. As after a
-// crash, other instances finish or collect what it leaves.
-func (c *Client) Close() {
-	c.mutex.Lock()
-	c.cancel()
-	c.mutex.Unlock()
-	c.tasks.Wait()
-}
-
-// startTask runs task in the background. After Close the task still runs, with
-// a canceled context, so that it releases those who wait for it.
-func (c *Client) startTask(task func(ctx context.Context)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil {
-		go task(c.ctx)
-		return
-	}
-	c.tasks.Go(func() {
-		growstack.Grow()
-		task(c.ctx)
-	})
-}
-
-func (c *Client) readRandom(target []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, _ = c.random.Read(target) // It never returns an error.
-}
-
-func (c *Client) drawRandom() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.random.Uint64()
-}
+// Close cancels all background work and waits for it to end.
+func (c *Client) Close() { c.runtime.Close() }

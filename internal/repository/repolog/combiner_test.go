@@ -36,7 +36,7 @@ func TestCombinerWithStalledListingsDoesNotStarveFollowers(t *testing.T) {
 		syncLog(t, combining)
 		createBranches(t, combining, 1, 1)
 		time.Sleep(4 * testLatency)
-		require.True(t, combining.getState().Combining)
+		require.True(t, combining.Reader.GetState().Combining)
 		isStalled.Store(true)
 
 		maxDelay := 25 * testLatency

@@ -16,6 +16,9 @@ import (
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -66,11 +69,11 @@ func TestPolledReaderDetectsAReplacedLastSlot(t *testing.T) {
 			syncLog(t, warm)
 			deleteNewestSlots(t, memory, 1)
 			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
-			for range int(maxProbeAge) {
+			for range int(logruntime.MaxProbeAge) {
 				time.Sleep(interval)
 				_, _ = warm.ReadState(t.Context(), Fresh)
 			}
-			assert.True(t, warm.IsRolledBack(), interval)
+			assert.True(t, warm.IsOutdated(), interval)
 		})
 	}
 }
@@ -92,7 +95,7 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 		var isLost atomic.Bool
 		log := openLog(t, storetest.NewRecorder(objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Kind == objstore.KindCreate && !isLost.Swap(true) {
-				assert.NoError(t, memory.Delete(ctx, keys.GetSlotKey(testRepository, 3), writer.getState().Packs[2].Key))
+				assert.NoError(t, memory.Delete(ctx, keys.GetSlotKey(testRepository, 3), writer.Reader.GetState().Packs[2].Key))
 			} else if isLost.Load() && request.Key == keys.GetSlotKey(testRepository, 3) {
 				time.Sleep(10 * testLatency)
 			}
@@ -105,7 +108,7 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 		}
 		pushes.Wait()
 		time.Sleep(2 * time.Second)
-		assert.Len(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), 2+MaxDetachedSlotCount)
+		assert.Len(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), 2+logguard.MaxDetachedSlotCount)
 	})
 }
 
@@ -124,15 +127,15 @@ func TestDetachedSlotGetsNoLatestCheckpoint(t *testing.T) {
 		_, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
 			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		})
-		require.ErrorContains(t, busy.checkpointer.writeLatest(t.Context(), busy.getState()), "has lost slot 6")
+		require.ErrorContains(t, busy.checkpointer.writeLatest(t.Context(), busy.Reader.GetState()), "has lost slot 6")
 	})
 }
 
 func TestDamagedSlotThatACheckpointCoversBlocksNoPush(t *testing.T) {
 	for _, isUnreadable := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			store, _ := newHistory(t, checkpointInterval+1)
-			if damagedKey := keys.GetSlotKey(testRepository, checkpointInterval); isUnreadable {
+			store, _ := newHistory(t, logstore.CheckpointInterval+1)
+			if damagedKey := keys.GetSlotKey(testRepository, logstore.CheckpointInterval); isUnreadable {
 				store = failReads(store, func(key string) bool { return key == damagedKey })
 			} else {
 				require.NoError(t, store.Put(t.Context(), damagedKey, objstore.NewBody(make([]byte, 200))))
@@ -150,13 +153,13 @@ func TestPolledReaderDetectsThatItsLastSlotIsDetached(t *testing.T) {
 			syncLog(t, warm)
 			deleteNewestSlots(t, memory, 1)
 			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
-			detached := writer.getState().Decide(nil, repostate.Stamp{WriterID: 1})
+			detached := writer.Reader.GetState().Decide(nil, repostate.Stamp{WriterID: 1})
 			require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, detached.Slot), detached.Encode()))
-			for range int(maxProbeAge) {
+			for range int(logruntime.MaxProbeAge) {
 				_, _ = warm.ReadState(t.Context(), Fresh)
 				time.Sleep(interval)
 			}
-			assert.True(t, warm.IsRolledBack(), interval)
+			assert.True(t, warm.IsOutdated(), interval)
 		})
 	}
 }

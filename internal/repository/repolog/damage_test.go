@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -52,7 +53,7 @@ func TestCheckpointOfAnotherHistoryDoesNotCoverADamagedSlot(t *testing.T) {
 			memory, warm := newHistory(t, slotCount)
 			deleteNewestSlots(t, memory, 1)
 			require.NoError(t, memory.Delete(t.Context(), append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))...))
-			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 100+slotCount, 100+checkpointInterval)
+			createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 100+slotCount, 100+logstore.CheckpointInterval)
 			time.Sleep(time.Second)
 			overwriteWithZeros(t, memory, keys.GetSlotKey(testRepository, uint64(slotCount)))
 			_, err := warm.ReadState(t.Context(), Fresh)
@@ -98,11 +99,11 @@ func TestCombinerSkipsAManifestWhosePackPrecedesAStoreRestart(t *testing.T) {
 func TestReadProposalsOmitsADamagedUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 2)
-		overwriteWithZeros(t, memory, writer.getState().Packs[0].Key)
-		proposals, err := writer.ReadProposals(t.Context(), &repostate.State{}, 2)
+		overwriteWithZeros(t, memory, writer.Reader.GetState().Packs[0].Key)
+		proposals, err := writer.Writer.ReadProposals(t.Context(), &repostate.State{}, 2)
 		require.NoError(t, err)
 		require.Len(t, proposals, 1)
-		assert.Equal(t, writer.getState().Packs[1].Key, proposals[0].Operation.Pack.Key)
+		assert.Equal(t, writer.Reader.GetState().Packs[1].Key, proposals[0].Operation.Pack.Key)
 	})
 }
 
@@ -111,7 +112,7 @@ func TestRepairedSlotDoesNotCountAsOneOfAnEarlierRelease(t *testing.T) {
 		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
 			createBranches(t, openLog(t, store, Options{Strategy: logwriter.Group}), 101, 101)
 		})
-		repaired := busy.getState().Decide(nil, repostate.Stamp{})
+		repaired := busy.Reader.GetState().Decide(nil, repostate.Stamp{})
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, repaired.Slot), repaired.Encode()))
 		_, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "slot 7 follows a lost slot 6")
@@ -132,7 +133,7 @@ func TestWarmInstanceSkipsADamagedNextSlotThatACheckpointCovers(t *testing.T) {
 				}
 				state, err := warm.ReadState(t.Context(), Fresh)
 				if len(damagedSlots) > 1 { // No slot links the cached state to the checkpoint.
-					require.True(t, warm.IsRolledBack(), "error: %v", err)
+					require.True(t, warm.IsOutdated(), "error: %v", err)
 					state, err = warm.client.Open(testRepository).ReadState(t.Context(), Fresh)
 				}
 				require.NoError(t, err)

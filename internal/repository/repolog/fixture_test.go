@@ -2,7 +2,7 @@ package repolog
 
 import (
 	"context"
-	"crypto/sha1" //nolint:gosec // It only derives test IDs.
+	"crypto/sha1"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -87,7 +87,7 @@ func listKeys(t *testing.T, store objstore.Store, prefix string) (keys []string)
 func countDecisions(t *testing.T, store objstore.Store) map[string]int {
 	t.Helper()
 	log, counts := openLog(t, store, Options{}), map[string]int{}
-	for record, err := range log.ReadRecords(t.Context(), 1, syncLog(t, log).Slot) {
+	for record, err := range log.History.ReadRecords(t.Context(), 1, syncLog(t, log).Slot) {
 		require.NoError(t, err)
 		for _, decision := range record.Decisions {
 			if push := decision.Operation.Push; push != nil && decision.Verdict.Code != repostate.Fenced {

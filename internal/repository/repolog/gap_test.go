@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -41,10 +42,10 @@ func TestWriterRefillsAGap(t *testing.T) {
 		memory, busy := writeSlotAcrossALoss(t, 3, func(objstore.Store, *Log) {})
 		time.Sleep(2 * time.Second)
 		assert.Len(t, countDecisions(t, memory), 7)
-		createBranches(t, busy, 8, checkpointInterval)
+		createBranches(t, busy, 8, logstore.CheckpointInterval)
 		time.Sleep(2 * time.Second)
-		assert.Len(t, countDecisions(t, memory), checkpointInterval)
-		assert.False(t, busy.IsRolledBack())
+		assert.Len(t, countDecisions(t, memory), logstore.CheckpointInterval)
+		assert.False(t, busy.IsOutdated())
 	})
 }
 
@@ -55,16 +56,16 @@ func TestCheckpointWriterChecksAnOlderGap(t *testing.T) {
 			memory, busy := newSilentLoss(t, 0)
 			require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
 			if isPackLost {
-				require.NoError(t, memory.Delete(t.Context(), busy.getState().Packs[1].Key))
+				require.NoError(t, memory.Delete(t.Context(), busy.Reader.GetState().Packs[1].Key))
 			}
-			createBranches(t, busy, 7, checkpointInterval)
+			createBranches(t, busy, 7, logstore.CheckpointInterval)
 			time.Sleep(2 * time.Second)
-			assert.Equal(t, isPackLost, busy.IsRolledBack())
+			assert.Equal(t, isPackLost, busy.IsOutdated())
 			if _, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh); isPackLost {
 				require.ErrorIs(t, err, repostate.ErrDamaged)
 			} else {
 				require.NoError(t, err)
-				assert.Len(t, countDecisions(t, memory), checkpointInterval)
+				assert.Len(t, countDecisions(t, memory), logstore.CheckpointInterval)
 			}
 		})
 	}
@@ -78,14 +79,14 @@ func TestCheckpointDoesNotHideAGapThatCannotBeRefilled(t *testing.T) {
 		},
 		"a pack is lost too": func(t *testing.T, store objstore.Store, busy *Log) {
 			t.Helper()
-			require.NoError(t, store.Delete(t.Context(), busy.getState().Packs[4].Key))
+			require.NoError(t, store.Delete(t.Context(), busy.Reader.GetState().Packs[4].Key))
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			memory, busy := writeSlotAcrossALoss(t, 3, func(store objstore.Store, busy *Log) { blockRefill(t, store, busy) })
 			require.Error(t, busy.Settle(t.Context()), name)
 			time.Sleep(2 * time.Second)
-			assert.True(t, busy.IsRolledBack(), name)
+			assert.True(t, busy.IsOutdated(), name)
 			_, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 			require.ErrorIs(t, err, repostate.ErrDamaged, name)
 		})
@@ -93,13 +94,13 @@ func TestCheckpointDoesNotHideAGapThatCannotBeRefilled(t *testing.T) {
 }
 
 func TestLostSlotsThatACheckpointCoversAreRefilled(t *testing.T) {
-	for _, slotCount := range []int{checkpointInterval, checkpointInterval + 1} {
+	for _, slotCount := range []int{logstore.CheckpointInterval, logstore.CheckpointInterval + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
 			require.NoError(t, memory.Delete(t.Context(), listKeys(t, memory, keys.GetSlotsPrefix(testRepository))[:3]...))
 			_, err := writer.ReadState(t.Context(), Fresh)
-			assert.Equal(t, slotCount > checkpointInterval, err != nil, err)
-			assert.Len(t, countDecisions(t, memory), checkpointInterval)
+			assert.Equal(t, slotCount > logstore.CheckpointInterval, err != nil, err)
+			assert.Len(t, countDecisions(t, memory), logstore.CheckpointInterval)
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
@@ -69,7 +70,7 @@ func TestVerdictOfASlowSlotWriteWaitsForThePrecedingSlot(t *testing.T) {
 		memory, writer := newHistory(t, 3)
 		log, _ := openRecordedLog(t, interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
 			time.Sleep(3 * time.Second)
-			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), writer.getState().Packs[2].Key))
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), writer.Reader.GetState().Packs[2].Key))
 			return send()
 		}))
 		_, err := submitPush(t.Context(), log, newBranchUpdate(4, object.ID{}, newID(4)))
@@ -94,11 +95,11 @@ func TestRetriedCheckpointDoesNotHideLostSlots(t *testing.T) {
 		log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool {
 			return strings.HasPrefix(request.Key, keys.GetCheckpointsPrefix(testRepository))
 		}, func() {
-			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, checkpointInterval)))
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, logstore.CheckpointInterval)))
 		}), Options{})
-		createBranches(t, log, 1, checkpointInterval)
+		createBranches(t, log, 1, logstore.CheckpointInterval)
 		time.Sleep(time.Second)
-		assert.True(t, log.IsRolledBack())
+		assert.True(t, log.IsOutdated())
 		assert.Empty(t, listCheckpointKeys(t, memory))
 	})
 }
@@ -110,7 +111,7 @@ func TestUploadThatARestartLostIsStoredAgainBeforeTheVerdict(t *testing.T) {
 			assert.NoError(t, memory.Delete(t.Context(), listKeys(t, memory, keys.UploadsRoot)...))
 		}), Options{})
 		createBranches(t, log, 1, 1)
-		assert.Equal(t, []string{log.getState().Packs[0].Key}, listKeys(t, memory, keys.UploadsRoot))
+		assert.Equal(t, []string{log.Reader.GetState().Packs[0].Key}, listKeys(t, memory, keys.UploadsRoot))
 	})
 }
 

@@ -12,6 +12,9 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
+// earlyProbeCount equals the constant of logreader.
+const earlyProbeCount = 2
+
 // delayRequests returns a store on which each request of kind takes delay longer.
 func delayRequests(store objstore.Store, kind objstore.Kind, delay time.Duration) objstore.Store {
 	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
@@ -27,7 +30,7 @@ func TestColdPushReadsTheFirstSlotsBesideASlowListing(t *testing.T) {
 		memory, _ := newHistory(t, 1+earlyProbeCount) // The latest checkpoint is that of slot 1.
 		log, _ := openRecordedLog(t, delayRequests(memory, objstore.KindList, 2*testLatency))
 		startedAt := time.Now()
-		log.ExpectPush()
+		log.Activity.ExpectPush()
 		assert.EqualValues(t, 1+earlyProbeCount, syncLog(t, log).Slot)
 		assert.Equal(t, 3*testLatency, time.Since(startedAt))
 	})
@@ -52,7 +55,7 @@ func TestOnlyAnotherClientsReadMakesAPushListUploads(t *testing.T) {
 			_, err := log.ReadState(t.Context(), Recent)
 			require.NoError(t, err)
 			for range advertisementCount {
-				log.ExpectPush()
+				log.Activity.ExpectPush()
 				syncLog(t, log)
 			}
 			recorder.Reset()

@@ -51,7 +51,7 @@ func submitAcrossPackDamage(t *testing.T, mode string, damageContent func([]byte
 		return send(ctx)
 	})
 	log := openLog(t, newRestartingStore(observed, func(request objstore.Request) bool {
-		return request.Kind == objstore.KindCreate && request.Key == keys.GetSlotKey(testRepository, other.getState().Slot+1)
+		return request.Kind == objstore.KindCreate && request.Key == keys.GetSlotKey(testRepository, other.Reader.GetState().Slot+1)
 	}, func() {
 		var err error
 		expected, err = memory.Get(t.Context(), packKey, objstore.Range{})
@@ -60,7 +60,7 @@ func submitAcrossPackDamage(t *testing.T, mode string, damageContent func([]byte
 	}), Options{})
 	submitOperation := log.Submit
 	if mode == "durable" {
-		submitOperation = log.SubmitDurable
+		submitOperation = log.Writer.SubmitDurable
 	}
 	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(1001, object.ID{}, newID(1001))}}
 	result, err := submitOperation(t.Context(), repostate.Operation{Pack: &repostate.Pack{Size: int64(len(pack))}, Push: push}, objstore.NewBody(pack))

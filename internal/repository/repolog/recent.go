@@ -3,6 +3,7 @@ package repolog
 import (
 	"hash/maphash"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -15,7 +16,7 @@ const (
 	minRecentPushCount, maxRecentPushCount = 16 << 10, 112 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
-	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.
+	// maxRecentPackCount is the number of packs at which ListPacks stops searching.
 	maxRecentPackCount = 32
 )
 
@@ -30,9 +31,10 @@ type recentSlot struct {
 	packs     []*repostate.Pack
 }
 
-// recentPushes is only appended to and resliced, so readers may scan an earlier copy without the mutex.
-type recentPushes struct {
-	// slots is ordered oldest first.
+// RecentPushes holds the packs of the last applied pushes. It is safe for concurrent use.
+type RecentPushes struct {
+	mutex sync.Mutex
+	// slots is ordered oldest first. It is only appended to and resliced, so a copy may be scanned without the mutex.
 	slots     []recentSlot
 	pushCount int
 }
@@ -54,7 +56,9 @@ func newRecentSlot(record *repostate.Record) recentSlot {
 	return recent
 }
 
-func (r *recentPushes) addRecord(record *repostate.Record, refCount int) {
+func (r *RecentPushes) addRecord(record *repostate.Record, refCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if added := newRecentSlot(record); len(added.packs) > 0 {
 		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
 	}
@@ -64,14 +68,17 @@ func (r *recentPushes) addRecord(record *repostate.Record, refCount int) {
 	}
 }
 
-// ListRecentPacks returns, newest first, the packs of the last pushes to
-// refName that this Reader has applied, and rarely another ref's. They may have been replaced or
+// ListPacks returns, newest first, the packs of the last pushes to
+// refName that this Log has applied, and rarely another ref's. They may have been replaced or
 // deleted, but all their objects are in uncondemned live packs of state: a replacement
 // keeps every object, and whatever drops objects raises the validation floor.
-func (r *Reader) ListRecentPacks(state *repostate.State, refName string) []*repostate.Pack {
+func (r *RecentPushes) ListPacks(state *repostate.State, refName string) []*repostate.Pack {
+	r.mutex.Lock()
+	slots := r.slots
+	r.mutex.Unlock()
 	refHash := hashRefName(refName)
 	var packs []*repostate.Pack
-	for _, recent := range slices.Backward(r.getRecentPushes().slots) {
+	for _, recent := range slices.Backward(slots) {
 		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
 			break
 		}
@@ -87,11 +94,9 @@ func (r *Reader) ListRecentPacks(state *repostate.State, refName string) []*repo
 	return packs
 }
 
-// CountRecentPushes returns the number of pushes that ListRecentPacks searches.
-func (r *Reader) CountRecentPushes() int { return r.getRecentPushes().pushCount }
-
-func (r *Reader) getRecentPushes() recentPushes {
+// CountPushes returns the number of pushes that ListPacks searches.
+func (r *RecentPushes) CountPushes() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.recentPushes
+	return r.pushCount
 }

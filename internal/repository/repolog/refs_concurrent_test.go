@@ -46,7 +46,7 @@ type branchOwner struct {
 }
 
 func (o *branchOwner) readFreshState(log *Log) *repostate.State {
-	log.ExpectPush()
+	log.Activity.ExpectPush()
 	state := syncLog(o.t, log)
 	var ref, head repostate.Ref
 	var headID object.ID
@@ -129,10 +129,13 @@ func TestConcurrentLogsAgreeWhileTablesAreReplaced(t *testing.T) {
 			}
 			owners.Wait()
 
-			replayed, err := writer.replayRecords(t.Context(), &repostate.State{}, syncLog(t, writer).Slot)
-			require.NoError(t, err)
+			replayed := &repostate.State{}
+			for record, err := range writer.History.ReadRecords(t.Context(), 1, syncLog(t, writer).Slot) {
+				require.NoError(t, err)
+				replayed = replayed.Apply(record)
+			}
 			for _, log := range append(logs, openColdLog()) {
-				refs, err := log.LoadAllRefs(t.Context(), syncLog(t, log))
+				refs, err := log.Refs.LoadAllRefs(t.Context(), syncLog(t, log))
 				require.NoError(t, err)
 				require.True(t, refs.NewCheckpoint(0).MatchesState(replayed))
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -48,7 +49,7 @@ func updateBranch(t *testing.T, log *Log, branch int, oldID, newID object.ID) {
 
 func requireBranch(t *testing.T, log *Log, state *repostate.State, branch int, expected object.ID) {
 	t.Helper()
-	ref, err := log.GetRef(t.Context(), state, newBranchUpdate(branch, expected, expected).Name)
+	ref, err := log.Refs.GetRef(t.Context(), state, newBranchUpdate(branch, expected, expected).Name)
 	require.NoError(t, err)
 	require.Equal(t, expected, ref.ID)
 }
@@ -95,7 +96,7 @@ func TestStateOutlivesItsTable(t *testing.T) {
 		require.Equal(t, newID("moved"), ref.ID)
 		synctest.Wait()
 		recorder.Reset()
-		requireBranch(t, log, log.getState(), 2001, newID(2001))
+		requireBranch(t, log, log.Reader.GetState(), 2001, newID(2001))
 		require.Zero(t, recorder.GetStats().Counts[objstore.KindGet], "the cached state has the new table")
 		requireBranch(t, log, old, 2000, newID(2000))
 	})
@@ -123,7 +124,7 @@ func TestStateInsideASlotOutlivesItsTable(t *testing.T) {
 		}}
 		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, 2), record.Encode()))
 		require.NoError(t, store.Delete(t.Context(), keys.GetRefTableKey(testRepository, 1)))
-		refs, err := log.LoadAllRefs(t.Context(), previous.ApplyThrough(record, 2))
+		refs, err := log.Refs.LoadAllRefs(t.Context(), previous.ApplyThrough(record, 2))
 		require.NoError(t, err)
 		fork := refs.NewCopy(testRepository)
 		require.Equal(t, uint64(2), fork.Source.PinID)
@@ -153,11 +154,11 @@ func TestLostTableIsRebuiltFromTheLog(t *testing.T) {
 				require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(damage)))
 			}
 			log := openLog(t, store, Options{MaxInlineRefCount: 100})
-			refs, err := log.LoadAllRefs(t.Context(), syncLog(t, log))
+			refs, err := log.Refs.LoadAllRefs(t.Context(), syncLog(t, log))
 			require.NoError(t, err)
-			require.True(t, slices.Equal(slices.Collect(writer.getState().MustViewRefs().All()), slices.Collect(refs.All())))
+			require.True(t, slices.Equal(slices.Collect(writer.Reader.GetState().MustViewRefs().All()), slices.Collect(refs.All())))
 			synctest.Wait()
-			_, err = log.ReadLatestCheckpoint(t.Context())
+			_, err = log.History.Checkpoints.ReadLatestCheckpoint(t.Context())
 			require.NoError(t, err)
 		})
 	}
@@ -178,7 +179,7 @@ func TestPausedCheckpointerLeavesReadersRight(t *testing.T) {
 }
 
 func TestObsoleteTablesExcludeTheOnesInUse(t *testing.T) {
-	listing := logListing{checkpoints: []keys.Checkpoint{{Slot: 56, BaseSlot: 32}, {Slot: 48, BaseSlot: 32}, {Slot: 32}}, tableSlots: []uint64{40, 32, 16, 8}}
+	listing := logstore.Listing{Checkpoints: []keys.Checkpoint{{Slot: 56, BaseSlot: 32}, {Slot: 48, BaseSlot: 32}, {Slot: 32}}, TableSlots: []uint64{40, 32, 16, 8}}
 	state := &repostate.State{Metadata: repostate.Metadata{Slot: 56}}
-	require.Equal(t, []string{keys.GetRefTableKey(testRepository, 8)}, listing.listObsoleteKeys(testRepository, state, false))
+	require.Equal(t, []string{keys.GetRefTableKey(testRepository, 8)}, listing.ListObsoleteKeys(testRepository, state, false))
 }

@@ -42,7 +42,7 @@ func TestKeyedCopyIsNotAcknowledgedInADetachedSlot(t *testing.T) {
 		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 		record := storeKeyedPush(t, memory, state)
 		syncLog(t, warm)
-		err := warm.ConfirmRecord(t.Context(), record)
+		err := warm.Verdicts.ConfirmRecord(t.Context(), record)
 		require.ErrorContains(t, err, "has lost slot 3")
 	})
 }
@@ -51,8 +51,8 @@ func TestKeyedCopyReadsItsSlotBack(t *testing.T) {
 	for _, isOverwritten := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, 3)
-			competing := writer.getState().Decide(nil, repostate.Stamp{WriterID: 2})
-			record := storeKeyedPush(t, memory, writer.getState())
+			competing := writer.Reader.GetState().Decide(nil, repostate.Stamp{WriterID: 2})
+			record := storeKeyedPush(t, memory, writer.Reader.GetState())
 			log := openLog(t, newOverwritingStore(memory), Options{})
 			syncLog(t, log)
 			if isOverwritten {
@@ -60,7 +60,7 @@ func TestKeyedCopyReadsItsSlotBack(t *testing.T) {
 					assert.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, competing.Slot), objstore.NewBody(competing.Encode())))
 				})
 			}
-			assert.Equal(t, isOverwritten, log.ConfirmRecord(t.Context(), record) != nil)
+			assert.Equal(t, isOverwritten, log.Verdicts.ConfirmRecord(t.Context(), record) != nil)
 		})
 	}
 }

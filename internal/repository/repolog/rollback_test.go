@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 )
 
 func TestLogFailsOnceTheStoreHasLostItsSlot(t *testing.T) {
@@ -31,7 +32,7 @@ func TestLogFailsOnceTheStoreHasLostItsSlot(t *testing.T) {
 			require.ErrorIs(t, err, objstore.ErrUnavailable)
 			_, err = warm.ReadState(t.Context(), Fresh)
 			require.ErrorContains(t, err, "lost slot 3")
-			assert.True(t, warm.IsRolledBack())
+			assert.True(t, warm.IsOutdated())
 
 			reopened := warm.client.Open(testRepository)
 			assert.EqualValues(t, 2+laterCount, syncLog(t, reopened).Slot)
@@ -47,7 +48,7 @@ func TestSyncFindsARestoredBackupAfterItsSlotWasConfirmed(t *testing.T) {
 		memory, warm := newHistory(t, 3)
 		syncLog(t, warm)
 		time.Sleep(time.Second)
-		assert.False(t, warm.IsRolledBack())
+		assert.False(t, warm.IsOutdated())
 		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), keys.GetSlotKey(testRepository, 2)))
 		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
@@ -57,11 +58,11 @@ func TestSyncFindsARestoredBackupAfterItsSlotWasConfirmed(t *testing.T) {
 func TestSlotsThatACheckpointCoversAreNotWrittenAgain(t *testing.T) {
 	for _, lostPrefix := range []string{keys.GetLatestKey(testRepository), keys.GetCheckpointsPrefix(testRepository)} {
 		synctest.Test(t, func(t *testing.T) {
-			memory, _ := newHistory(t, checkpointInterval)
+			memory, _ := newHistory(t, logstore.CheckpointInterval)
 			lostKeys := slices.Concat(listKeys(t, memory, keys.GetSlotsPrefix(testRepository))[:2], listKeys(t, memory, lostPrefix))
 			require.NoError(t, memory.Delete(t.Context(), lostKeys...))
 			createBranches(t, openLog(t, memory, Options{}), 101, 103)
-			assert.Equal(t, checkpointInterval+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+			assert.Equal(t, logstore.CheckpointInterval+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
 		})
 	}
 }
@@ -132,7 +133,7 @@ func TestRollbackIsDetectedAfterATailReadThatSpansTheOutage(t *testing.T) {
 		}))
 		syncLog(t, warm)
 		time.Sleep(time.Second)
-		warm.ExpectPush()
+		warm.Activity.ExpectPush()
 		syncLog(t, warm)
 		time.Sleep(10 * time.Second)
 		_, err := warm.ReadState(t.Context(), Fresh)

@@ -48,7 +48,7 @@ func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
 				createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 			}
 			recorder.Reset()
-			warm.ExpectRefListing()
+			warm.Activity.ExpectRefListing()
 			_, err := warm.ReadState(t.Context(), Fresh)
 			if lostCount > 0 {
 				require.ErrorContains(t, err, "has lost slot 6")

@@ -7,13 +7,11 @@ const (
 	bytesPerRetainedPack = 900
 )
 
-// EstimateAuxiliarySize returns the bytes that the Reader retains besides refs, live packs, Git LFS objects and recent pushes.
-func (r *Reader) EstimateAuxiliarySize() int64 {
-	r.mutex.Lock()
-	state, anchorCount := r.position.state, len(r.anchors)
-	r.mutex.Unlock()
+// EstimateAuxiliarySize returns the bytes that the Log retains besides refs, live packs, Git LFS objects and recent pushes.
+func (l *Log) EstimateAuxiliarySize() int64 {
+	state, anchorCount := l.Reader.GetState(), l.History.CountAnchors()
 	receipts := state.Receipts
-	size := r.frames.getByteCount() + len(state.Retained)*bytesPerRetainedPack +
+	size := l.Store.Frames.GetByteCount() + len(state.Retained)*bytesPerRetainedPack +
 		(anchorCount+len(receipts.Pushes)+len(receipts.Others)+len(receipts.Rejections))*bytesPerEntry
 	for _, tombstone := range state.Tombstones {
 		size += bytesPerEntry + len(tombstone.Name) + len(tombstone.RequestIDs)

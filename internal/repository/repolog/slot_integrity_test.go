@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -30,7 +31,7 @@ func clearSlotSuffix(t *testing.T, store objstore.Store, slot uint64, intactByte
 }
 
 func TestPushAfterUndetectedSlotDamageIsReadableByAColdInstance(t *testing.T) {
-	for _, checkpointSlot := range []uint64{0, checkpointInterval} {
+	for _, checkpointSlot := range []uint64{0, logstore.CheckpointInterval} {
 		for _, test := range []struct {
 			slot            uint64
 			intactByteCount int
@@ -51,7 +52,7 @@ func TestPushCoversASlotWithAppendedBytes(t *testing.T) {
 	for slot := uint64(1); slot <= 5; slot++ {
 		synctest.Test(t, func(t *testing.T) {
 			memory, warm := newHistory(t, 5)
-			frame := append(bytes.Clone(warm.frames.getFrame(slot)), 0)
+			frame := append(bytes.Clone(warm.Store.Frames.GetFrame(slot)), 0)
 			require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, slot), objstore.NewBody(frame)))
 			createBranches(t, warm, 6, 6)
 			assert.Equal(t, 6, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
@@ -68,11 +69,11 @@ func TestPushWithADueCheckpointCoversDamageBeforeItsResult(t *testing.T) {
 			}
 			return send(ctx)
 		}))
-		createBranches(t, warm, 1, checkpointInterval-1)
+		createBranches(t, warm, 1, logstore.CheckpointInterval-1)
 		time.Sleep(time.Minute)
 		clearSlotSuffix(t, memory, 3, 0)
 		createBranches(t, warm, 101, 101)
-		assert.Equal(t, checkpointInterval, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+		assert.Equal(t, logstore.CheckpointInterval, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
 	})
 }
 
@@ -113,19 +114,18 @@ func pushLargeSlot(t *testing.T, log *Log) {
 func newHistoryWithDamagedLargeSlot(t *testing.T) (objstore.Store, *Log) {
 	t.Helper()
 	memory, warm := newHistoryWithLargeSlot(t)
-	clearSlotSuffix(t, memory, warm.getState().Slot, repostate.RecordPrefixSize)
+	clearSlotSuffix(t, memory, warm.Reader.GetState().Slot, repostate.RecordPrefixSize)
 	return memory, warm
 }
 
 // startCombiner stores the next slot of follower as a combiner does, and lets follower apply it.
 func startCombiner(t *testing.T, store objstore.Store, follower *Log) {
 	t.Helper()
-	combined := repostate.Record{Slot: follower.getState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
-	combined.PredecessorHash = follower.getState().Hash
+	combined := repostate.Record{Slot: follower.Reader.GetState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
+	combined.PredecessorHash = follower.Reader.GetState().Hash
 	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, combined.Slot), combined.Encode()))
 	syncLog(t, follower)
-	current, _ := follower.watchPosition()
-	require.True(t, follower.hasActiveCombiner(current))
+	require.True(t, follower.Activity.HasActiveCombiner())
 }
 
 func TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance(t *testing.T) {
@@ -161,7 +161,7 @@ func TestPushBesideACombinerCoversADamagedSlot(t *testing.T) {
 		clearSlotSuffix(t, memory, 2, repostate.RecordPrefixSize)
 		startCombiner(t, memory, follower)
 		createBranches(t, follower, 5, 5)
-		assert.Less(t, syncLog(t, openLog(t, memory, Options{})).Slot, uint64(checkpointInterval))
+		assert.Less(t, syncLog(t, openLog(t, memory, Options{})).Slot, uint64(logstore.CheckpointInterval))
 	})
 }
 
@@ -178,7 +178,7 @@ func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
 
 func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, writer := newHistory(t, 5*checkpointInterval+1)
+		memory, writer := newHistory(t, 5*logstore.CheckpointInterval+1)
 		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Key == keys.GetSlotKey(testRepository, 3) {
 				_ = ctxtime.Sleep(ctx, 5*time.Second)
@@ -192,7 +192,7 @@ func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
 			require.NoError(t, memory.Delete(t.Context(), key))
 		}
 		time.Sleep(time.Minute)
-		_, err := warm.listLog(t.Context())
+		_, err := warm.guard.Reads.ListLog(t.Context())
 		require.NoError(t, err)
 		startedAt := time.Now()
 		createBranches(t, warm, 101, 101)

@@ -19,6 +19,8 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -49,7 +51,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 		createBranches(t, log, 3, 3)
 		stats := recorder.GetStats()
 		assert.Equal(t, 3, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2 + MaxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2 + logguard.MaxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
 	})
 }
 
@@ -120,8 +122,8 @@ func TestPausedPusherFindsItsVerdictBehindNewerCheckpoints(t *testing.T) {
 }
 
 func TestFencedPackIsStoredAgainUnderANewKey(t *testing.T) {
-	for name, submit := range map[string]func(*Log, context.Context, repostate.Operation, *io.SectionReader) (Result, error){
-		keys.UploadsRoot: (*Log).Submit, keys.PacksRoot: (*Log).SubmitDurable,
+	for name, submit := range map[string]func(*logwriter.Writer, context.Context, repostate.Operation, *io.SectionReader) (Result, error){
+		keys.UploadsRoot: (*logwriter.Writer).Submit, keys.PacksRoot: (*logwriter.Writer).SubmitDurable,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			memory := objstore.NewMemory()
@@ -130,7 +132,7 @@ func TestFencedPackIsStoredAgainUnderANewKey(t *testing.T) {
 				return errors.Join(err, send())
 			}), Options{})
 			push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(1, object.ID{}, newID(1))}}
-			result, err := submit(log, t.Context(), repostate.Operation{Push: push, Pack: &repostate.Pack{}}, objstore.NewBody(testPackBytes))
+			result, err := submit(log.Writer, t.Context(), repostate.Operation{Push: push, Pack: &repostate.Pack{}}, objstore.NewBody(testPackBytes))
 			require.NoError(t, err)
 			assert.True(t, result.Verdict.IsAccepted())
 			assert.GreaterOrEqual(t, result.Pack.Base, result.State.Floor)
@@ -217,7 +219,7 @@ func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
 		}
 		result, err := submitPush(t.Context(), log, updates...)
 		require.NoError(t, err)
-		proposals, err := log.ReadProposals(t.Context(), result.Previous, result.Slot)
+		proposals, err := log.Writer.ReadProposals(t.Context(), result.Previous, result.Slot)
 		require.NoError(t, err)
 		require.Len(t, proposals, 1)
 		proposal := proposals[0]

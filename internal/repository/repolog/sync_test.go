@@ -15,7 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/logwriter"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -40,10 +40,10 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
 			log, recorder := openRecordedLog(t, memory)
-			assert.Equal(t, slices.Collect(writer.getState().MustViewRefs().All()), slices.Collect(syncLog(t, log).MustViewRefs().All()))
+			assert.Equal(t, slices.Collect(writer.Reader.GetState().MustViewRefs().All()), slices.Collect(syncLog(t, log).MustViewRefs().All()))
 			stats := recorder.GetStats()
 			assert.Equal(t, 2, stats.RoundTrips)
-			assert.LessOrEqual(t, len(stats.Requests), 2+2+checkpointInterval-1)
+			assert.LessOrEqual(t, len(stats.Requests), 2+2+logstore.CheckpointInterval-1)
 			assert.LessOrEqual(t, len(listCheckpointKeys(t, memory)), 4)
 		})
 	}
@@ -68,7 +68,7 @@ func TestColdSyncOfANewOrSettledLogTakesOneRoundTrip(t *testing.T) {
 func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 1)
-		outdated := writer.getState()
+		outdated := writer.Reader.GetState()
 		createBranches(t, writer, 2, 40)
 		time.Sleep(time.Second)
 		require.NoError(t, writer.checkpointer.writeLatest(t.Context(), outdated))
@@ -98,14 +98,6 @@ func TestFreshCursorUsesOnlyALaterProbe(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, 2, state.Refs.Len())
 	})
-}
-
-func TestOldHeadIsABaseOnlyInABurstWithoutFences(t *testing.T) {
-	burst := &repostate.State{Metadata: repostate.Metadata{Stamp: repostate.Stamp{Combining: true}}}
-	assert.InDelta(t, float64(logwriter.MaxBurstBaseAge), float64((&position{state: burst}).getMaxBaseAge()), 0)
-	for _, current := range []position{{state: &repostate.State{}}, {state: burst, floorRaisedAt: time.Now()}} {
-		assert.InDelta(t, float64(maxBaseAge), float64(current.getMaxBaseAge()), 0)
-	}
 }
 
 func TestWarmSyncOfAQuietLogIsOneRoundTrip(t *testing.T) {
@@ -170,7 +162,7 @@ func TestCheckpointCostFollowsTheChange(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, log.Settle(t.Context()))
 		recorder.Reset()
-		createBranches(t, log, 1, 4*checkpointInterval)
+		createBranches(t, log, 1, 4*logstore.CheckpointInterval)
 		assert.Less(t, recorder.GetStats().BytesWritten, int64(64<<10))
 	})
 }
@@ -229,14 +221,14 @@ func TestHistoryIsReadableInBothDirectionsAndAtAnySlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, log := newHistory(t, 70)
 		expectedSlot := uint64(60)
-		for record, err := range log.ReadRecordsBackward(t.Context(), 3, 60) {
+		for record, err := range log.History.ReadRecordsBackward(t.Context(), 3, 60) {
 			require.NoError(t, err)
 			require.Equal(t, expectedSlot, record.Slot)
 			expectedSlot--
 		}
 		assert.EqualValues(t, 2, expectedSlot)
 		for _, slot := range []int{0, 5, 66} {
-			state, err := log.LoadStateAt(t.Context(), uint64(slot))
+			state, err := log.History.LoadStateAt(t.Context(), uint64(slot))
 			require.NoError(t, err)
 			assert.Equal(t, slot, state.Refs.Len())
 		}

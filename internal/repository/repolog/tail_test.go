@@ -13,18 +13,20 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logreader"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const tailHead = 21
 
 // readTrueTail returns the slots up to lastSlot as the log holds them.
-func readTrueTail(t *testing.T, log *Log, lastSlot uint64) logTail {
-	tail := logTail{lastSlot: lastSlot}
+func readTrueTail(t *testing.T, log *Log, lastSlot uint64) logstore.Tail {
+	tail := logstore.Tail{LastSlot: lastSlot}
 	for slot := lastSlot; slot > 0; slot-- {
-		frame, err := log.readFrame(t.Context(), slot)
+		frame, err := log.Store.ReadFrame(t.Context(), slot)
 		require.NoError(t, err)
-		tail.frames = append(tail.frames, frame)
+		tail.Frames = append(tail.Frames, frame)
 	}
 	return tail
 }
@@ -42,25 +44,25 @@ func withoutETags(store objstore.Store) objstore.Store {
 }
 
 func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
-	keepTail := func(*logTail) {}
+	keepTail := func(*logstore.Tail) {}
 	for name, test := range map[string]struct {
-		editTail       func(*logTail)
+		editTail       func(*logstore.Tail)
 		hidesETags     bool
 		roundTripCount int
 	}{
 		"at the head": {editTail: keepTail, roundTripCount: 1},
-		"with a proposal that is not in the log yet": {roundTripCount: 1, editTail: func(tail *logTail) {
-			tail.lastSlot, tail.frames = tailHead+1, slices.Insert(tail.frames, 0, encodeEmptySlot(tailHead+1))
+		"with a proposal that is not in the log yet": {roundTripCount: 1, editTail: func(tail *logstore.Tail) {
+			tail.LastSlot, tail.Frames = tailHead+1, slices.Insert(tail.Frames, 0, encodeEmptySlot(tailHead+1))
 		}},
-		"behind the head":                 {roundTripCount: 2, editTail: func(tail *logTail) { tail.lastSlot, tail.frames = tailHead-2, tail.frames[2:] }},
+		"behind the head":                 {roundTripCount: 2, editTail: func(tail *logstore.Tail) { tail.LastSlot, tail.Frames = tailHead-2, tail.Frames[2:] }},
 		"without ETags":                   {editTail: keepTail, hidesETags: true, roundTripCount: 2},
-		"too short":                       {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames = tail.frames[:2] }},
-		"with a damaged frame":            {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[1] = tail.frames[1][1:] }},
-		"with a frame of another history": {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[2] = encodeEmptySlot(tailHead - 2) }},
-		"with a proposal that lost":       {roundTripCount: 2, editTail: func(tail *logTail) { tail.frames[0] = encodeEmptySlot(tailHead) }},
-		"from before a rollback": {roundTripCount: 3, editTail: func(tail *logTail) {
-			for index := range tail.frames {
-				tail.frames[index] = encodeEmptySlot(tailHead - uint64(index))
+		"too short":                       {roundTripCount: 2, editTail: func(tail *logstore.Tail) { tail.Frames = tail.Frames[:2] }},
+		"with a damaged frame":            {roundTripCount: 2, editTail: func(tail *logstore.Tail) { tail.Frames[1] = tail.Frames[1][1:] }},
+		"with a frame of another history": {roundTripCount: 2, editTail: func(tail *logstore.Tail) { tail.Frames[2] = encodeEmptySlot(tailHead - 2) }},
+		"with a proposal that lost":       {roundTripCount: 2, editTail: func(tail *logstore.Tail) { tail.Frames[0] = encodeEmptySlot(tailHead) }},
+		"from before a rollback": {roundTripCount: 3, editTail: func(tail *logstore.Tail) {
+			for index := range tail.Frames {
+				tail.Frames[index] = encodeEmptySlot(tailHead - uint64(index))
 			}
 		}},
 	} {
@@ -69,17 +71,17 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 				memory, writer := newHistory(t, tailHead)
 				tail := readTrueTail(t, writer, tailHead)
 				test.editTail(&tail)
-				require.NoError(t, memory.Put(t.Context(), keys.GetTailKey(writer.name), objstore.NewBody(tail.encode(writer.name))))
+				require.NoError(t, memory.Put(t.Context(), keys.GetTailKey(testRepository), objstore.NewBody(tail.Encode(testRepository))))
 				store := memory
 				if test.hidesETags {
 					store = withoutETags(memory)
 				}
 
 				log, recorder := openRecordedLog(t, store)
-				log.ExpectPush()
+				log.Activity.ExpectPush()
 				state := syncLog(t, log)
 
-				assert.Equal(t, writer.getState().NewCheckpoint(0).Encode(), state.NewCheckpoint(0).Encode())
+				assert.Equal(t, writer.Reader.GetState().NewCheckpoint(0).Encode(), state.NewCheckpoint(0).Encode())
 				assert.Equal(t, test.roundTripCount, recorder.GetStats().RoundTrips)
 			})
 		})
@@ -87,15 +89,15 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 }
 
 func TestEveryPrefixOfATailIsATail(t *testing.T) {
-	whole := logTail{lastSlot: 300, frames: [][]byte{[]byte("newest"), make([]byte, 200), []byte("oldest")}}
-	encoded := whole.encode("acme/web")
+	whole := logstore.Tail{LastSlot: 300, Frames: [][]byte{[]byte("newest"), make([]byte, 200), []byte("oldest")}}
+	encoded := whole.Encode("acme/web")
 	for length := range encoded {
-		frames := decodeTail(encoded[:length], "acme/web").frames
-		require.Less(t, len(frames), len(whole.frames))
-		require.True(t, slices.EqualFunc(frames, whole.frames[:len(frames)], slices.Equal))
+		frames := logstore.DecodeTail(encoded[:length], "acme/web").Frames
+		require.Less(t, len(frames), len(whole.Frames))
+		require.True(t, slices.EqualFunc(frames, whole.Frames[:len(frames)], slices.Equal))
 	}
-	assert.Equal(t, whole, decodeTail(encoded, "acme/web"))
-	assert.Empty(t, decodeTail(encoded, "acme/we").frames)
+	assert.Equal(t, whole, logstore.DecodeTail(encoded, "acme/web"))
+	assert.Empty(t, logstore.DecodeTail(encoded, "acme/we").Frames)
 }
 
 func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
@@ -112,23 +114,23 @@ func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
 		"another writer":                     {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause - testLatency, besideCount: 1, totalCount: 1},
 		"a takeover":                         {stamp: repostate.Stamp{WriterID: otherWriterID, IsTakeover: true}, totalCount: 1},
 		"a possible onset":                   {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause, totalCount: 1},
-		"within the sharing period":          {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: sharingPeriod - time.Second, totalCount: 1},
-		"after the sharing period":           {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: sharingPeriod},
+		"within the sharing period":          {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: logreader.SharingPeriod - time.Second, totalCount: 1},
+		"after the sharing period":           {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: logreader.SharingPeriod},
 		"within the write interval of a key": {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: 900 * time.Millisecond, profile: objstore.R2Profile},
 		"after the write interval of a key":  {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: time.Second, profile: objstore.R2Profile, besideCount: 1, totalCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), test.profile))
-				log.publishRecord(&repostate.Record{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
+				log.prober.PublishRecord(&repostate.Record{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
 				time.Sleep(test.pause)
-				record := &repostate.Record{Slot: 2, Stamp: test.stamp, PredecessorHash: log.getState().Hash}
+				record := &repostate.Record{Slot: 2, Stamp: test.stamp, PredecessorHash: log.Reader.GetState().Hash}
 				record.Decisions = repostate.DecisionList{{Operation: &repostate.Operation{Push: &repostate.Push{}}}}
 				record.Time = repostate.NewTimestamp(time.Now())
 				log.tail.publishProposal(record, record.Seal())
 				time.Sleep(2 * testLatency)
 				assert.Equal(t, test.besideCount, recorder.GetStats().Counts[objstore.KindPut])
-				log.publishRecord(record, 0)
+				log.prober.PublishRecord(record, 0)
 				time.Sleep(2 * testLatency)
 				assert.Equal(t, test.totalCount, recorder.GetStats().Counts[objstore.KindPut])
 			})
@@ -179,12 +181,12 @@ func TestPushOnAReaderOfAnyAgeSyncsInOneRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		history := newSharedHistory(t, 300) // From here on, checkpoints are deltas.
 		warm, warmRecorder := openRecordedLog(t, history.store)
-		for _, missedCount := range []int{0, 1, 5, 30, maxTailSlotCount, maxTailSlotCount + 30} {
+		for _, missedCount := range []int{0, 1, 5, 30, logstore.MaxTailSlotCount, logstore.MaxTailSlotCount + 30} {
 			history.appendSlots(t, missedCount)
 			cold, coldRecorder := openRecordedLog(t, history.store)
 			warmRecorder.Reset()
 			for log, recorder := range map[*Log]*storetest.Recorder{warm: warmRecorder, cold: coldRecorder} {
-				log.ExpectPush()
+				log.Activity.ExpectPush()
 				assert.Equal(t, history.head, syncLog(t, log).Refs.Len())
 				assert.Equal(t, 1, recorder.GetStats().RoundTrips, "%d slots behind", missedCount)
 				assert.LessOrEqual(t, len(recorder.GetStats().Requests), 4, "%d slots behind", missedCount)
@@ -205,7 +207,7 @@ func TestPushFindsAnAbsentLogInOneRound(t *testing.T) {
 	for _, profile := range []objstore.Profile{objstore.AWSProfile, objstore.GenericProfile, objstore.MinIOProfile} {
 		synctest.Test(t, func(t *testing.T) {
 			log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), profile))
-			log.ExpectPush()
+			log.Activity.ExpectPush()
 			assert.Zero(t, syncLog(t, log).Slot)
 			assert.Equal(t, 1, recorder.GetStats().RoundTrips, profile.Name)
 		})

@@ -42,7 +42,7 @@ func TestThrottledReaderSharesEveryProbe(t *testing.T) {
 		recorder.Reset()
 		var syncs sync.WaitGroup
 		for range roundTripCount * syncsPerRoundTrip {
-			log.ExpectPush()
+			log.Activity.ExpectPush()
 			syncs.Go(func() { syncLog(t, log) })
 			time.Sleep(testLatency / syncsPerRoundTrip)
 		}
@@ -54,28 +54,10 @@ func TestThrottledReaderSharesEveryProbe(t *testing.T) {
 func TestProbeOfAppliedSlotIsNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, recorder := openThrottledLog(t, 5)
-		time.AfterFunc(testLatency/4, func() { log.publishRecord(&repostate.Record{Slot: 2, PredecessorHash: log.getState().Hash}, 0) })
-		require.NoError(t, log.fetchSlot(t.Context(), 2))
+		time.AfterFunc(testLatency/4, func() {
+			log.prober.PublishRecord(&repostate.Record{Slot: 2, PredecessorHash: log.Reader.GetState().Hash}, 0)
+		})
+		require.NoError(t, log.prober.RequestSlot(t.Context(), 2))
 		assert.Len(t, recorder.GetStats().Requests, 1)
-	})
-}
-
-func TestReadersOfAThrottledLogShareRoundsAndAPushDoesNotWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var startTimes []time.Duration
-		startedAt := time.Now()
-		client := openLog(t, objstore.NewMemory(), Options{}).client
-		rounds := &roundScheduler{runner: client, permits: make(chan struct{}, 1), findHead: func(context.Context) error {
-			startTimes = append(startTimes, time.Since(startedAt))
-			return nil
-		}}
-		interval := client.toDuration(deferredRoundInterval)
-		<-rounds.joinRoundAfter(0, true).done
-		<-rounds.joinRoundAfter(1, true).done
-		deferred := rounds.joinRoundAfter(2, true)
-		time.Sleep(interval / 2)
-		assert.Same(t, deferred, rounds.joinRoundAfter(2, false))
-		<-deferred.done
-		assert.Equal(t, []time.Duration{0, interval, interval * 3 / 2}, startTimes)
 	})
 }

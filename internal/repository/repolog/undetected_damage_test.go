@@ -49,12 +49,12 @@ func TestCombinerSkipsADamagedUploadWithAFutureTimestamp(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				memory, writer := newHistory(t, 3)
 				if isDamaged {
-					overwriteWithZeros(t, memory, writer.getState().Packs[2].Key)
+					overwriteWithZeros(t, memory, writer.Reader.GetState().Packs[2].Key)
 				}
 				deleteNewestSlots(t, memory, 1)
 				combiner := openLogWithClockSkew(t, memory, test.skew)
 				for startedAt := time.Now(); time.Since(startedAt) < test.pollDuration; {
-					_, err := combiner.PollState(t.Context())
+					_, err := combiner.Reader.PollState(t.Context())
 					require.NoError(t, err)
 				}
 				createBranches(t, combiner, 101, 108)
@@ -68,7 +68,7 @@ func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 3)
-		overwriteWithZeros(t, memory, writer.getState().Packs[2].Key)
+		overwriteWithZeros(t, memory, writer.Reader.GetState().Packs[2].Key)
 		deleteNewestSlots(t, memory, 1)
 		time.Sleep(time.Minute)
 		createBranches(t, openLogWithClockSkew(t, memory, time.Minute), 101, 108)

@@ -14,8 +14,12 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// maxIsolatedFailureCount equals the limit of objstore.CorruptionCheck.
+const maxIsolatedFailureCount = 7
 
 // throttleReads returns a store without retries that throttles the reads which isThrottled selects.
 func throttleReads(store objstore.Store, isThrottled func(key string) bool) objstore.Store {
@@ -28,15 +32,15 @@ func throttleReads(store objstore.Store, isThrottled func(key string) bool) objs
 }
 
 func TestPushSkipsACoveredUnreadableSlotDuringThrottling(t *testing.T) {
-	for _, throttledSlot := range []uint64{1, checkpointInterval} {
+	for _, throttledSlot := range []uint64{1, logstore.CheckpointInterval} {
 		t.Run(fmt.Sprint(throttledSlot), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var readCount atomic.Int64
 				store, isDamaged := failSlotReads(throttleReads(objstore.NewMemory(), func(key string) bool {
 					return key == keys.GetSlotKey(testRepository, throttledSlot) && readCount.Add(1)%5 == 0
-				}), checkpointInterval, false)
+				}), logstore.CheckpointInterval, false)
 				warm, _ := openRecordedLog(t, store)
-				createBranches(t, warm, 1, checkpointInterval)
+				createBranches(t, warm, 1, logstore.CheckpointInterval)
 				time.Sleep(time.Minute)
 				isDamaged.Store(true)
 				createBranches(t, warm, 101, 102)
@@ -47,12 +51,12 @@ func TestPushSkipsACoveredUnreadableSlotDuringThrottling(t *testing.T) {
 
 func TestThrottlingAfterServerErrorsDoesNotProveDamage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, _ := newHistory(t, checkpointInterval)
+		memory, _ := newHistory(t, logstore.CheckpointInterval)
 		checkpointKey := listCheckpointKeys(t, memory)[0]
 		var readCount atomic.Int64
 		store := throttleReads(memory, func(key string) bool { return key == checkpointKey && readCount.Add(1) > maxIsolatedFailureCount })
 		log := openLog(t, failReads(store, func(key string) bool { return key == checkpointKey }), Options{})
-		_, err := log.ReadDerivedObject(t.Context(), checkpointKey, objstore.Range{})
+		_, err := log.Store.ReadDerivedObject(t.Context(), checkpointKey, objstore.Range{})
 		require.ErrorIs(t, err, objstore.ErrUnavailable)
 		require.NotErrorIs(t, err, repostate.ErrDamaged)
 	})
@@ -77,7 +81,7 @@ func TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		warm := openLogBeforeUnreadableSlots(t)
 		_, err := submitPush(t.Context(), warm, newBranchUpdate(newID(101), object.ID{}, newID(-101)))
-		require.True(t, warm.IsRolledBack(), "the push returned: %v", err)
+		require.True(t, warm.IsOutdated(), "the push returned: %v", err)
 		require.Equal(t, 50, syncLog(t, warm.client.Open(testRepository)).Refs.Len())
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 )
 
 // failSlotReads returns a store that answers the reads of slot with server errors while isDamaged is true.
@@ -47,21 +48,21 @@ func TestPushCoversAnUnreadableSlotThatListingsOmit(t *testing.T) {
 
 func TestRefListingsDoNotRetryAnUnreadableSlotThatACheckpointCovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, _ := newHistory(t, checkpointInterval)
-		store, isDamaged := failSlotReads(memory, checkpointInterval, false)
+		memory, _ := newHistory(t, logstore.CheckpointInterval)
+		store, isDamaged := failSlotReads(memory, logstore.CheckpointInterval, false)
 		isDamaged.Store(true)
 		reader, _ := openRecordedLog(t, store)
 		for index := range 12 {
 			startedAt := time.Now()
-			reader.ExpectRefListing()
-			require.Equal(t, checkpointInterval, syncLog(t, reader).Refs.Len())
+			reader.Activity.ExpectRefListing()
+			require.Equal(t, logstore.CheckpointInterval, syncLog(t, reader).Refs.Len())
 			if index >= 2 { // The second listing detects the damage.
 				require.Less(t, time.Since(startedAt), 500*time.Millisecond, "listing %d", index)
 			}
 			time.Sleep(time.Duration(index+1) * 100 * time.Millisecond)
 		}
 		deleteEveryCheckpoint(t, memory)
-		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, checkpointInterval)))
+		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, logstore.CheckpointInterval)))
 		_, err := reader.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "has lost slot 8")
 	})
@@ -71,15 +72,15 @@ func TestWarmReaderSkipsAnUnreadableSlotThatACheckpointCovers(t *testing.T) {
 	for _, idleDuration := range []time.Duration{0, time.Minute} {
 		for _, isUnlisted := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
-				memory, writer := newHistory(t, checkpointInterval-1)
-				store, isDamaged := failSlotReads(memory, checkpointInterval, isUnlisted)
+				memory, writer := newHistory(t, logstore.CheckpointInterval-1)
+				store, isDamaged := failSlotReads(memory, logstore.CheckpointInterval, isUnlisted)
 				isDamaged.Store(true)
 				reader, _ := openRecordedLog(t, store)
 				syncLog(t, reader)
-				createBranches(t, writer, checkpointInterval, checkpointInterval+1)
+				createBranches(t, writer, logstore.CheckpointInterval, logstore.CheckpointInterval+1)
 				time.Sleep(idleDuration)
 				startedAt := time.Now()
-				require.Equal(t, checkpointInterval+1, syncLog(t, reader).Refs.Len())
+				require.Equal(t, logstore.CheckpointInterval+1, syncLog(t, reader).Refs.Len())
 				require.Less(t, time.Since(startedAt), 5*time.Second, "the retry period is 10 s")
 				createBranches(t, reader, 101, 102)
 			})

@@ -103,7 +103,7 @@ func OptimizePacksExcept(t testing.TB, repo *repository.Repository, head object.
 	for _, pack := range inputs {
 		operation.Replace.Inputs = append(operation.Replace.Inputs, pack.Key)
 	}
-	result, err := repo.Log.SubmitDurable(t.Context(), operation, output.NewReader())
+	result, err := repo.Log.Writer.SubmitDurable(t.Context(), operation, output.NewReader())
 	require.NoError(t, err)
 	require.True(t, result.Verdict.IsAccepted(), result.Verdict)
 }

@@ -120,7 +120,7 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostat
 	if revision == "" || revision == "HEAD" || revision == "@" {
 		revision, names = r.state.Head, []string{r.state.Head}
 	}
-	if ref, err := r.log.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
+	if ref, err := r.log.Refs.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
 		return ref, err
 	}
 	id, err := r.expandAbbreviation(ctx, revision)

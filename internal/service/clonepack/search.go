@@ -95,7 +95,7 @@ func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, er
 // recordDemand counts the clone, and starts a write if enough clones have found no pack.
 // It returns when some instance last started one, or the zero time.
 func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err error) {
-	now, nonce := s.options.Clock.ReadTime(), s.clone.Repository.Log.DrawNonce()
+	now, nonce := s.options.Clock.ReadTime(), s.clone.Repository.Log.Runtime.DrawNonce()
 	if len(s.files[keys.CloneDemand]) < minDemandCount {
 		demand := keys.CloneFile{ExpiresAt: now.Add(demandPeriod), ID: hex.EncodeToString(nonce[:]), Scope: s.clone.getName(), Type: keys.CloneDemand}
 		// The second listing lets simultaneous clones count each other.

@@ -20,7 +20,7 @@ func (s *Service) storeTips(ctx context.Context, name reponame.Name, file keys.C
 
 func loadTips(ctx context.Context, repo *repository.Repository, file keys.CloneFile) ([]object.ID, error) {
 	file.Type = keys.CloneTips
-	data, err := repo.Log.ReadOptionalObject(ctx, file.GetKey(repo.Name))
+	data, err := repo.Log.Store.TryReadDerivedObject(ctx, file.GetKey(repo.Name), objstore.Range{})
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	if len(request.Updates) > 0 {
 		b.firstUpdate = request.Updates[0]
 	}
-	repo.Log.ExpectUpload()
+	repo.Log.Reader.ExpectUpload()
 	if request.Pack != nil {
 		repo.StartTipLoad()
 	}
@@ -64,7 +64,7 @@ func (b *validationBasis) setState(state *repostate.State) {
 
 // assumeAbsence lets a cold instance validate and upload the push during its first sync.
 func (b *validationBasis) assumeAbsence() {
-	if b.repo.Log.GetState().Slot == 0 {
+	if b.repo.Log.Reader.GetState().Slot == 0 {
 		b.assumesAbsence = true
 		b.cursor.AssumeAbsence()
 	}

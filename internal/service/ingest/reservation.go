@@ -24,7 +24,7 @@ func (t *transaction) waitForReservedRefs(ctx context.Context) error {
 	for startedAt, deadline := time.Now(), time.Now(); ; {
 		current := t.findReservation()
 		if current != previous {
-			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(t.repo.Log.GetState().Time.ToTime()))
+			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(t.repo.Log.Reader.GetState().Time.ToTime()))
 		}
 		// The expiry may come from a fast clock, so a reservation without renewals also ends on the monotonic one.
 		if current.Ref == "" || time.Now().After(deadline) {

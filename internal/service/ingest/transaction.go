@@ -163,7 +163,7 @@ func (t *transaction) evaluateOnBasis() error {
 	}
 	var verdict repostate.Verdict
 	missing := state.ReadRefs(func(refs repostate.RefView) { verdict = refs.EvaluateOperation(&operation) })
-	t.repo.Log.PrefetchRefs(missing)
+	t.repo.Log.History.Checkpoints.PrefetchRefs(missing)
 	if len(missing) == 0 && !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
 		return &rejectionError{verdict}
 	}

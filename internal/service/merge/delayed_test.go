@@ -42,7 +42,7 @@ func exportDelayedMergeHistory(t *testing.T) func(*testing.T) objstore.Store {
 func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash bool) error {
 	writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
 	readBranch := func(branch string) maintenancetest.Commit {
-		ref, err := writer.Open(testRepository).Log.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/"+branch)
+		ref, err := writer.Open(testRepository).Log.Refs.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/"+branch)
 		require.NoError(t, err)
 		return maintenancetest.Commit{ID: ref.ID}
 	}
@@ -122,7 +122,7 @@ func TestDelayedMergeFailsAfterAMergeOnlyIfThatHadItsSource(t *testing.T) {
 			stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
 			stalled.Sync(testRepository)
 			requireSquash(t, writer, mergedBranch)
-			ref, err := writer.Open(testRepository).Log.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/0")
+			ref, err := writer.Open(testRepository).Log.Refs.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/0")
 			require.NoError(t, err)
 			tip := maintenancetest.Commit{ID: ref.ID} // The source moves, so only its ref identifies it.
 			writer.Push(testRepository, "0", tip, maintenancetest.NewCommit("later", tip))

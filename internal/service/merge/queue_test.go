@@ -55,7 +55,7 @@ func squashBranchWith(ctx context.Context, method mergeMethod, instance *mainten
 func readOutcomes(t *testing.T, store objstore.Store) (resultByActor map[string]repostate.MergeResult, batchCount int) {
 	instance := maintenancetest.StartInstance(t, store)
 	resultByActor = map[string]repostate.MergeResult{}
-	for record, err := range instance.Open(testRepository).Log.ReadRecords(t.Context(), 1, instance.Sync(testRepository).Slot) {
+	for record, err := range instance.Open(testRepository).Log.History.ReadRecords(t.Context(), 1, instance.Sync(testRepository).Slot) {
 		require.NoError(t, err)
 		for _, decision := range record.Decisions {
 			if merges := decision.Operation.Merges; merges != nil && decision.Verdict.IsAccepted() {

@@ -116,7 +116,7 @@ func findSourceRef(ctx context.Context, repo *repository.Repository, state *repo
 		return "", nil
 	}
 	for _, name := range []string{refname.Qualify(revision), "refs/" + revision, "refs/tags/" + revision, "refs/heads/" + revision} {
-		if ref, err := repo.Log.GetRef(ctx, state, name); err != nil || !ref.ID.IsZero() {
+		if ref, err := repo.Log.Refs.GetRef(ctx, state, name); err != nil || !ref.ID.IsZero() {
 			return name, err
 		}
 	}

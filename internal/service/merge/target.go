@@ -38,7 +38,7 @@ type target struct {
 }
 
 func (t *target) setState(ctx context.Context, state *repostate.State) error {
-	ref, err := t.repo.Log.GetRef(ctx, state, t.refName)
+	ref, err := t.repo.Log.Refs.GetRef(ctx, state, t.refName)
 	if err == nil {
 		t.state, t.ref = state, ref
 	}

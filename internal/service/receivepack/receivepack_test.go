@@ -123,7 +123,7 @@ func TestActorAndOptionsAreKeptInTheLog(t *testing.T) {
 	request := encodeRequest(t, "shallow "+strings.Repeat("1", 40), createPrefix+"refs/tags/a\x00push-options", "", "ci.skip", "task=12", "")
 	_, err := server.receiveRequest(t, request)
 	require.NoError(t, err)
-	record, err := server.repo.Log.ReadRecord(t.Context(), 1)
+	record, err := server.repo.Log.History.ReadRecord(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, "agent-7", record.Decisions[0].Operation.Actor)
 	require.Equal(t, []string{"ci.skip", "task=12"}, record.Decisions[0].Operation.Push.Options)

@@ -102,7 +102,7 @@ func (p *repositoryPair) createCopy(
 		if err != nil {
 			return nil, err
 		}
-		refs, err := p.source.Log.LoadAllRefs(ctx, pinned)
+		refs, err := p.source.Log.Refs.LoadAllRefs(ctx, pinned)
 		if err != nil {
 			return nil, err
 		}

@@ -128,9 +128,9 @@ func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*re
 		return nil, err
 	}
 	state := r.source.state
-	for record, err := range r.source.Log.ReadRecords(ctx, state.Slot+1, r.source.Log.NewCursor().State.Slot) {
+	for record, err := range r.source.Log.History.ReadRecords(ctx, state.Slot+1, r.source.Log.NewCursor().State.Slot) {
 		if err == nil {
-			state, err = r.source.Log.ApplyRecord(ctx, state, record)
+			state, err = r.source.Log.Refs.ApplyRecord(ctx, state, record)
 		}
 		if err != nil {
 			return nil, err

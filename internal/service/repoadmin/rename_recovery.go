@@ -52,7 +52,7 @@ func (s *Service) finishIncomingRename(ctx context.Context, repo observedReposit
 }
 
 func readRenameActor(ctx context.Context, source *repository.Repository, started repository.Rename) (actor string, _ error) {
-	record, err := source.Log.ReadRecord(ctx, started.FrozenSlot)
+	record, err := source.Log.History.ReadRecord(ctx, started.FrozenSlot)
 	if err != nil {
 		return "", err
 	}

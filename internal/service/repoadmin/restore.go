@@ -70,7 +70,7 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 func findDeletion(ctx context.Context, repo *repository.Repository, state *repostate.State, options RestoreOptions) (_ repostate.Pin, err error) {
 	firstSlot := state.FirstSlot
 	if options.Slot != 0 {
-		if firstSlot, err = repo.Log.FindFirstSlot(ctx, state); err != nil {
+		if firstSlot, err = repo.Log.History.FindFirstSlot(ctx, state); err != nil {
 			return repostate.Pin{}, err
 		}
 	}
@@ -102,11 +102,11 @@ func findDeletion(ctx context.Context, repo *repository.Repository, state *repos
 
 // loadStateAtSequence returns the state after the operation that raised State.Sequence to sequence, in or right before slot.
 func loadStateAtSequence(ctx context.Context, repo *repository.Repository, slot, sequence uint64) (*repostate.State, error) {
-	previous, err := repo.Log.LoadStateAt(ctx, slot-1)
+	previous, err := repo.Log.History.LoadStateAt(ctx, slot-1)
 	if err != nil {
 		return nil, err
 	}
-	record, err := repo.Log.ReadRecord(ctx, slot)
+	record, err := repo.Log.History.ReadRecord(ctx, slot)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func loadRestoredStates(ctx context.Context, repo *repository.Repository, pin re
 		// The pin's ID counts the accepted operations up to and including the deletion.
 		deleted, err = loadStateAtSequence(ctx, repo, pin.Slot, pin.ID-1)
 		if past = deleted; err == nil && slot != 0 {
-			past, err = repo.Log.LoadStateAt(ctx, slot)
+			past, err = repo.Log.History.LoadStateAt(ctx, slot)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -51,7 +51,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err != nil {
 		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, err))
 	}
-	current, err := repo.Log.GetRef(ctx, state, refName)
+	current, err := repo.Log.Refs.GetRef(ctx, state, refName)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func describeRestoration(result repolog.Result, err error) (*RefRestoration, err
 // findPastValue returns the old value of the ref's first update after slot.
 // It needs no checkpoint, and reads only the slots up to that update.
 func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, error) {
-	current, err := repo.Log.GetRef(ctx, state, refName)
+	current, err := repo.Log.Refs.GetRef(ctx, state, refName)
 	if err != nil {
 		return object.ID{}, err
 	}
@@ -115,7 +115,7 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 	if !current.ID.IsZero() {
 		lastSlot = current.Slot
 	}
-	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {
+	for record, err := range repo.Log.History.ReadRecords(ctx, slot+1, lastSlot) {
 		if err != nil {
 			return object.ID{}, err
 		} else if record.IsLost {

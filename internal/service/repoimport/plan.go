@@ -29,7 +29,7 @@ type plan struct {
 
 // planUpdates follows the source, but deletes only the refs that an import has set.
 func planUpdates(ctx context.Context, log *repolog.Log, state *repostate.State, source *Source) (*plan, error) {
-	refs, err := log.LoadAllRefs(ctx, state)
+	refs, err := log.Refs.LoadAllRefs(ctx, state)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func findImportedRefs(ctx context.Context, log *repolog.Log, refs []repostate.Re
 }
 
 func visitAcceptedUpdates(ctx context.Context, log *repolog.Log, slot uint64, visit func(refName string, push *repostate.Push)) error {
-	record, err := log.ReadRecord(ctx, slot)
+	record, err := log.History.ReadRecord(ctx, slot)
 	if err != nil {
 		return err
 	}

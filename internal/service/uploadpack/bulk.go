@@ -22,7 +22,7 @@ func (f *fetch) markBulk(ctx context.Context) context.Context {
 	if !slices.ContainsFunc(f.state.Packs, isLarge) {
 		return ctx
 	}
-	return admission.WithBulk(ctx, admission.Bulk{StartedAt: f.startedAt, HasBurst: func() bool { return f.repo.Log.HasPushTraffic() }})
+	return admission.WithBulk(ctx, admission.Bulk{StartedAt: f.startedAt, HasBurst: func() bool { return f.repo.Log.Activity.HasPushTraffic() }})
 }
 
 // markBulkIfClone is markBulk unless the request, as far as it is known, omits history.

@@ -43,7 +43,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 		ctx = fetch.markBulkIfClone(ctx)
 	}
 	if request.includesTags {
-		s.repo.Log.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
+		s.repo.Log.History.Checkpoints.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
 	}
 	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) && !opened.usesLayers() {
 		opened.objects.ReadAhead(ctx, head)

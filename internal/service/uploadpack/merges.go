@@ -22,7 +22,7 @@ func (s *source) awaitMerges(ctx context.Context, wants []object.ID) error {
 // skipReplacedPacks is awaitMerges for a state that need not be fresh. The packs
 // of an old state of a busy repository have probably been merged since.
 func (s *source) skipReplacedPacks(ctx context.Context, wants []object.ID) error {
-	if len(wants) >= repository.MinAwaitedPackCount && s.repo.Log.IsBusy() || s.repo.ShouldAwaitMerges(s.state, wants) {
+	if len(wants) >= repository.MinAwaitedPackCount && s.repo.Log.Activity.IsBusy() || s.repo.ShouldAwaitMerges(s.state, wants) {
 		if err := s.refreshState(ctx); err != nil {
 			return err
 		}

@@ -49,7 +49,7 @@ func storeSegmentsAndSnapshot(t *testing.T, history *repotest.History) objstore.
 		layer.Packs = append(layer.Packs, output.Pack)
 		return store.Put(t.Context(), output.Pack.Key, output.NewReader())
 	}))
-	result, err := repo.Log.SubmitDurable(t.Context(), plan.NewOperation(&layer), nil)
+	result, err := repo.Log.Writer.SubmitDurable(t.Context(), plan.NewOperation(&layer), nil)
 	require.NoError(t, err)
 	require.NotNil(t, repo.OpenRecentTrees(t.Context(), result.State))
 	return store

@@ -57,7 +57,7 @@ func (c *call) loadEventPage(ctx context.Context, after logevent.Position, state
 		firstSlot++
 	}
 	if firstSlot < state.FirstSlot {
-		createdSlot, err := c.repo.Log.FindFirstSlot(ctx, state)
+		createdSlot, err := c.repo.Log.History.FindFirstSlot(ctx, state)
 		if err != nil {
 			return logevent.Page{}, err
 		}
@@ -66,7 +66,7 @@ func (c *call) loadEventPage(ctx context.Context, after logevent.Position, state
 	if firstSlot > state.Slot {
 		return logevent.ReadPage(ctx, c.repo.Log, after, state, limit)
 	}
-	scan, err := c.repo.Log.PlanScan(ctx, firstSlot, state.Slot)
+	scan, err := c.repo.Log.History.PlanScan(ctx, firstSlot, state.Slot)
 	if err != nil {
 		return logevent.Page{}, err
 	}

@@ -162,7 +162,7 @@ func (s *eventStream) awaitNextState(ctx context.Context, state *repostate.State
 			return state, nil
 		}
 	}
-	poll := s.repo.Log.JoinPoll()
+	poll := s.repo.Log.Poller.JoinPoll()
 	select {
 	case <-s.Stopping:
 		return nil, nil

@@ -111,7 +111,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
 		if route.method == http.MethodGet {
-			c.repo.Log.ExpectRefListing()
+			c.repo.Log.Activity.ExpectRefListing()
 		}
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {

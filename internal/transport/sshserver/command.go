@@ -127,7 +127,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if err != nil {
 		return s.reportError(err)
 	}
-	precondition := commit.AtSlot(target.Log.GetState().Slot) // The commands may arrive after the client has repeated them and rolled them back.
+	precondition := commit.AtSlot(target.Log.Reader.GetState().Slot) // The commands may arrive after the client has repeated them and rolled them back.
 	if _, err := advertisement.WriteTo(output); err != nil {
 		return err
 	}

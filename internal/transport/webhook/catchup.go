@@ -86,7 +86,7 @@ func (c catchUp) deliverBatch(ctx context.Context, slots []uint64) (shouldContin
 }
 
 func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
-	record, err := c.repo.Log.ReadRecord(ctx, slot)
+	record, err := c.repo.Log.History.ReadRecord(ctx, slot)
 	if err != nil {
 		c.failureLog.Do(func() { c.options.Logger.Warn("webhook delivery cannot read a slot", "error", err) })
 		return slotUndelivered

@@ -128,7 +128,7 @@ func (i *importer) createRepository(ctx context.Context, free *repostate.State) 
 
 // finishRepository returns ErrTargetInUse unless a restore of the same state has created the repository of state.
 func (i *importer) finishRepository(ctx context.Context, state *repostate.State) error {
-	record, err := i.options.Target.Log.ReadRecord(ctx, state.CreatedSlot)
+	record, err := i.options.Target.Log.History.ReadRecord(ctx, state.CreatedSlot)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (i *importer) checkRefsUnchanged(ctx context.Context, state *repostate.Stat
 	if i.hasCreated {
 		return nil
 	}
-	refs, err := i.options.Target.Log.LoadAllRefs(ctx, state)
+	refs, err := i.options.Target.Log.Refs.LoadAllRefs(ctx, state)
 	if err != nil {
 		return err
 	}

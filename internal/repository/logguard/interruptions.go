@@ -1,0 +1,34 @@
+package logguard
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// Interruptions counts the failed attempts of the store requests of all logs of a process. The
+// store may have restarted at each, however briefly. See journal/bug-lost-slot-then-retried-write.md.
+type Interruptions struct {
+	count atomic.Uint64
+	// listedCount is count at the last successful listing of a log, or nil before the first.
+	listedCount atomic.Pointer[uint64]
+}
+
+// expectedDamageKey marks the context of a read whose server errors are no interruptions.
+type expectedDamageKey struct{}
+
+// WrapBucket returns a store whose failed attempts count. A store that throttles is running.
+func (i *Interruptions) WrapBucket(bucket objstore.Store) objstore.Store {
+	return objstore.Intercept(bucket, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		return send(objstore.WithFailureHook(ctx, func(err error) {
+			isExpected := ctx.Value(expectedDamageKey{}) != nil && bucket.GetProfile().MayReportCorruption(err)
+			if errors.Is(err, objstore.ErrTransient) && !errors.Is(err, objstore.ErrThrottled) && !isExpected {
+				i.count.Add(1)
+			}
+		}))
+	})
+}
+
+func (i *Interruptions) recordListing() { i.listedCount.Store(new(i.count.Load())) }

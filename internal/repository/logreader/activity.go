@@ -1,0 +1,122 @@
+package logreader
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+)
+
+// An instance sees only a share of a burst. It assumes that the burst lasts until
+// maxPushAge after its last push, and until maxBusySyncAge after a sync that found the log busy.
+const (
+	maxPushAge     logruntime.RoundTrips = 16
+	maxBusySyncAge logruntime.RoundTrips = 32
+)
+
+// A burst has at least minBurstDecisionCount decisions within about decisionCountPeriod.
+const (
+	minBurstDecisionCount                       = 1.5
+	decisionCountPeriod   logruntime.RoundTrips = 4
+)
+
+// minBackToBackDecisionCount is the Position.decisionCount from which a combiner writes a slot every round trip.
+const minBackToBackDecisionCount = 5
+
+// All instances share the rate of the log's prefix. See journal/high-rates.md.
+const (
+	// For throttledPeriod after a throttled probe, a Reader has one read of each slot
+	// in flight. That costs a sync a round trip or more, so the period is short.
+	throttledPeriod logruntime.RoundTrips = 8
+	// throttledAttemptCount narrow attempts of a sync then replace the wide ones.
+	throttledAttemptCount = 8
+	// For unhedgedPeriod, it hedges no read of a paced slot. Those are large, so many would be hedged.
+	unhedgedPeriod = time.Minute
+)
+
+// Activity estimates the traffic of a log from its position and from the requests that arrive. The estimates affect only latency and cost.
+type Activity struct {
+	*dependencies
+	applied *appliedLog
+	// throttledAt is nil until the store has throttled a probe.
+	throttledAt atomic.Pointer[time.Time]
+}
+
+// ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
+func (a *Activity) ExpectPush() {
+	a.applied.withPosition(func(current *Position) { current.pushAt = time.Now() })
+}
+
+// ExpectRefListing makes the next sync of a quiet log confirm the last slot, because no later step of a fetch or API read does.
+func (a *Activity) ExpectRefListing() {
+	a.applied.withPosition(func(current *Position) { current.refListingAt = time.Now() })
+}
+
+// observeRead leaves the last read of a push out of Position.ReadAt, because that push's upload probably follows.
+func (a *Activity) observeRead() {
+	a.applied.withPosition(func(current *Position) {
+		readAt := time.Now()
+		if a.isUrgent(*current) {
+			readAt, current.pushReadAt = current.pushReadAt, readAt
+		}
+		if readAt.After(current.ReadAt) {
+			current.ReadAt = readAt
+		}
+	})
+}
+
+// HasActiveCombiner reports whether some instance probably writes the next slots.
+func (a *Activity) HasActiveCombiner() bool {
+	current, _ := a.applied.watchPosition()
+	return current.State.Combining && time.Since(current.WrittenAt) < current.SlotInterval+a.runtime.ToDuration(logruntime.RecentAge)
+}
+
+// EstimateSlotsBefore returns how many slots a combiner has probably written after the applied one until instant.
+func (a *Activity) EstimateSlotsBefore(instant time.Time) uint64 {
+	current, _ := a.applied.watchPosition()
+	if !a.HasActiveCombiner() || current.decisionCount < minBackToBackDecisionCount {
+		return 0
+	}
+	return uint64(max(0, instant.Sub(current.WrittenAt)) / max(current.SlotInterval, a.runtime.ToDuration(1)))
+}
+
+// GetQuietTime returns how long the newest slot had been the newest at the last sync.
+func (a *Activity) GetQuietTime() time.Duration {
+	current, _ := a.applied.watchPosition()
+	return current.FreshAt.Sub(current.WrittenAt)
+}
+
+// IsBusy reports whether slots have probably followed the cached state.
+func (a *Activity) IsBusy() bool {
+	current, _ := a.applied.watchPosition()
+	return a.isBusy(current)
+}
+
+// HasBurst reports whether the last sync found several decisions within a few round trips.
+func (a *Activity) HasBurst() bool {
+	current, _ := a.applied.watchPosition()
+	return a.isBusy(current) && current.State.Combining && current.decisionCount >= minBurstDecisionCount
+}
+
+// HasPushTraffic reports whether pushes are probably in progress, on any instance.
+func (a *Activity) HasPushTraffic() bool {
+	current, _ := a.applied.watchPosition()
+	return a.runtime.GetAge(current.pushAt) < maxPushAge || a.isBusy(current) && a.runtime.GetAge(current.FreshAt) < maxBusySyncAge
+}
+
+func (a *Activity) isBusy(current Position) bool {
+	return current.State.Slot > 0 && a.listener.ExpectsSlotAfter(current.State) && a.runtime.ToRoundTrips(current.FreshAt.Sub(current.WrittenAt)) < busyAge
+}
+
+func (a *Activity) isUrgent(current Position) bool {
+	return a.runtime.GetAge(current.pushAt) < 1
+}
+
+func (a *Activity) wasThrottledWithin(period time.Duration) bool {
+	throttledAt := a.throttledAt.Load()
+	return throttledAt != nil && time.Since(*throttledAt) < period
+}
+
+func (a *Activity) isThrottled() bool {
+	return a.wasThrottledWithin(a.runtime.ToDuration(throttledPeriod))
+}

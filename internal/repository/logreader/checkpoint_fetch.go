@@ -1,0 +1,49 @@
+package logreader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+func (f *slotFetcher) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
+	awaitConfirmation := func(context.Context) error { return nil }
+	if names[0].BaseSlot != 0 { // A delta keeps the refs of the state that it is applied to.
+		awaitConfirmation = f.checks.StartLastSlotCheck()
+	}
+	checkpoints, err := f.history.Checkpoints.ReadCheckpoints(ctx, names)
+	if err := cmp.Or(awaitConfirmation(ctx), err); err != nil {
+		return err
+	}
+	for {
+		lastRequiredSlot := f.applied.publishCheckpoint(checkpoints...)
+		if lastRequiredSlot == 0 {
+			return nil
+		}
+		if err := f.fetchExistingSlots(ctx, f.applied.getState().Slot+1, lastRequiredSlot); err != nil {
+			return err
+		}
+	}
+}
+
+// skipToNewestCheckpoint applies the newest checkpoint, however few slots it saves, and reports whether it followed the state.
+func (f *slotFetcher) skipToNewestCheckpoint(ctx context.Context) bool {
+	listing, err := f.checks.ListLog(ctx)
+	appliedSlot := f.applied.getState().Slot
+	names := slices.DeleteFunc(listing.ChooseCheckpoints(0, listing.Head), func(name keys.Checkpoint) bool { return name.Slot <= appliedSlot })
+	return err == nil && len(names) > 0 && f.fetchCheckpoints(ctx, names) == nil
+}
+
+// startCheckpointSkip runs skipToNewestCheckpoint in the background, unless it is in progress. The
+// caller's read of a slot must not wait for it, because it may join that read.
+func (f *slotFetcher) startCheckpointSkip() {
+	if f.isSkippingToCheckpoint.Swap(true) {
+		return
+	}
+	f.runtime.StartTask(func(ctx context.Context) {
+		defer f.isSkippingToCheckpoint.Store(false)
+		f.skipToNewestCheckpoint(ctx)
+	})
+}

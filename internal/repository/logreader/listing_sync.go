@@ -1,0 +1,234 @@
+package logreader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
+)
+
+const (
+	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
+	maxListingCount = 4
+	// earlyProbeCount covers the first slots of a burst, whose tail is stored late.
+	earlyProbeCount = 2
+	// busyProbeCount covers the slots that a combiner writes between a listing and the probes after it, and the absent one.
+	busyProbeCount = 3
+	// earlyProbeDelay saves those probes if the listing and the copies arrive together.
+	earlyProbeDelay = 200 * time.Microsecond
+	// maxUnprovenSlotCount is the number of slots that are read directly, rather than risk a round trip on a failed comparison.
+	maxUnprovenSlotCount = 4
+	// maxGapRatio limits the slots that are read before a tail, for each slot in it, and maxGapSlotCount their total.
+	maxGapRatio     = 3
+	maxGapSlotCount = 128
+)
+
+// listingSync is one sync of a Reader that is cold or too far behind for probes. It takes one round if the
+// copies lead to the listed head. Otherwise a second round reads the checkpoints and slots that the listing names.
+type listingSync struct {
+	*syncer
+	// known is the position at the start.
+	known    Position
+	copies   copyReads
+	isListed atomic.Bool
+}
+
+// syncByListing runs a listingSync. Most logs have no tail, so it requests that only if needsTail, for a push, or if the log had one.
+func (s *syncer) syncByListing(ctx context.Context, needsTail bool) error {
+	known, _ := s.applied.watchPosition()
+	copies := s.startCopyReads(known, needsTail || s.activity.isUrgent(known) || known.ExpectsTail())
+	return (&listingSync{syncer: s, known: known, copies: copies}).readToHead(ctx)
+}
+
+func (s *listingSync) readToHead(ctx context.Context) error {
+	known := s.known
+	check := s.checks.StartListingCheck(known.FreshAt, s.copies.isTailSufficient && s.hasDigestETags.Load())
+	s.startEarlyProbes()
+	awaitProbe := s.startHeadProbe()
+	for listingCount := 1; ; listingCount++ {
+		sentAt := time.Now()
+		_, endRequest := s.checks.StartRequest()
+		listing, err := s.checks.ListLog(ctx)
+		s.isListed.Store(true)
+		if err != nil {
+			return err
+		}
+		endRequest()
+		if err := check.ConfirmListing(ctx, listing, s.findChainedSlot(listing)); err != nil {
+			return err
+		}
+		if listingCount == maxListingCount {
+			listing.Checkpoints = nil
+		}
+		provesHead := listing.ProvesHead(s.store.Bucket.GetProfile()) && listing.Head >= known.Head
+		if known.State.Slot == 0 && (listing.HasLatest || !provesHead) {
+			s.publishLatest() // A push validates on it while the later slots load.
+		}
+		if !provesHead {
+			if len(listing.Slots) > 0 {
+				s.applied.observeListedHead(listing.Head, sentAt)
+			}
+			sentAt = time.Time{}
+		}
+		s.applied.observeHead(listing.Head, sentAt)
+		if err := s.publishTail(ctx, listing); err != nil {
+			return err
+		}
+		if err := s.readListedObjects(ctx, listing); err == nil && !provesHead && !awaitProbe() {
+			return s.probeUntilHead(ctx)
+		} else if !errors.Is(err, logstore.ErrUnusableCheckpoint) {
+			return err
+		}
+	}
+}
+
+// startEarlyProbes reads the slots after the copies for a push on a cold Reader, if the listing is slower than those.
+func (s *listingSync) startEarlyProbes() {
+	if s.known.State.Slot > 0 || !s.activity.isUrgent(s.known) {
+		return
+	}
+	for offset := range uint64(earlyProbeCount) {
+		s.runtime.StartTask(func(ctx context.Context) {
+			if lastSlot := s.copies.getLastSlot(); lastSlot > 0 && ctxtime.Sleep(ctx, earlyProbeDelay) && !s.isListed.Load() {
+				_ = s.fetcher.requestSlot(ctx, lastSlot+1+offset) // The sync repeats a read that fails.
+			}
+		})
+	}
+}
+
+// startHeadProbe probes the slot after the known head if the listing may not prove that it is absent: on a store that omits keys, or for
+// a push that may create the log. The returned function waits, and reports whether the slot was absent. It then records that.
+func (s *listingSync) startHeadProbe() (awaitProbe func() (isHeadUnchanged bool)) {
+	head, sentAt := s.known.Head, time.Now()
+	isRequired := s.store.Bucket.GetProfile().MayOmitKeys
+	if s.known.State.Slot == 0 {
+		isRequired = s.activity.isUrgent(s.known) && !(logstore.Listing{}).ProvesHead(s.store.Bucket.GetProfile())
+	}
+	awaitAbsence := logruntime.StartOptionalTask(s.runtime, isRequired, func(ctx context.Context) bool {
+		return s.store.IsSlotAbsent(ctx, head+1)
+	})
+	return func() bool {
+		isHeadUnchanged := s.applied.getState().Slot == head && awaitAbsence()
+		if isHeadUnchanged {
+			s.applied.observeHead(head, sentAt)
+		}
+		return isHeadUnchanged
+	}
+}
+
+// probeUntilHead applies the slots after the state until one is absent.
+func (s *listingSync) probeUntilHead(ctx context.Context) error {
+	count := 1
+	if s.activity.HasActiveCombiner() {
+		count = busyProbeCount
+	}
+	for ; ; count = min(count*widenedProbeCount, logstore.MaxConcurrentReads) {
+		if reachedHead, err := s.fetcher.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
+			return err
+		}
+	}
+}
+
+func (s *listingSync) awaitTail() *logstore.Tail {
+	_, endRequest := s.checks.StartRequest()
+	defer endRequest()
+	return s.copies.awaitTail()
+}
+
+// findChainedSlot returns the known slot if listing ends after it, and the hash chain of a listed slot covers it. Otherwise it returns 0.
+func (s *listingSync) findChainedSlot(listing logstore.Listing) uint64 {
+	state := s.known.State
+	if state.Slot >= listing.OldestSlot || !s.copies.isTailSufficient {
+		return 0
+	}
+	tail := s.awaitTail()
+	if records := tail.DecodeChain(state.Slot+1, tail.FindListedSlot(listing)); len(records) == 0 || records[0].PredecessorHash != state.GetPosition().Hash {
+		return 0
+	}
+	return state.Slot
+}
+
+func (s *listingSync) publishLatest() {
+	if latest := s.copies.awaitLatest(); latest != nil {
+		s.applied.publishCheckpoint(latest)
+	}
+}
+
+// publishTail publishes the records of the tail that are new and proven to be in the log.
+func (s *listingSync) publishTail(ctx context.Context, listing logstore.Listing) error {
+	if listing.Head <= s.applied.getState().Slot {
+		return nil
+	}
+	tail := s.awaitTail()
+	provenSlot, err := s.findProvenSlot(ctx, tail, listing)
+	records := tail.DecodeChain(s.applied.getState().Slot+1, provenSlot)
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	for _, record := range slices.Backward(records) { // The state then advances in one step.
+		if !s.applied.hasRecord(record.Slot) {
+			s.store.Frames.AddFrame(record.Slot, bytes.Clone(tail.GetFrame(record.Slot)))
+			s.applied.publishRecord(record, 0)
+		}
+	}
+	return s.closeGapBefore(ctx, records[0].Slot, len(records))
+}
+
+// findProvenSlot returns the newest slot of tail that the log holds with the same content, or 0.
+func (s *listingSync) findProvenSlot(ctx context.Context, tail *logstore.Tail, listing logstore.Listing) (uint64, error) {
+	lastSlot, appliedSlot := min(tail.LastSlot, listing.Head), s.applied.getState().Slot
+	if tail.GetFrame(lastSlot) == nil || lastSlot <= appliedSlot || listing.Head-lastSlot >= logstore.CheckpointInterval {
+		return 0, nil
+	}
+	if slot := tail.FindListedSlot(listing); slot > 0 {
+		s.hasDigestETags.Store(true)
+		return slot, nil
+	}
+	// The store's ETags are not digests, or the tail is of another history.
+	if listing.Head-appliedSlot <= maxUnprovenSlotCount {
+		return 0, nil
+	}
+	if err := s.fetcher.fetchExistingSlots(ctx, lastSlot, listing.Head); err != nil || !bytes.Equal(s.store.Frames.GetFrame(lastSlot), tail.GetFrame(lastSlot)) {
+		return 0, err
+	}
+	return lastSlot, nil
+}
+
+// closeGapBefore advances the state to firstSlot, the first of tailSlotCount published slots, by the latest checkpoint.
+// Without that, it reads the slots of a short gap, which also name the recent pushes.
+func (s *listingSync) closeGapBefore(ctx context.Context, firstSlot uint64, tailSlotCount int) error {
+	if s.applied.getState().Slot < firstSlot {
+		s.publishLatest()
+	}
+	appliedSlot := s.applied.getState().Slot
+	if !s.listener.NeedsRecords() || firstSlot > appliedSlot+uint64(min(maxGapRatio*tailSlotCount, maxGapSlotCount)) {
+		return nil
+	}
+	return s.fetcher.fetchExistingSlots(ctx, appliedSlot+1, firstSlot-1)
+}
+
+// readListedObjects is the second round. It sends no request if the state is at the head of listing.
+func (s *listingSync) readListedObjects(ctx context.Context, listing logstore.Listing) error {
+	state := s.applied.getState()
+	replayStart := state.Slot
+	prefersReplay := logstore.HasLargeCheckpoint(state) && listing.Head <= state.Slot+logstore.BusyCheckpointInterval
+	var group errgroup.Group
+	if names := listing.ChooseCheckpoints(replayStart, listing.Head); len(names) > 0 && !prefersReplay {
+		replayStart = names[len(names)-1].Slot
+		group.Go(func() error { return s.fetcher.fetchCheckpoints(ctx, names) })
+	}
+	group.Go(func() error { return s.fetcher.fetchExistingSlots(ctx, replayStart+1, listing.Head) })
+	err := group.Wait()
+	if err == nil && listing.Head >= replayStart+logstore.MaxReplayLength {
+		s.listener.HandleLongReplay(s.applied.getState())
+	}
+	return err
+}

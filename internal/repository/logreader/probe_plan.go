@@ -1,0 +1,84 @@
+package logreader
+
+import (
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
+)
+
+const (
+	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
+	busyAge logruntime.RoundTrips = 4
+	// A listing and the tail replace the probes from minTailAge on, where both cost about the same. From
+	// minTailDecisionCount on, the slots are large, and minBurstTailAge applies. See journal/log-tail.md.
+	minTailAge, minBurstTailAge logruntime.RoundTrips = 6, 3
+	minTailDecisionCount                              = 5
+	// probeMargin covers the error of a round trip that was measured on few requests.
+	probeMargin = 1.25
+	// Each count includes the slot that is being written, and the absent one that proves the head.
+	minBusyProbeCount, minUrgentProbeCount = 2, 2.6
+	// overdueAge is how long a slot has been due when every read in flight should find it.
+	overdueAge logruntime.RoundTrips = 1.5
+	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
+	widenedProbeCount = 6
+)
+
+// isOverdue reports whether slot exists, or should by the recent rate.
+func (a *Activity) isOverdue(slot uint64) bool {
+	current, _ := a.applied.watchPosition()
+	return slot <= current.Head || !current.IsPaced() && a.isBusy(current) && logruntime.RoundTrips(slot-current.Head)+overdueAge < a.getHeadAge(current)
+}
+
+// planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
+// first attempt covers every slot that may exist, also if a burst has begun since the last sync.
+func (a *Activity) planProbes(current Position) []int {
+	age, knownCount := a.getHeadAge(current), int(current.Head-current.State.Slot)
+	isBusy, isUrgent := a.isBusy(current), a.isUrgent(current)
+	switch {
+	case knownCount > logstore.CheckpointInterval:
+		return nil
+	case current.IsPaced() && a.isThrottled() && current.CountDueSlots() <= logstore.BusyCheckpointInterval:
+		return slices.Repeat([]int{1 + max(knownCount, current.CountDueSlots())}, throttledAttemptCount)
+	case current.IsPaced() && (isBusy || isUrgent) && current.CountDueSlots() <= logstore.CheckpointInterval:
+		return []int{1 + max(knownCount, current.CountDueSlots()), 2, widenedProbeCount}
+	case a.runtime.GetAge(current.FreshAt) > logruntime.MaxProbeAge, a.prefersTail(current, age):
+		return nil
+	case isUrgent && a.listener.ExpectsSlotAfter(current.State):
+		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}
+	case isBusy && !current.State.Combining && a.runtime.GetAge(current.pushAt) > maxPushAge: // The slots may be those of maintenance.
+		return []int{1 + knownCount + int(age), widenedProbeCount}
+	case isBusy:
+		return slices.Repeat([]int{knownCount + int(minBusyProbeCount+probeMargin*age)}, 3)
+	default:
+		return []int{1 + knownCount, widenedProbeCount}
+	}
+}
+
+// getHeadAge returns the time in which slots may have followed the head.
+func (a *Activity) getHeadAge(current Position) logruntime.RoundTrips {
+	return min(a.runtime.GetAge(current.FreshAt), a.runtime.GetAge(current.WrittenAt))
+}
+
+// prefersTail reports whether a listing and the tail should replace the probes for a head of that age.
+// After throttling they always do, because they use one request of the log's rate.
+func (a *Activity) prefersTail(current Position, age logruntime.RoundTrips) bool {
+	switch {
+	case !current.ExpectsTail():
+		return false
+	case a.isBusy(current) && a.wasThrottledWithin(unhedgedPeriod):
+		return true
+	case a.store.Bucket.GetProfile().MayOmitKeys: // Probes would follow the listing.
+		return false
+	case a.isBusy(current) && current.State.Combining && current.decisionCount >= minTailDecisionCount:
+		return age > minBurstTailAge
+	default:
+		return age > minTailAge && (a.isBusy(current) || a.isUrgent(current))
+	}
+}
+
+// canDeferSync reports whether readers should wait to share a round: the store throttles the busy log, and no push is in progress here.
+func (a *Activity) canDeferSync(current Position) bool {
+	client := a.runtime
+	return a.isBusy(current) && a.wasThrottledWithin(unhedgedPeriod) && !a.isUrgent(current) && client.GetAge(current.uploadAt) > logruntime.MaxBaseAge
+}

@@ -1,0 +1,120 @@
+package logreader
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+)
+
+const (
+	// maxConcurrentRounds and minRoundInterval bound the requests of one Reader, however many callers sync.
+	maxConcurrentRounds                       = 8
+	minRoundInterval    logruntime.RoundTrips = 0.125
+	// deferredRoundInterval replaces minRoundInterval while every caller of the next round can wait.
+	deferredRoundInterval logruntime.RoundTrips = 4
+	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
+	backgroundSyncInterval logruntime.RoundTrips = 0.5
+)
+
+// syncRound is one search for the head, shared by the callers that arrived before it began.
+type syncRound struct {
+	// number counts the rounds of the Reader in the order of their start.
+	number uint64
+	// isDeferred is true until a caller that cannot wait joins the round, and closes expedited.
+	isDeferred      bool
+	expedited, done chan struct{}
+	err             error
+}
+
+// roundScheduler lets concurrent callers share the rounds of a Reader. It is safe for concurrent use.
+type roundScheduler struct {
+	runtime *logruntime.Runtime
+	// findHead is the work of one round.
+	findHead func(context.Context) error
+	// permits bounds the rounds in flight.
+	permits chan struct{}
+	// completedRoundNumber is the highest number of a round that succeeded.
+	startedRoundCount, completedRoundNumber atomic.Uint64
+
+	mutex sync.Mutex
+	// next is the round that has not sent a request yet, and running the newest one in flight.
+	next, running *syncRound
+	lastStartAt   time.Time
+}
+
+// joinAnyRound returns a round in flight, or else a new one. It suits callers
+// that want newer slots but need no proof that they have the newest.
+func (s *roundScheduler) joinAnyRound() *syncRound { return s.joinRoundAfter(0, false) }
+
+// scheduleRound starts a round that sends its first request after this call.
+func (s *roundScheduler) scheduleRound() { s.joinRoundAfter(math.MaxUint64, false) }
+
+// joinRoundAfter returns the round in flight if that follows the first roundCount, and otherwise the next one.
+// The reply to an earlier round may predate a push that the caller knows of.
+func (s *roundScheduler) joinRoundAfter(roundCount uint64, canWait bool) *syncRound {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.running != nil && s.running.number > roundCount {
+		return s.running
+	}
+	if s.next == nil {
+		round, lastStartAt := &syncRound{isDeferred: canWait, expedited: make(chan struct{}), done: make(chan struct{})}, s.lastStartAt
+		s.next = round
+		s.runtime.StartTask(func(ctx context.Context) {
+			if canWait {
+				select {
+				case <-time.After(s.runtime.ToDuration(deferredRoundInterval) - time.Since(lastStartAt)):
+				case <-round.expedited:
+				case <-ctx.Done():
+				}
+			}
+			ctxtime.Sleep(ctx, s.runtime.ToDuration(minRoundInterval)-time.Since(lastStartAt))
+			s.runRound(ctx, round)
+		})
+	} else if s.next.isDeferred && !canWait {
+		s.next.isDeferred = false
+		close(s.next.expedited)
+	}
+	return s.next
+}
+
+// startBackgroundSync starts a round, unless one has started within backgroundSyncInterval.
+func (s *roundScheduler) startBackgroundSync() {
+	s.mutex.Lock()
+	lastStartAt := s.lastStartAt
+	s.mutex.Unlock()
+	if s.runtime.GetAge(lastStartAt) > backgroundSyncInterval {
+		s.scheduleRound()
+	}
+}
+
+// isFirstRoundPending reports whether a round is scheduled or in flight, and none has succeeded.
+func (s *roundScheduler) isFirstRoundPending() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.completedRoundNumber.Load() == 0 && (s.running != nil || s.next != nil)
+}
+
+func (s *roundScheduler) runRound(ctx context.Context, round *syncRound) {
+	s.permits <- struct{}{}
+	s.mutex.Lock()
+	round.number = s.startedRoundCount.Add(1)
+	s.next, s.running, s.lastStartAt = nil, round, time.Now()
+	s.mutex.Unlock()
+	round.err = s.findHead(ctx)
+	s.mutex.Lock()
+	if s.running == round {
+		s.running = nil
+	}
+	if round.err == nil {
+		s.completedRoundNumber.Store(max(s.completedRoundNumber.Load(), round.number))
+	}
+	s.mutex.Unlock()
+	<-s.permits
+	close(round.done)
+}

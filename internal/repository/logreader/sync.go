@@ -1,0 +1,88 @@
+package logreader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// syncer advances the applied state to the head.
+type syncer struct {
+	*dependencies
+	applied  *appliedLog
+	activity *Activity
+	applier  *recordApplier
+	fetcher  *slotFetcher
+	reads    singleflight.Group
+}
+
+// syncToHead is one round. It passes a damaged slot by a checkpoint, a Reset or the tail.
+func (s *syncer) syncToHead(ctx context.Context) error {
+	err := s.catchUp(ctx)
+	if errors.Is(err, repostate.ErrDamaged) && s.fetcher.skipToNewestCheckpoint(ctx) {
+		err = s.catchUp(ctx)
+	}
+	if errors.Is(err, repostate.ErrDamaged) {
+		if isSkipped, _ := s.applier.skipToReset(ctx, s.applied.getState().Slot); isSkipped {
+			err = s.catchUp(ctx)
+		}
+	}
+	if errors.Is(err, repostate.ErrDamaged) && s.syncByListing(ctx, true) == nil { // A push may have read that slot from the tail.
+		err = nil
+	}
+	if errors.Is(err, logstore.ErrGap) {
+		return cmp.Or(s.fetcher.checkHeadNotLost(ctx), err)
+	}
+	if err == nil {
+		err = s.applier.applyBlockedRecords(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.checks.ConfirmSuspects(ctx)
+}
+
+// catchUp applies every slot that exists now. It probes as many slots as the
+// recent rate predicts, and lists the log if the position is old or far behind.
+func (s *syncer) catchUp(ctx context.Context) error {
+	for attempt := 0; ; attempt++ {
+		current, _ := s.applied.watchPosition()
+		plan := s.activity.planProbes(current)
+		if attempt >= len(plan) {
+			return s.syncByListing(ctx, false)
+		}
+		awaitConfirmation := s.startLastSlotCheck(current)
+		s.checks.RenewEvidence(s.getMaxReaderEvidenceAge(current))
+		probeCount, sharedCount := plan[attempt], 0
+		if current.IsPaced() {
+			// The last slot is expected to be absent, which a read in flight cannot prove.
+			sharedCount = probeCount - 1
+		}
+		if reachedHead, err := s.fetcher.probeSlots(ctx, probeCount, sharedCount, awaitConfirmation); reachedHead || err != nil {
+			return err
+		}
+	}
+}
+
+// startLastSlotCheck reads the last slot beside a probe for a ref listing: an absent next slot does not show that the store has kept
+// it. It returns nil on a log that may be busy, whose rate has no room for that. See journal/bug-warm-reader-serves-detached-slot.md.
+func (s *syncer) startLastSlotCheck(current Position) (awaitConfirmation func(context.Context) error) {
+	if current.refListingAt.Before(current.FreshAt) || current.IsPaced() || s.activity.isBusy(current) || s.activity.isThrottled() {
+		return nil
+	}
+	return s.checks.StartLastSlotCheck()
+}
+
+// getMaxReaderEvidenceAge bounds how long probes alone sync a Reader: an absent next slot does not show that the last one exists.
+func (s *syncer) getMaxReaderEvidenceAge(current Position) logruntime.RoundTrips {
+	if current.IsPaced() { // The log's rate has little room for more reads.
+		return s.runtime.ToRoundTrips(MaxBoundedAge)
+	}
+	return logruntime.MaxProbeAge
+}

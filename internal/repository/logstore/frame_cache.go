@@ -1,0 +1,90 @@
+package logstore
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// FrameCache holds the stored bytes of the newest slots that a Reader has seen in the log. It is safe for concurrent use.
+type FrameCache struct {
+	mutex  sync.Mutex
+	frames map[uint64][]byte
+	// slots holds the keys of frames in ascending order.
+	slots []uint64
+	// verifiedAt holds, for each of frames, when it was added or last compared with the store.
+	verifiedAt map[uint64]time.Time
+	byteCount  int
+}
+
+// AddFrame evicts the oldest slots beyond the size of a tail.
+func (c *FrameCache) AddFrame(slot uint64, frame []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.frames == nil {
+		c.frames, c.verifiedAt = map[uint64][]byte{}, map[uint64]time.Time{}
+	}
+	c.byteCount += len(frame) - len(c.frames[slot])
+	c.frames[slot], c.verifiedAt[slot] = frame, time.Now()
+	if index, isCached := slices.BinarySearch(c.slots, slot); !isCached {
+		c.slots = slices.Insert(c.slots, index, slot)
+	}
+	for c.byteCount > MaxTailSize || len(c.frames) > MaxTailSlotCount {
+		oldest := c.slots[0]
+		c.slots = c.slots[1:]
+		c.byteCount -= len(c.frames[oldest])
+		delete(c.frames, oldest)
+		delete(c.verifiedAt, oldest)
+	}
+}
+
+// GetFrame returns nil unless slot is cached.
+func (c *FrameCache) GetFrame(slot uint64) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.frames[slot]
+}
+
+// GetVerificationTime returns when slot was added or last passed to markVerified.
+func (c *FrameCache) GetVerificationTime(slot uint64) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.verifiedAt[slot]
+}
+
+// MarkVerified records a comparison of slot with the store.
+func (c *FrameCache) MarkVerified(slot uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.frames[slot] != nil {
+		c.verifiedAt[slot] = time.Now()
+	}
+}
+
+// ListFramesBefore returns the frames that directly precede slot, newest first.
+func (c *FrameCache) ListFramesBefore(slot uint64) (frames [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for ; c.frames[slot-1] != nil; slot-- {
+		frames = append(frames, c.frames[slot-1])
+	}
+	return frames
+}
+
+// GetMeanSize returns the mean size of the cached frames among the CheckpointInterval slots up to lastSlot, or 0.
+func (c *FrameCache) GetMeanSize(lastSlot uint64) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	frameCount, byteCount := 0, 0
+	for slot := lastSlot; c.frames[slot] != nil && frameCount < CheckpointInterval; slot-- {
+		frameCount, byteCount = frameCount+1, byteCount+len(c.frames[slot])
+	}
+	return byteCount / max(frameCount, 1)
+}
+
+// GetByteCount returns the total size of the frames.
+func (c *FrameCache) GetByteCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byteCount
+}

@@ -1,0 +1,87 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// LoadStateAt returns the state after slot, which must exist, with all its refs loaded. It
+// starts from a checkpoint if one before slot remains, and from the first slot otherwise.
+func (h *History) LoadStateAt(ctx context.Context, slot uint64) (*repostate.State, error) {
+	return h.LoadPartialStateAt(ctx, slot, repostate.RefView.RequireAll)
+}
+
+// LoadPartialStateAt is LoadStateAt with the refs that read needs. It avoids the full checkpoints of lostSlots.
+func (h *History) LoadPartialStateAt(ctx context.Context, slot uint64, read func(repostate.RefView), lostSlots ...uint64) (*repostate.State, error) {
+	state, err := h.loadCheckpointBefore(ctx, slot, lostSlots)
+	if err == nil {
+		state, err = h.replayRecords(ctx, state, slot)
+	}
+	if err == nil {
+		err = h.Checkpoints.ReadStoredRefs(ctx, state, read)
+	}
+	if lost, isLost := errors.AsType[*LostTableError](err); isLost {
+		return h.LoadPartialStateAt(ctx, slot, read, append(lostSlots, lost.Slot)...)
+	}
+	return state, err
+}
+
+// loadCheckpointBefore returns the state of the newest usable checkpoint up to slot, or the state before the first slot.
+func (h *History) loadCheckpointBefore(ctx context.Context, slot uint64, lostSlots []uint64) (*repostate.State, error) {
+	listing, err := h.store.ReadListing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listing.Checkpoints = slices.DeleteFunc(listing.Checkpoints, func(name keys.Checkpoint) bool { return slices.Contains(lostSlots, name.Slot) })
+	checkpoints, err := h.Checkpoints.ReadCheckpoints(ctx, listing.ChooseCheckpoints(0, slot))
+	if err != nil && !errors.Is(err, ErrUnusableCheckpoint) {
+		return nil, err
+	}
+	state := &repostate.State{}
+	for _, checkpoint := range checkpoints {
+		if checkpoint.CanApplyTo(state) {
+			state = state.ApplyCheckpoint(checkpoint)
+		}
+	}
+	return state, nil
+}
+
+func (h *History) replayRecords(ctx context.Context, state *repostate.State, lastSlot uint64) (*repostate.State, error) {
+	for record, err := range h.ReadRecords(ctx, state.Slot+1, lastSlot) {
+		if err == nil {
+			err = h.Checkpoints.ReadStoredRefs(ctx, state, func(refs repostate.RefView) { state = refs.Apply(record) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if state.IsIncomplete {
+		return nil, fmt.Errorf("load the state at slot %d: %w", lastSlot, repostate.ErrLostHistory)
+	}
+	return state, nil
+}
+
+// ReloadState returns an equal of state that does not use the table of lostSlot. The state
+// after an operation, from which a fork is made, may precede the end of its slot.
+func (h *History) ReloadState(ctx context.Context, state *repostate.State, read func(repostate.RefView), lostSlot uint64) (*repostate.State, error) {
+	reloaded, err := h.LoadPartialStateAt(ctx, state.Slot, read, lostSlot)
+	if err != nil || reloaded.Sequence == state.Sequence {
+		return reloaded, err
+	}
+	record, err := h.ReadRecord(ctx, state.Slot)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := h.LoadPartialStateAt(ctx, state.Slot-1, repostate.RefView.RequireAll, lostSlot)
+	if err != nil {
+		return nil, err
+	}
+	reloaded = previous.ApplyThrough(record, state.Sequence)
+	read(reloaded.MustViewRefs())
+	return reloaded, nil
+}
