@@ -35,6 +35,8 @@ type Input struct {
 	// Depth is 0, except in a merge of merge bases, where it is that of the outer merge plus 1.
 	// Such a merge records its conflicts in its tree, and fails only if it cannot tell how git would do that.
 	Depth int
+	// IgnoresRenames makes every change apply to its own path.
+	IgnoresRenames bool
 }
 
 // Result is a merged tree, or the sorted paths that conflict.
@@ -69,8 +71,10 @@ func MergeTrees(ctx context.Context, objects Objects, input Input) (Result, erro
 	if err := m.loadDirectories(ctx, []*directory{root}); err != nil {
 		return Result{}, err
 	}
-	if err := m.followRenames(ctx, root); err != nil {
-		return Result{}, err
+	if !input.IgnoresRenames {
+		if err := m.followRenames(ctx, root); err != nil {
+			return Result{}, err
+		}
 	}
 	switch merged, err := m.mergeDirectory(ctx, root); {
 	case err != nil || len(m.conflicts.paths) > 0:

@@ -94,15 +94,15 @@ func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs
 	return m.finishMerge(m.mergeRecursively(ctx, ours, theirs, treemerge.Input{Checkout: ours.tree}, new(maxMergeBaseCount)))
 }
 
-// applyChange merges the change from parent to commit into tree. isEmpty means that there is none.
-func (m *commitMerger) applyChange(ctx context.Context, commit, parent, tree object.ID) (merged mergedTree, isEmpty bool, _ error) {
+// applyChange merges the change from parent to commit into input.Ours. isEmpty means that there is none.
+func (m *commitMerger) applyChange(ctx context.Context, commit, parent object.ID, input treemerge.Input) (merged mergedTree, isEmpty bool, _ error) {
 	chains, err := m.objects.ReadCommits(ctx, []object.ID{parent, commit}, 0)
 	if err != nil {
 		return merged, false, err
 	}
-	base := chains[0][0].Tree
-	merged, err = m.finishMerge(m.mergeTrees(ctx, treemerge.Input{Base: base, Ours: tree, Checkout: tree}, commit))
-	return merged, base == chains[1][0].Tree, err
+	input.Base, input.Checkout = chains[0][0].Tree, input.Ours
+	merged, err = m.finishMerge(m.mergeTrees(ctx, input, commit))
+	return merged, input.Base == chains[1][0].Tree, err
 }
 
 func (m *commitMerger) finishMerge(merged mergedTree, err error) (mergedTree, error) {

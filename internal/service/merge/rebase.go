@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -17,16 +18,16 @@ const (
 	maxRebasedCommitCount = 1000
 	// maxComparedCommitCount bounds the commits of the branch in which a rebase looks for copies of the source's.
 	maxComparedCommitCount = 10_000
-	// maxNamesakeCount bounds the trial merges for one commit of the source.
-	maxNamesakeCount = 16
+	// maxCandidateCount bounds the trial merges for one commit of the source.
+	maxCandidateCount = 16
 )
 
 // rebasedCommit is a commit of a source with one parent.
 type rebasedCommit struct {
 	id object.ID
 	object.Commit
-	// namesakes holds the commits of the branch that have its author, author time and subject.
-	namesakes []*revwalk.Commit
+	// copyCandidates holds the commits of the branch that have its author, author time and subject.
+	copyCandidates []*revwalk.Commit
 }
 
 // fastForward moves the tip to source if that loses no commit.
@@ -92,7 +93,7 @@ func (b *batch) readRebasedCommits(ctx context.Context, onlyTheirs, onlyOurs []*
 		parsed, err := object.ParseCommit(b.objects.GetFormat(), content)
 		for _, commit := range byAuthor[string(parsed.Author)] {
 			if subject, _, _ := bytes.Cut(commit.Message, []byte("\n")); bytes.HasPrefix(parsed.Message, subject) {
-				commit.namesakes = append(commit.namesakes, node)
+				commit.copyCandidates = append(commit.copyCandidates, node)
 			}
 		}
 		return err
@@ -116,7 +117,7 @@ func (b *batch) pickCommit(ctx context.Context, commit *rebasedCommit, committer
 	if commit.Parents[0] == b.tip {
 		return mergedTree{}, b.moveTip(ctx, commit.id)
 	}
-	picked, isEmpty, err := b.applyChange(ctx, commit.id, commit.Parents[0], b.head.tree)
+	picked, isEmpty, err := b.applyChange(ctx, commit.id, commit.Parents[0], treemerge.Input{Ours: b.head.tree})
 	if err != nil || picked.status == repostate.Conflict || picked.tree == b.head.tree && !isEmpty {
 		return picked, err
 	}
@@ -130,15 +131,15 @@ func (b *batch) pickCommit(ctx context.Context, commit *rebasedCommit, committer
 	return picked, nil
 }
 
-// hasCopy reports whether a commit of the branch makes exactly the change of commit.
+// hasCopy reports whether a commit of the branch makes exactly the change of commit, at the same paths.
 func (b *batch) hasCopy(ctx context.Context, commit *rebasedCommit) (bool, error) {
-	for _, namesake := range commit.namesakes[:min(len(commit.namesakes), maxNamesakeCount)] {
-		parent, err := b.readHead(ctx, namesake.Parents[0])
+	for _, candidate := range commit.copyCandidates[:min(len(commit.copyCandidates), maxCandidateCount)] {
+		parent, err := b.readHead(ctx, candidate.Parents[0])
 		if err != nil {
 			return false, err
 		}
-		picked, _, err := b.applyChange(ctx, commit.id, commit.Parents[0], parent.tree)
-		if err != nil || picked.tree == namesake.Tree {
+		picked, isEmpty, err := b.applyChange(ctx, commit.id, commit.Parents[0], treemerge.Input{Ours: parent.tree, IgnoresRenames: true})
+		if err != nil || picked.tree == candidate.Tree && isEmpty == (candidate.Tree == parent.tree) {
 			return err == nil, err
 		}
 	}

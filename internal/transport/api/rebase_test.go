@@ -53,32 +53,56 @@ func TestRebaseEqualsGitRebase(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p, workTree := importHistory(t, formatDivergedHistory(seed)), t.TempDir()
-			p.runGit("worktree", "add", "--quiet", workTree, "topic")
-			p.git.Directory = workTree
-			_, _, gitErr := p.git.TryRun(t, "", "-c", "user.name=C", "-c", "user.email=c@example.com", "rebase", "main")
-
-			preview, result := p.mergeTopic(`"method": "rebase", "dry_run": true`), p.mergeTopic(`"method": "rebase"`)
-			preview.ID = result.ID
-			require.Equal(t, result, preview)
-			if gitErr != nil {
-				require.Equal(t, strings.Fields(p.runGit("diff", "--name-only", "--diff-filter=U")), result.Paths)
-				require.Equal(t, p.runGit("rev-list", "main"), p.listCommits("limit=100"))
-				return
-			}
-			var page struct {
-				Commits []struct {
-					Tree, Message string
-					Author        struct{ Name string }
-				}
-			}
-			require.NoError(t, json.Unmarshal(p.getResource("/commits").Body.Bytes(), &page))
-			actual := ""
-			for _, commit := range page.Commits {
-				actual += fmt.Sprintln(commit.Tree, commit.Author.Name, commit.Message)
-			}
-			require.Equal(t, p.runGit("log", "--format=%T %an %s"), actual)
-			require.Equal(t, "up_to_date", p.mergeTopic(`"method": "rebase"`).Status)
+			requireRebaseEqualsGit(t, formatDivergedHistory(seed))
 		})
 	}
+}
+
+// Agents that run one script make commits with the same author, author time and subject.
+func TestRebaseSkipsOnlyTheSameChangeOfTheSamePath(t *testing.T) {
+	formatCommit := func(branch, subject, changes string) string {
+		return fmt.Sprintf("commit refs/heads/%s\ncommitter C <c@example.com> 1000 +0000\ndata %d\n%s\n%s", branch, len(subject), subject, changes)
+	}
+	formatEdits := func(branch, path string) string {
+		return formatCommit(branch, "Add "+path, formatImportedFile("644", path, "1\n")) + formatCommit(branch, "Edit", formatImportedFile("644", path, "1\n2\n"))
+	}
+	root := formatCommit("main", "Root", formatImportedFile("644", "root", "")) + "reset refs/heads/topic\nfrom refs/heads/main\n"
+	root += formatEdits("topic", "topic.txt") + formatCommit("main", "Diverge", formatImportedFile("644", "root", "main"))
+	for name, mainCommits := range map[string]string{
+		"another path": formatEdits("main", "main.txt"),
+		"same path":    formatEdits("main", "topic.txt"),
+		"empty commit": formatCommit("main", "Add", formatImportedFile("644", "topic.txt", "1\n2\n")) + formatCommit("main", "Edit", "") +
+			formatCommit("main", "Delete", "D topic.txt\n"),
+	} {
+		t.Run(name, func(t *testing.T) { requireRebaseEqualsGit(t, root+mainCommits) })
+	}
+}
+
+func requireRebaseEqualsGit(t *testing.T, history string) {
+	p, workTree := importHistory(t, history), t.TempDir()
+	p.runGit("worktree", "add", "--quiet", workTree, "topic")
+	p.git.Directory = workTree
+	_, _, gitErr := p.git.TryRun(t, "", "-c", "user.name=C", "-c", "user.email=c@example.com", "rebase", "main")
+
+	preview, result := p.mergeTopic(`"method": "rebase", "dry_run": true`), p.mergeTopic(`"method": "rebase"`)
+	preview.ID = result.ID
+	require.Equal(t, result, preview)
+	if gitErr != nil {
+		require.Equal(t, strings.Fields(p.runGit("diff", "--name-only", "--diff-filter=U")), result.Paths)
+		require.Equal(t, p.runGit("rev-list", "main"), p.listCommits("limit=100"))
+		return
+	}
+	var page struct {
+		Commits []struct {
+			Tree, Message string
+			Author        struct{ Name string }
+		}
+	}
+	require.NoError(t, json.Unmarshal(p.getResource("/commits").Body.Bytes(), &page))
+	actual := ""
+	for _, commit := range page.Commits {
+		actual += fmt.Sprintln(commit.Tree, commit.Author.Name, commit.Message)
+	}
+	require.Equal(t, p.runGit("log", "--format=%T %an %s"), actual)
+	require.Equal(t, "up_to_date", p.mergeTopic(`"method": "rebase"`).Status)
 }
