@@ -20,14 +20,23 @@ One push holds the merges of many credentials, so a merge request is checked bef
 |---|---|
 | Compare the old and the new value of the ref | Rejects a rebase onto a default branch whose workflow changed. Accepts a key that a later commit of the push deletes. |
 | Compare each new commit with its parents | Accepts a fast-forward to someone else's stored commit, and `git merge -s ours`, which reverts the workflow. |
-| Both, and each may take changes from a merge base | Chosen. The end-to-end tests have each case above. |
+| Both, and each may take changes from a merge base | Accepts a new ref at any stored commit, so a token can delete a branch and create it again with another workflow. |
+| The same, and a new ref starts at its merge base with the default branch | Rejects every branch from a release branch whose workflow differs. |
+| The same, and protected branches are trusted too | Chosen. The end-to-end tests have each case above. |
 
 The comparison reads only directories that differ and can match, and searches for a merge base only after it has found a denied path.
 
-## Approximate limits
+## The ref count
 
-An exact ref count would be a condition in the log, for which every slot's writer would load the blocks of the counted refs. Instead, a push that
-creates refs under `max_refs` counts them in the recent state that every push loads. A fresh state raised a cold push of one file
-from 3 round trips to 4; with the recent one it takes 3, as with the limits on sizes and paths (`TestLimitsAddNoRoundTrip`).
+| Option | 12 concurrent creations under a limit of 3 | Round trips of a cold push |
+|---|---|---|
+| Count in a fresh state | Each can pass | 4 |
+| Count in the recent state that every push loads | Each can pass | 3 |
+| The same, and the push stores its quota, which the log checks (chosen) | 3 pass | 3 (`TestLimitsAddNoRoundTrip`) |
+
+The quota was first rejected because each slot's writer would load the counted refs. Those of `agent-7/*` lie beside the new ref, whose block it loads anyway.
+It reads at most 1,000, so that a wide pattern delays no other push. Only a push that creates refs stores a quota, of about 30 bytes.
+
+## The rate
 
 An exact rate would need a shared counter, which is one PUT per write.

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -73,13 +76,26 @@ func TestTokenLimitsThePackSize(t *testing.T) {
 
 func TestTokenLimitsTheCountOfItsRefs(t *testing.T) {
 	agent := newLimitedAgent(t, "--max-refs", "2", "--ref", "agent/*", "--ref", "agent/a*")
-	agent.remote = FormatRemote(GetSharedCluster(t).InstanceURLs[0], agent.api.token, agent.name) // Another instance may count on an older state.
 	agent.RunGit("push", agent.remote, "main:agent/a")
 	requireFailure(t, agent.TryGit("push", agent.remote, "main:agent/b", "main:agent/c"), "max-refs")
 	agent.RunGit("push", agent.remote, "main:agent/b")
 	agent.requireRestricted("/refs", jsonObject{"updates": []jsonObject{{"ref": "agent/c", "old": "", "new": agent.RunGit("rev-parse", "HEAD")}}}, "max-refs")
 	agent.CommitFile("file", "second")
 	agent.RunGit("push", agent.remote, "main:agent/a", ":agent/b", "main:agent/c")
+}
+
+func TestConcurrentWritesShareTheRefLimit(t *testing.T) {
+	agent := newLimitedAgent(t, "--max-refs", "3", "--ref", "agent/*")
+	var writes sync.WaitGroup
+	statuses := make([]int, 12)
+	for index := range statuses {
+		body := fmt.Sprintf(`{"ref": "agent/%d", "old": "", "message": "%[1]d"}`, index)
+		writes.Go(func() { statuses[index] = agent.api.sendRequest("POST /"+agent.name+"/commits", body).status })
+	}
+	writes.Wait()
+	assert.ElementsMatch(t, append(slices.Repeat([]int{http.StatusCreated}, 3), slices.Repeat([]int{http.StatusForbidden}, 9)...), statuses)
+	assert.Equal(t, 3, strings.Count(agent.RunGit("ls-remote", agent.remote), "refs/heads/agent/"))
+	GetSharedCluster(t).NewWorkspace(t).RunPacklog("verify", agent.name)
 }
 
 func TestTokenMayNotCreateRepositories(t *testing.T) {
@@ -147,6 +163,24 @@ func TestTokenMayNotChangeDeniedPaths(t *testing.T) {
 	}
 	agent.owner.call(http.StatusCreated, "POST /"+fork+"/commits", describeBranchCommit("allowed", "other", "1"))
 	assert.Equal(t, "merged", agent.api.mergeIntoMain(agent.name, nil, fork+":allowed")[0]["status"])
+}
+
+func TestNewRefTakesDeniedPathsOnlyFromATrustedBranch(t *testing.T) {
+	agent := newLimitedAgent(t, "--deny-path", ".github/workflows")
+	agent.CommitFile(workflowPath, "1")
+	agent.RunGit("push", agent.ownerRemote, "main:refs/heads/release/1")
+	agent.RunGit("tag", "--message=Stored", "annotated")
+	agent.CommitFile("feature", "1")
+	refspecs := []string{"main~:refs/heads/stored", "main:refs/heads/child", "main:refs/tags/light", "annotated"}
+	for _, refspec := range refspecs {
+		requireFailure(t, agent.TryGit("push", agent.remote, refspec), workflowRejection)
+	}
+	agent.RunGit("push", agent.remote, "main~:refs/checks/id/ci", "main^{tree}:refs/tags/new-tree", "main~^{tree}:refs/tags/stored-tree")
+	agent.owner.call(http.StatusOK, "PATCH /"+agent.name, jsonObject{"protect": []string{"release/*"}})
+	agent.RunGit(append([]string{"push", agent.remote}, refspecs...)...)
+	for _, branch := range []string{"main", "refs/heads/release/2"} {
+		requireFailure(t, agent.TryGit("push", agent.remote, "main:"+branch), workflowRejection)
+	}
 }
 
 func TestBranchTakesDeniedPathsFromTheDefaultBranch(t *testing.T) {

@@ -31,7 +31,7 @@ func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.Sta
 	}
 	for batch := range slices.Chunk(deletions, expiryBatchSize) {
 		c.ReportProgress("deleting %d expired refs", len(batch))
-		push := &repostate.Push{Format: refs.Format, Updates: batch, IsExpiry: true}
+		push := &repostate.Push{Format: refs.Format, Updates: batch, DependsOnSettings: true}
 		err := c.SubmitFinal(ctx, c.Repository, repostate.Operation{ValidatedAt: refs.Slot, Push: push})
 		if job.IgnoreSuperseded(err) != nil {
 			return err

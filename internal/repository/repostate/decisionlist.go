@@ -71,7 +71,7 @@ func (o *Operation) fitsPushForm() bool {
 		return false
 	}
 	pack := o.Pack
-	return len(o.Push.Options) == 0 && o.Push.Configure == nil && !o.Push.IsExpiry &&
+	return len(o.Push.Options) == 0 && o.Push.Configure == nil && !o.Push.DependsOnSettings &&
 		*o == Operation{
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
@@ -134,6 +134,7 @@ const (
 	flagRefLimited = 1 << iota
 	flagObservedAt
 	flagRequestID
+	flagRefQuota
 	flagLimit
 )
 
@@ -151,6 +152,10 @@ func (w *fieldWriter) writeRequest(operation *Operation) {
 		flags |= flagRequestID
 		fields.writeInteger(uint64(operation.RequestID))
 	}
+	if quota := operation.Push.RefQuota; quota != nil {
+		flags |= flagRefQuota
+		fields.writeBytes(encodeValue(quota))
+	}
 	w.writeInteger(flags)
 	w.data = append(w.data, fields.data...)
 }
@@ -163,6 +168,9 @@ func (r *fieldReader) readRequest(operation *Operation) {
 	}
 	if flags&flagRequestID != 0 {
 		operation.RequestID = RequestID(r.readInteger(math.MaxUint64))
+	}
+	if flags&flagRefQuota != 0 {
+		r.setError(decoder.Unmarshal(r.readBytes(), &operation.Push.RefQuota))
 	}
 }
 

@@ -29,6 +29,8 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
 		return s.checkNotCreated(observedSlot)
+	case operation.Push != nil && operation.Push.DependsOnSettings && s.ConfiguredSlot > observedSlot:
+		return Verdict{Code: Stale, ChangedSlot: s.ConfiguredSlot, Message: "the settings changed during the request"}
 	case operation.Push != nil && operation.Push.Configure != nil:
 		return getFirstRejection(s.checkSameRepository(observedSlot), s.checkRefsUnchanged(operation.Push, observedSlot), s.checkSettingsUnchanged(observedSlot))
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.

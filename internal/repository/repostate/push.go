@@ -38,8 +38,10 @@ type Push struct {
 	Options []string `cbor:"3,keyasint,omitempty"`
 	// Configure, if not nil, applies together with Updates, which may then delete the former default branch.
 	Configure *Configure `cbor:"4,keyasint,omitempty"`
-	// IsExpiry makes the push apply only under the settings by which its refs have expired.
-	IsExpiry bool `cbor:"5,keyasint,omitempty"`
+	// DependsOnSettings means that the author chose Updates by the settings, so any change of those rejects the push.
+	DependsOnSettings bool `cbor:"5,keyasint,omitempty"`
+	// RefQuota, if not nil, limits the refs that the push may create.
+	RefQuota *RefQuota `cbor:"6,keyasint,omitempty"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -98,14 +100,14 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 		update := &p.Updates[index]
 		verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead)
 		if verdict.IsAccepted() {
-			verdict = state.evaluateRefRules(update, operation)
+			verdict = state.checkRequiredChecks(update, operation.Merges)
 		}
 		if !verdict.IsAccepted() {
 			verdict.Ref = update.Name
 			return verdict
 		}
 	}
-	return state.checkValidation(operation)
+	return getFirstRejection(p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount), state.checkValidation(operation))
 }
 
 // getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".

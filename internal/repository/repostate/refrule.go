@@ -116,13 +116,6 @@ func (v RefView) ListMissingChecks(name string, commit object.ID) (missing []str
 	return missing
 }
 
-func (s *State) evaluateRefRules(update *RefUpdate, operation *Operation) Verdict {
-	if operation.Push.IsExpiry && s.ConfiguredSlot > operation.GetObservedSlot() {
-		return reject(Stale, "the settings changed after the ref had expired")
-	}
-	return s.checkRequiredChecks(update, operation.Merges)
-}
-
 // checkRequiredChecks covers the new value of a ref or, since a merge creates that commit, each merged source.
 func (s *State) checkRequiredChecks(update *RefUpdate, merges *MergeBatch) Verdict {
 	if len(s.RefRules) == 0 || update.New.IsZero() || update.New == update.Old {

@@ -18,13 +18,16 @@ import (
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
-// pathCheck applies DeniedPaths. A new commit may only take the change of such a path from the parent that it merges,
-// and a branch may only take it from the default branch. Its methods return a *rejectionError for a violation.
+// maxTrustedBranchCount bounds the protected branches with which one write is compared.
+const maxTrustedBranchCount = 100
+
+// pathCheck applies DeniedPaths. A new commit may only take the change of such a path from the parent that it merges, and a
+// branch or tag may only take it from a result of listTrustedTips. Its methods return a *rejectionError for a violation.
 type pathCheck struct {
 	*deniedPathDiffer
 	history *ancestryProver
-	// head is the default branch. Its ID is zero if it does not exist.
-	head repostate.Ref
+	repo    *repository.Repository
+	state   *repostate.State
 }
 
 // checkDeniedPaths requires checkClosure and describeUpdates to have passed.
@@ -35,7 +38,7 @@ func (t *transaction) checkDeniedPaths(ctx context.Context) error {
 	check := pathCheck{
 		deniedPathDiffer: newDeniedPathDiffer(t.request.Format, t.request.Policy.Limits, t.newObjectReader().readObject),
 		history:          newAncestryProver(t.graph.parents, t.basis.objects.GetLive, &t.reservation, 0),
-		head:             repostate.Ref{Name: t.basis.state.Head, ID: t.basis.state.GetHeadID()},
+		repo:             t.repo, state: t.basis.state,
 	}
 	for _, commit := range slices.SortedFunc(maps.Keys(t.graph.parents), object.ID.Compare) {
 		if err := t.excuseStoredCommit(ctx, commit, check.checkCommit(ctx, commit)); err != nil {
@@ -43,13 +46,40 @@ func (t *transaction) checkDeniedPaths(ctx context.Context) error {
 		}
 	}
 	for _, update := range t.request.Updates {
-		if strings.HasPrefix(update.Name, "refs/heads/") && !update.Old.IsZero() && !update.New.IsZero() {
-			if err := check.checkBranchChange(ctx, update.Name, update.Old, update.New); err != nil {
-				return err
-			}
+		if err := check.checkUpdate(ctx, update); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkUpdate treats a new branch or tag as an update from its merge base with the default branch.
+func (c pathCheck) checkUpdate(ctx context.Context, update repostate.RefUpdate) (err error) {
+	oldID, newID := update.Old, cmp.Or(update.Peeled, update.New)
+	isTag := strings.HasPrefix(update.Name, "refs/tags/")
+	if newID.IsZero() || !isTag && !strings.HasPrefix(update.Name, "refs/heads/") {
+		return nil
+	}
+	if isTag {
+		if isCommit, err := c.isCommit(ctx, newID); !isCommit {
+			return err
+		}
+	}
+	if isTag || oldID.IsZero() {
+		if oldID, err = c.findMergeBase(ctx, c.state.GetHeadID(), newID); err != nil {
+			return err
+		}
+	}
+	return c.checkRefChange(ctx, update.Name, oldID, newID)
+}
+
+// isCommit reports whether the object id, which is received or stored, is a commit.
+func (c pathCheck) isCommit(ctx context.Context, id object.ID) (bool, error) {
+	if _, isReceived := c.history.parents[id]; isReceived {
+		return true, nil
+	}
+	infos, err := c.history.getObjects().Lookup(ctx, []object.ID{id})
+	return err == nil && infos[0].Type == object.TypeCommit, err
 }
 
 // excuseStoredCommit returns checkErr, unless that rejects a commit which the client has only sent again.
@@ -78,12 +108,12 @@ func CheckMergedPaths(
 	check := pathCheck{
 		deniedPathDiffer: newDeniedPathDiffer(state.Format, limits, objects.ReadObject),
 		history:          newAncestryProver(nil, func() *odb.Snapshot { return objects }, &reservation, 0),
-		head:             repostate.Ref{Name: state.Head, ID: state.GetHeadID()},
+		repo:             repo, state: state,
 	}
 	for index := 0; index < len(sources) && err == nil; index++ {
 		var base object.ID
 		if base, err = check.findMergeBase(ctx, target.ID, sources[index].Commit); err == nil {
-			err = check.checkBranchChange(ctx, target.Name, base, sources[index].Commit)
+			err = check.checkRefChange(ctx, target.Name, base, sources[index].Commit)
 		}
 	}
 	if rejection, found := errors.AsType[*rejectionError](err); found {
@@ -123,15 +153,42 @@ func (c pathCheck) removeMergedChanges(ctx context.Context, paths pathSet, merge
 	return err
 }
 
-// checkBranchChange checks that the branch refName may receive the difference between the commits oldID and newID.
-func (c pathCheck) checkBranchChange(ctx context.Context, refName string, oldID, newID object.ID) error {
+// checkRefChange checks that the ref refName may receive the difference between the commits oldID and newID.
+func (c pathCheck) checkRefChange(ctx context.Context, refName string, oldID, newID object.ID) error {
 	paths, err := c.listChanges(ctx, oldID, newID)
-	if err == nil && len(paths) > 0 && refName != c.head.Name && !c.head.ID.IsZero() {
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	trustedTips, err := c.listTrustedTips(ctx, refName)
+	for index := 0; index < len(trustedTips) && len(paths) > 0 && err == nil; index++ {
 		var unmerged pathSet
-		unmerged, err = c.listUnmergedChanges(ctx, c.head.ID, newID)
+		unmerged, err = c.listUnmergedChanges(ctx, trustedTips[index], newID)
 		maps.DeleteFunc(paths, func(path string, _ bool) bool { return !unmerged[path] })
 	}
 	return cmp.Or(err, c.rejectPaths(refName, newID, paths))
+}
+
+// listTrustedTips returns no commit for the default branch, the default branch's for a protected ref, and
+// for any other ref also those of the protected branches.
+func (c pathCheck) listTrustedTips(ctx context.Context, refName string) (tips []object.ID, _ error) {
+	if refName == c.state.Head || c.state.GetHeadID().IsZero() {
+		return nil, nil
+	}
+	if tips = []object.ID{c.state.GetHeadID()}; c.state.IsProtected(refName) {
+		return tips, nil
+	}
+	err := c.repo.Log.ReadRefs(ctx, c.state, func(refs repostate.RefView) {
+		tips = tips[:1]
+		for _, pattern := range refs.Protected {
+			prefix, _, _ := strings.Cut(pattern, "*")
+			for _, ref := range refs.ListFirst(repostate.NewPrefixRange(prefix), maxTrustedBranchCount) {
+				if len(tips) <= maxTrustedBranchCount && strings.HasPrefix(ref.Name, "refs/heads/") && refs.IsProtected(ref.Name) {
+					tips = append(tips, ref.ID)
+				}
+			}
+		}
+	})
+	return tips, err
 }
 
 // listUnmergedChanges returns the denied paths of "git diff OURS...THEIRS".
@@ -146,6 +203,9 @@ func (c pathCheck) listUnmergedChanges(ctx context.Context, ours, theirs object.
 // findMergeBase returns a newest stored commit that two commits reach, or zero. Received commits
 // add no change of a denied path, so it need not consider them.
 func (c pathCheck) findMergeBase(ctx context.Context, ours, theirs object.ID) (object.ID, error) {
+	if ours.IsZero() {
+		return ours, nil
+	}
 	remainingVisits := math.MaxInt
 	_, ourBoundary := c.history.walkPushedCommits(object.ID{}, ours, &remainingVisits)
 	_, theirBoundary := c.history.walkPushedCommits(object.ID{}, theirs, &remainingVisits)
@@ -154,7 +214,9 @@ func (c pathCheck) findMergeBase(ctx context.Context, ours, theirs object.ID) (o
 	}
 	reserve := func(byteCount int64) error { return c.history.reserveMemory(ctx, byteCount) }
 	return revwalk.RunWithinBudget(ctx, reserve, func(ctx context.Context) (object.ID, error) {
-		return findNewestBase(ctx, revwalk.NewWalker(c.history.getObjects()), ourBoundary, theirBoundary)
+		walker := revwalk.NewWalker(c.history.getObjects())
+		base, err := findNewestBase(ctx, walker, ourBoundary, theirBoundary)
+		return base, cmp.Or(err, c.chargeWork(int64(walker.CountCommits())*commitVisitCost))
 	})
 }
 

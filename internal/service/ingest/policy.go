@@ -3,11 +3,9 @@ package ingest
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
+	"math"
 
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/writelimit"
@@ -58,49 +56,27 @@ func (t *transaction) checkRefsAndPaths(ctx context.Context) error {
 	return t.checkDeniedPaths(ctx)
 }
 
-// checkRefCount applies MaxRefCount to a push that creates more refs than it deletes. The log does
-// not repeat this check, so it does not count the pushes after a Recent state.
-func (t *transaction) checkRefCount(ctx context.Context) error {
-	policy := t.request.Policy
-	if policy.MaxRefCount == 0 {
+// getRefQuota returns nil unless the push creates more refs than it deletes, so that other pushes store no quota.
+func (t *transaction) getRefQuota() *repostate.RefQuota {
+	if repostate.CountAddedRefs(t.request.Updates) <= 0 {
 		return nil
 	}
-	var addedCount, storedCount int64
-	for _, update := range t.request.Updates {
-		if update.Old.IsZero() {
-			addedCount++
-		}
-		if update.New.IsZero() {
-			addedCount--
-		}
-	}
-	if addedCount <= 0 {
+	return t.request.Policy.GetRefQuota()
+}
+
+// checkRefCount counts every ref of a recent state. The log repeats the check with a bounded scan.
+func (t *transaction) checkRefCount(ctx context.Context) error {
+	quota := t.getRefQuota()
+	if quota == nil {
 		return nil
 	}
 	if err := t.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
 		return err
 	}
-	if err := t.repo.Log.ReadRefs(ctx, t.basis.cursor.State, func(refs repostate.RefView) { storedCount = countWritableRefs(refs, policy) }); err != nil {
+	var verdict repostate.Verdict
+	err := t.repo.Log.ReadRefs(ctx, t.basis.cursor.State, func(refs repostate.RefView) { verdict = quota.CheckUpdates(refs, t.request.Updates, math.MaxInt) })
+	if err != nil || verdict.IsAccepted() {
 		return err
 	}
-	return newLimitRejection("", policy.CheckRefCount(storedCount+addedCount))
-}
-
-// countWritableRefs may stop counting at policy.MaxRefCount.
-func countWritableRefs(refs repostate.RefView, policy writelimit.Policy) (count int64) {
-	if len(policy.RefPatterns) == 0 {
-		return int64(refs.Refs.Len())
-	}
-	for index, pattern := range policy.RefPatterns {
-		prefix, _, _ := strings.Cut(pattern, "*")
-		for ref := range refs.WithPrefix(prefix) {
-			if slices.IndexFunc(policy.RefPatterns, func(other string) bool { return refname.Match(other, ref.Name) }) != index {
-				continue
-			}
-			if count++; count >= policy.MaxRefCount {
-				return count
-			}
-		}
-	}
-	return count
+	return &rejectionError{verdict}
 }

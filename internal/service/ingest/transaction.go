@@ -177,7 +177,10 @@ func (t *transaction) buildOperation() repostate.Operation {
 		Merges:       t.request.Merges,
 		RequestID:    t.request.RequestID,
 		ValidatedAt:  t.basis.state.Slot,
-		Push:         &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options, Configure: t.request.Configure},
+		Push: &repostate.Push{
+			Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options, Configure: t.request.Configure,
+			DependsOnSettings: t.request.DependsOnSettings, RefQuota: t.getRefQuota(),
+		},
 	}
 }
 

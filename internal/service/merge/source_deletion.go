@@ -37,7 +37,7 @@ func (t *target) deleteSources(ctx context.Context, request *repostate.MergeRequ
 		if err != nil || len(updates) == 0 {
 			return err
 		}
-		if _, err := t.commitPush(ctx, ingest.Request{Updates: updates}); getRefusal(err).Code != repostate.Stale {
+		if _, err := t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true}); getRefusal(err).Code != repostate.Stale {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // ErrExceeded reports a write that a limit forbids.
@@ -101,12 +103,12 @@ func (l Limits) selectLFSLimit() (name string, limit int64) {
 	}
 }
 
-// CheckRefCount checks a write that raises the count of the credential's refs to at least refCount.
-func (l Limits) CheckRefCount(refCount int64) error {
-	if l.MaxRefCount == 0 || refCount <= l.MaxRefCount {
+// GetRefQuota returns MaxRefCount as a condition that the log checks, or nil.
+func (p Policy) GetRefQuota() *repostate.RefQuota {
+	if p.MaxRefCount == 0 {
 		return nil
 	}
-	return newError("max-refs", "the repository would have more than %d refs that the credential may update; delete some first", l.MaxRefCount)
+	return &repostate.RefQuota{MaxCount: p.MaxRefCount, Patterns: p.RefPatterns}
 }
 
 // CheckCreation checks a write that creates the repository name.

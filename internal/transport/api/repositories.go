@@ -146,7 +146,8 @@ func (c *call) checkForkRefCount() error {
 	if err != nil {
 		return err
 	}
-	return c.grant.Limits.CheckRefCount(int64(state.Refs.Len()))
+	quota := repostate.RefQuota{MaxCount: c.grant.Limits.MaxRefCount}
+	return repoadmin.CheckVerdict(c.repo.Name, quota.CheckCount(int64(state.Refs.Len())))
 }
 
 func renameRepository(c *call) error {

@@ -1,0 +1,66 @@
+package repostate
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/refname"
+)
+
+// maxQuotaScanCount bounds the refs that a slot's writer reads for one RefQuota, because every push of the slot waits for that.
+const maxQuotaScanCount = 1000
+
+// RefQuota limits the refs that one credential may update. A nil RefQuota allows any count. See journal/token-limits.md.
+type RefQuota struct {
+	MaxCount int64 `cbor:"1,keyasint"`
+	// Patterns selects the counted refs. Empty selects all.
+	Patterns []string `cbor:"2,keyasint,omitempty"`
+}
+
+// CountAddedRefs returns the number of refs that updates create, minus those that they delete.
+func CountAddedRefs(updates []RefUpdate) (count int64) {
+	for index := range updates {
+		if updates[index].Old.IsZero() {
+			count++
+		}
+		if updates[index].New.IsZero() {
+			count--
+		}
+	}
+	return count
+}
+
+// CheckCount decides a write that raises the counted refs to refCount.
+func (q *RefQuota) CheckCount(refCount int64) Verdict {
+	if q == nil || refCount <= q.MaxCount {
+		return Verdict{}
+	}
+	return reject(Restricted, "rejected by the credential's limit max-refs: "+
+		"the repository would have more than %d refs that the credential may update; delete some first", q.MaxCount)
+}
+
+// CheckUpdates decides updates of counted refs. It reads at most maxScanCount refs, and does not count the others.
+func (q *RefQuota) CheckUpdates(refs RefView, updates []RefUpdate, maxScanCount int) Verdict {
+	if q == nil {
+		return Verdict{}
+	}
+	count := CountAddedRefs(updates)
+	if count <= 0 {
+		return Verdict{}
+	}
+	if len(q.Patterns) == 0 {
+		count += int64(refs.Refs.Len())
+	}
+	for index, pattern := range q.Patterns {
+		prefix, _, _ := strings.Cut(pattern, "*")
+		for ref := range refs.WithPrefix(prefix) {
+			if maxScanCount--; maxScanCount < 0 || count > q.MaxCount {
+				return q.CheckCount(count)
+			}
+			if slices.IndexFunc(q.Patterns, func(other string) bool { return refname.Match(other, ref.Name) }) == index {
+				count++
+			}
+		}
+	}
+	return q.CheckCount(count)
+}
