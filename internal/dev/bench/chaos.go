@@ -28,6 +28,10 @@ type Chaos struct {
 	Window         time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
 	History        string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
 	ExpectNoFaults bool          `help:"Nothing injects faults into the running cluster, so any failed request is a violation."`
+
+	// webhooks and instanceEnvironment are nil unless the cluster is the harness's own.
+	webhooks            *chaos.WebhookReceiver
+	instanceEnvironment []string
 }
 
 // Help is the command's detailed help.
@@ -56,12 +60,20 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	if err := h.openServers(ctx, chaosInstanceCount); err != nil {
 		return err
 	}
-	var secondActorToken string
+	var secondActorToken, agentToken string
 	if h.cluster.Processes != nil {
 		if secondActorToken, err = h.cluster.Processes.SignAdminToken("chaos"); err != nil {
 			return err
 		}
-		if err := h.cluster.Processes.RestartInstances(ctx, chaosEnvironment...); err != nil {
+		if agentToken, err = chaos.CreateAgentToken(ctx, h.cluster.Processes); err != nil {
+			return err
+		}
+		if c.webhooks, err = chaos.StartWebhookReceiver(); err != nil {
+			return err
+		}
+		defer c.webhooks.Close()
+		c.instanceEnvironment = slices.Concat(chaosEnvironment, c.webhooks.GetEnvironment())
+		if err := h.cluster.Processes.RestartInstances(ctx, c.instanceEnvironment...); err != nil {
 			return err
 		}
 	}
@@ -70,7 +82,7 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	run := &report.Run{Label: "chaos", Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs)}
 	operations := c.recordTraffic(ctx, h, run, chaos.NewTraffic(chaos.TrafficOptions{
 		URLs: endpoints.RequestURLs, Token: endpoints.Token, SecondActorToken: secondActorToken, Namespace: "chaos-" + h.runID,
-		ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes,
+		AgentToken: agentToken, ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes,
 	}))
 	var writeErr error
 	if c.History != "" {
@@ -100,6 +112,9 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 		func() { traffic.SendTraffic(trafficContext, stop) })
 	<-stop
 	run.Seconds = time.Since(start).Seconds()
+	if c.webhooks != nil {
+		c.auditWebhooks(ctx, h, run, traffic)
+	}
 	progressContext, cancelProgress := context.WithTimeout(ctx, h.options.Timeout)
 	defer cancelProgress()
 	run.AddFailure(traffic.ConfirmProgress(progressContext))
@@ -119,6 +134,19 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 	return traffic.GetOperations()
 }
 
+// auditWebhooks precedes every further write, which could make a sweep visit a repository that it would have missed.
+func (c *Chaos) auditWebhooks(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) {
+	ctx, cancel := context.WithTimeout(ctx, h.options.Timeout)
+	defer cancel()
+	c.webhooks.StopFaults()
+	start := time.Now()
+	run.AddFailure(traffic.AuditWebhooks(ctx, c.webhooks))
+	messageCount, duplicateCount := c.webhooks.CountMessages()
+	run.AddMetric("webhook messages", float64(messageCount), "")
+	run.AddMetric("webhook duplicates", float64(duplicateCount), "")
+	run.AddMetric("last webhook after the traffic", time.Since(start).Seconds(), "s")
+}
+
 // injectFaults returns after c.Duration, or after an error. It only waits if the cluster is not the harness's own.
 func (c *Chaos) injectFaults(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) error {
 	cluster := h.cluster.Processes
@@ -126,7 +154,7 @@ func (c *Chaos) injectFaults(ctx context.Context, h *Harness, run *report.Run, t
 		ctxtime.Sleep(ctx, c.Duration)
 		return nil
 	}
-	injector := chaos.Injector{Cluster: cluster, Traffic: traffic, InstanceEnvironment: chaosEnvironment, Seed: h.options.Seed, Duration: c.Duration}
+	injector := chaos.Injector{Cluster: cluster, Traffic: traffic, InstanceEnvironment: c.instanceEnvironment, Seed: h.options.Seed, Duration: c.Duration}
 	counts, injectErr := injector.Run(ctx)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		run.AddMetric(name, float64(counts[name]), "")

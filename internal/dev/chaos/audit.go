@@ -21,6 +21,17 @@ var nameOperationKinds = []string{"create", "fence", "unpin", "release_source", 
 // AuditLogs reads the logs of the lifecycle clients' names, and requires that no operation was applied to a later
 // repository than it observed. No client sees such a repack, and the damage appears only with a later pruning.
 func (t *Traffic) AuditLogs(ctx context.Context) error {
+	names := map[string]bool{}
+	for _, operation := range t.GetOperations() {
+		if operation.Kind == historycheck.KindCompareState {
+			names[operation.Repository] = true
+		}
+	}
+	return t.visitLogs(ctx, names, func(name reponame.Name, log *repolog.Log, head uint64) error { return auditLog(ctx, name, log, head) })
+}
+
+// visitLogs calls visit concurrently for the log of each of names.
+func (t *Traffic) visitLogs(ctx context.Context, names map[string]bool, visit func(name reponame.Name, log *repolog.Log, head uint64) error) error {
 	environment := t.options.Cluster.Describe().Env
 	store, err := s3store.Open(ctx, s3store.Options{
 		URL: environment["PACKLOG_STORE"], Endpoint: environment["PACKLOG_S3_ENDPOINT"], Region: devcluster.Region,
@@ -33,24 +44,22 @@ func (t *Traffic) AuditLogs(ctx context.Context) error {
 	defer logs.Close()
 	var audits errgroup.Group
 	audits.SetLimit(maxParallelVerifications)
-	isAudited := make(map[string]bool)
-	for _, operation := range t.GetOperations() {
-		if name := operation.Repository; operation.Kind == historycheck.KindCompareState && !isAudited[name] {
-			isAudited[name] = true
-			audits.Go(func() error { return auditLog(ctx, logs, reponame.Name(name)) })
-		}
+	for name := range names {
+		audits.Go(func() error {
+			log := logs.Open(reponame.Name(name))
+			state, err := log.ReadState(ctx, repolog.Fresh)
+			if err != nil {
+				return err
+			}
+			return visit(reponame.Name(name), log, state.Slot)
+		})
 	}
 	return audits.Wait()
 }
 
-func auditLog(ctx context.Context, logs *repolog.Client, name reponame.Name) error {
-	log := logs.Open(name)
-	state, err := log.ReadState(ctx, repolog.Fresh)
-	if err != nil {
-		return err
-	}
+func auditLog(ctx context.Context, name reponame.Name, log *repolog.Log, head uint64) error {
 	deletedSlot, cause := uint64(0), ""
-	for record, err := range log.History.ReadRecords(ctx, 1, state.Slot) {
+	for record, err := range log.History.ReadRecords(ctx, 1, head) {
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ var (
 	errAbandoned = errors.New("the client abandoned the attempt")
 
 	connectionFailurePattern = regexp.MustCompile(`EOF|connection refused|connection reset|broken pipe|closed (idle|network) connection`)
-	storeFailurePattern      = regexp.MustCompile(`unavailable|deadline exceeded|i/o timeout|outcome_unknown|outcome of this push is unknown`)
+	storeFailurePattern      = regexp.MustCompile(`unavailable|deadline exceeded|i/o timeout|outcome_unknown|outcome of this push is unknown|` + lateWriteMessage)
 )
 
 // faultPeriod is on the clock of the record.

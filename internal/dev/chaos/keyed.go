@@ -63,21 +63,21 @@ func (c *client) runKeyedWrites(ctx context.Context, stop <-chan struct{}) {
 
 // runKeyedRound reports whether every answer was valid, as do the other methods in this file.
 func (c *client) runKeyedRound(ctx context.Context, model *keyedModel) bool {
-	var branches []string
+	branches, isValid := c.createSources(ctx, model)
 	var deletions []document
-	for index := range 1 + c.random.IntN(maxMergeCount) {
-		branch := fmt.Sprint("source-", index)
-		branches, deletions = append(branches, branch), append(deletions, document{"path": branch, "delete": true})
-		if !c.commitWithKey(ctx, model, "refs/heads/"+branch, []document{{"path": branch, "content": rand.Text()}}) {
-			return false
-		}
+	for _, branch := range branches {
+		deletions = append(deletions, document{"path": branch, "delete": true})
 	}
-	return c.pushWithKey(ctx, model, "refs/heads/pushed") && c.mergeConcurrently(ctx, model, branches) &&
+	return isValid && c.pushWithKey(ctx, model, "refs/heads/pushed") && c.mergeConcurrently(ctx, model, branches) &&
 		c.commitWithKey(ctx, model, lifecycleRef, deletions) && c.deleteBranches(ctx, model)
 }
 
+func newKeyedWrite(kind historycheck.Kind, send func(context.Context, *gitclient.Client) (string, error)) *keyedWrite {
+	return &keyedWrite{kind: kind, send: send, key: rand.Text(), createdAt: time.Now()}
+}
+
 func (m *keyedModel) addWrite(kind historycheck.Kind, send func(context.Context, *gitclient.Client) (string, error)) *keyedWrite {
-	write := &keyedWrite{kind: kind, send: send, key: rand.Text(), createdAt: time.Now()}
+	write := newKeyedWrite(kind, send)
 	m.writes = append(m.writes, write)
 	return write
 }
@@ -99,12 +99,16 @@ func (c *client) applyKeyedWrite(ctx context.Context, model *keyedModel, write *
 	})
 }
 
+func sendCommit(ctx context.Context, git *gitclient.Client, name, ref, oldID string, changes []document) (id string, err error) {
+	var answer struct{ Commit struct{ ID string } }
+	err = git.CallAPI(ctx, http.MethodPost, name+"/commits", document{"ref": ref, "old": oldID, "message": "Change files", "changes": changes}, &answer)
+	return answer.Commit.ID, err
+}
+
 func (c *client) commitWithKey(ctx context.Context, model *keyedModel, ref string, changes []document) bool {
-	body := document{"ref": ref, "old": model.refs[ref], "message": "Change files", "changes": changes}
+	oldID := model.refs[ref]
 	write := model.addWrite(historycheck.KindKeyedWrite, func(ctx context.Context, git *gitclient.Client) (string, error) {
-		var answer struct{ Commit struct{ ID string } }
-		err := git.CallAPI(ctx, http.MethodPost, model.name+"/commits", body, &answer)
-		return answer.Commit.ID, err
+		return sendCommit(ctx, git, model.name, ref, oldID, changes)
 	})
 	isValid := c.applyKeyedWrite(ctx, model, write)
 	model.refs[ref] = write.id
@@ -139,14 +143,20 @@ func (c *client) deleteBranches(ctx context.Context, model *keyedModel) bool {
 // mergeConcurrently merges each of branches, which adds a file of its name, in a call of its own.
 func (c *client) mergeConcurrently(ctx context.Context, model *keyedModel, branches []string) bool {
 	var calls sync.WaitGroup
-	ids := make([]string, len(branches))
+	ids, methods := make([]string, len(branches)), []string{"merge", "squash", "rebase"}
+	if len(branches) == 1 {
+		methods = []string{"fast_forward"}
+	}
 	for index, branch := range branches {
-		body := document{"ref": lifecycleRef, "sources": []string{branch}, "method": []string{"merge", "squash"}[c.random.IntN(2)]}
+		body := document{"ref": lifecycleRef, "sources": []string{branch}, "method": methods[c.random.IntN(len(methods))]}
 		if c.isDrawn(50) {
 			body["sources"] = []string{model.refs["refs/heads/"+branch]}
+		} else if c.isDrawn(60) {
+			body["delete_sources"] = true
+			delete(model.refs, "refs/heads/"+branch)
 		}
 		write := model.addWrite(historycheck.KindMerge, func(ctx context.Context, git *gitclient.Client) (string, error) {
-			return sendMerge(ctx, git, model.name, body)
+			return sendMerge(ctx, c.withAgentToken(git), model.name, body)
 		})
 		caller := c.newClient(c.random.Int())
 		calls.Go(func() {

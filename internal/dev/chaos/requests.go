@@ -21,6 +21,9 @@ import (
 // unchangedMessage is in the error of a push that failed before it was submitted.
 const unchangedMessage = "nothing was changed"
 
+// lateWriteMessage is in the error of a write that was delayed, and may repeat or reverse a change.
+const lateWriteMessage = "could undo a change"
+
 var errUnknownCommit = errors.New("the listing has a ref or commit that no client pushed")
 
 // listRefs lists a group, or all refs for the zero group.
@@ -162,7 +165,8 @@ func (c *client) classifyPurgedFetch(ctx context.Context, repository Repository,
 	return outcome
 }
 
-// setOutcome accepts only a broken connection and unavailability as reasons for a request to fail.
+// setOutcome accepts only a broken connection, unavailability and the refusal of a late write as reasons for a request
+// to fail. ListUnexplainedFailures requires a fault for each.
 func setOutcome(operation *historycheck.Operation, err error) {
 	if operation.Outcome = historycheck.OutcomeOK; err == nil {
 		return
@@ -173,7 +177,7 @@ func setOutcome(operation *historycheck.Operation, err error) {
 	if errors.Is(err, errUnknownCommit) || errors.Is(err, errModelMismatch) ||
 		errors.Is(err, errIncompletePack) || errors.Is(err, gitclient.ErrCorruptPack) ||
 		isStatus && status.StatusCode < http.StatusBadGateway ||
-		isRemote && !strings.Contains(remote.Message, "unavailable") {
+		isRemote && !strings.Contains(remote.Message, "unavailable") && !strings.Contains(remote.Message, lateWriteMessage) {
 		operation.Outcome = historycheck.OutcomeInvalid
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/historycheck"
 	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
 )
 
 func TestPossibleResendIsRecordedWithItsActor(t *testing.T) {
@@ -31,4 +32,17 @@ func TestPossibleResendIsRecordedWithItsActor(t *testing.T) {
 		assert.Equal(t, historycheck.OutcomeRejected, recorded.Outcome)
 		assert.True(t, recorded.IsPossibleResend)
 	}
+}
+
+func TestRefusalOfALateWriteNeedsAFault(t *testing.T) {
+	traffic, operation := NewTraffic(TrafficOptions{}), &historycheck.Operation{Instance: "paused"}
+	setOutcome(operation, &protocol.RemoteError{Message: "internal error; nothing was changed"})
+	assert.Equal(t, historycheck.OutcomeInvalid, operation.Outcome)
+
+	setOutcome(operation, &protocol.RemoteError{Message: "the server was delayed, and the push could undo a change of its refs; nothing was changed"})
+	assert.Equal(t, historycheck.OutcomeUnknown, operation.Outcome)
+	traffic.operations, traffic.faultPeriods = []*historycheck.Operation{operation}, []*faultPeriod{{url: "other"}}
+	assert.Len(t, traffic.ListUnexplainedFailures(), 1)
+	traffic.faultPeriods[0].url = "paused"
+	assert.Empty(t, traffic.ListUnexplainedFailures())
 }

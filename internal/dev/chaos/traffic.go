@@ -41,6 +41,8 @@ type TrafficOptions struct {
 	Token string
 	// SecondActorToken is empty, or an admin token with another subject than Token.
 	SecondActorToken string
+	// AgentToken is empty, or a result of CreateAgentToken.
+	AgentToken string
 	// Namespace must hold no repository yet.
 	Namespace   string
 	ClientCount int
