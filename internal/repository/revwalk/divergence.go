@@ -44,20 +44,54 @@ func sortParentsFirst(commits []*Commit, tip *Commit) (sorted []*Commit) {
 	return sorted
 }
 
-// ListRangeHistory returns the commits of "git log EXCLUDED..TIP", in the order of ListHistory.
-func (w *Walker) ListRangeHistory(ctx context.Context, tip, excluded object.ID) ([]object.ID, error) {
+// ListRangeHistory returns the commits of "git log EXCLUDED..TIP -- PATH", in the order of ListHistory. filter may be zero.
+func (w *Walker) ListRangeHistory(ctx context.Context, tip, excluded object.ID, filter PathFilter) (ids []object.ID, _ error) {
 	commits, err := w.listRange(ctx, commitRange{included: []object.ID{tip}, excluded: []object.ID{excluded}, isExact: true})
 	if len(commits) == 0 {
 		return nil, err
 	}
-	simplifier := &historySimplifier{members: make(map[*Commit]bool, len(commits))}
+	simplifier := w.newHistorySimplifier(filter)
+	simplifier.members, simplifier.excluded = make(map[*Commit]bool, len(commits)), excluded
 	for _, commit := range commits {
 		simplifier.members[commit] = true
 	}
 	order, err := w.computeHistoryOrder(ctx, tip, simplifier, len(commits))
-	ids := make([]object.ID, len(order.entries))
-	for index, entry := range order.entries {
-		ids[index] = entry.id
+	for _, entry := range order.entries {
+		if !entry.isHidden {
+			ids = append(ids, entry.id)
+		}
 	}
 	return ids, err
+}
+
+func (s *historySimplifier) isOutsideRange(commit *Commit) bool {
+	return s.members != nil && !s.members[commit]
+}
+
+// compareBoundaryMerge corrects equalParents for a merge with a parent outside the range. Git ignores
+// such a parent, except the excluded commit itself. If that leaves none, the path must be equal in all.
+func (s *historySimplifier) compareBoundaryMerge(ctx context.Context, w *Walker, merge *Commit) error {
+	var rootTrees [][]object.ID
+	for _, parent := range merge.parents {
+		if err := w.graph.readNode(ctx, parent); err != nil {
+			return err
+		}
+		rootTrees = append(rootTrees, []object.ID{merge.Tree, parent.Tree})
+	}
+	results, err := s.FindEqualParents(ctx, rootTrees)
+	if err != nil {
+		return err
+	}
+	s.equalParents[merge] = slices.Min(results)
+	for index, parent := range merge.parents {
+		if s.isOutsideRange(parent) && parent.ID != s.excluded {
+			continue
+		}
+		if results[index] == 0 {
+			s.equalParents[merge] = index
+			break
+		}
+		s.equalParents[merge] = -1
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 // Comparison selects the changes between two trees. The zero ID stands for the empty tree.
 type Comparison struct {
 	OldTree, NewTree object.ID
-	// Path, if not empty, is the only file or directory that is compared.
+	// Path, if not empty, is the only file or directory that is compared, or a pathPattern.
 	Path           string
 	DetectsRenames bool
 }
@@ -29,8 +29,9 @@ type Change struct {
 
 // ListChanges returns up to count changes whose paths are greater than after, sorted.
 func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) ([]Change, error) {
-	oldEntry, oldErr := r.findPath(ctx, comparison.OldTree, comparison.Path)
-	newEntry, newErr := r.findPath(ctx, comparison.NewTree, comparison.Path)
+	pattern := newPathPattern(comparison.Path)
+	oldEntry, oldErr := r.findPath(ctx, comparison.OldTree, pattern.root)
+	newEntry, newErr := r.findPath(ctx, comparison.NewTree, pattern.root)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, err
 	}
@@ -39,7 +40,7 @@ func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after s
 	prefix := strings.TrimPrefix(newEntry.Path+"/", "/")
 	var changes []revwalk.Change
 	var err error
-	if comparison.DetectsRenames {
+	if comparison.DetectsRenames || pattern.hasWildcard() {
 		changes, err = r.listAllChanges(ctx, oldTree, newTree)
 	} else {
 		changes, err = revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after[min(len(prefix), len(after)):], count)
@@ -55,6 +56,7 @@ func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after s
 			Path: newEntry.Path, OldMode: oldFile.Mode, OldID: oldFile.ID, NewMode: newFile.Mode, NewID: newFile.ID,
 		})
 	}
+	changes = slices.DeleteFunc(changes, func(change revwalk.Change) bool { return !pattern.matchPath(change.Path) })
 	listed := wrapChanges(changes)
 	if comparison.DetectsRenames && slices.ContainsFunc(changes, func(change revwalk.Change) bool { return change.OldMode == 0 }) {
 		listed, err = r.pairRenamesOnce(ctx, comparison, changes)

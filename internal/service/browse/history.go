@@ -16,7 +16,7 @@ type HistoryQuery struct {
 	Start revwalk.HistoryPosition
 	// Path, if not empty, selects the commits that "git log -- PATH" lists.
 	Path string
-	// Excluded, unless zero, is a commit whose history is omitted. Path must then be empty.
+	// Excluded, unless zero, is a commit whose history is omitted.
 	Excluded object.ID
 	Limit    int
 }
@@ -26,7 +26,7 @@ type HistoryQuery struct {
 func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []object.ID, next revwalk.HistoryPosition, err error) {
 	ctx = r.withCommitBudget(ctx)
 	if !query.Excluded.IsZero() {
-		ids, err = revwalk.NewWalker(r.objects).ListRangeHistory(ctx, query.Start.Tip, query.Excluded)
+		ids, err = revwalk.NewWalker(r.objects).ListRangeHistory(ctx, query.Start.Tip, query.Excluded, r.newPathFilter(SplitPath(query.Path)))
 		if ids = ids[min(query.Start.Offset, len(ids)):]; len(ids) > query.Limit {
 			ids, next = ids[:query.Limit], revwalk.HistoryPosition{Tip: query.Start.Tip, Offset: query.Start.Offset + query.Limit}
 		}

@@ -31,7 +31,7 @@ type SearchPosition struct {
 	LineCount int
 }
 
-// SearchQuery selects one page of the lines that "git grep -I" finds in Tree at or below Path.
+// SearchQuery selects one page of the lines that "git grep -I" finds in Tree. Path is that of a Comparison.
 type SearchQuery struct {
 	Tree    object.ID
 	Path    string
@@ -59,6 +59,7 @@ type SearchPage struct {
 type search struct {
 	*Reader
 	query          SearchQuery
+	pattern        pathPattern
 	page           SearchPage
 	remainingBytes int
 	deadline       time.Time
@@ -67,8 +68,9 @@ type search struct {
 // SearchFiles returns one page of matches, sorted by path and line.
 func (r *Reader) SearchFiles(ctx context.Context, query SearchQuery) (SearchPage, error) {
 	s := search{Reader: r, query: query, page: SearchPage{Next: query.Start}, remainingBytes: maxSearchedBytes, deadline: time.Now().Add(maxSearchTime)}
+	s.pattern = newPathPattern(query.Path)
 	for after := query.Start.AfterPath; ; {
-		changes, err := r.ListChanges(ctx, Comparison{NewTree: query.Tree, Path: query.Path}, after, searchListSize)
+		changes, err := r.ListChanges(ctx, Comparison{NewTree: query.Tree, Path: s.pattern.root}, after, searchListSize)
 		if err == nil {
 			err = s.searchList(ctx, changes)
 		}
@@ -78,14 +80,16 @@ func (r *Reader) SearchFiles(ctx context.Context, query SearchQuery) (SearchPage
 			s.page.Next = SearchPosition{}
 			return s.page, err
 		}
-		after = changes[len(changes)-1].Path
+		if after = changes[len(changes)-1].Path; s.finishFile(after) != nil { // The list may hold no searched file.
+			return s.page, nil
+		}
 	}
 }
 
 func (s *search) searchList(ctx context.Context, changes []Change) error {
 	var files []Entry
 	for _, change := range changes {
-		if change.NewMode.IsRegularFile() {
+		if change.NewMode.IsRegularFile() && s.pattern.matchPath(change.Path) {
 			files = append(files, Entry{Path: change.Path, Mode: change.NewMode, ID: change.NewID})
 		}
 	}

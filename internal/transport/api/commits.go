@@ -75,9 +75,6 @@ func listCommits(c *call) error {
 	}
 	query := browse.HistoryQuery{Start: revwalk.HistoryPosition{Tip: tip.ID, Offset: int(page.Offset)}, Path: c.query.Get("path"), Limit: page.limit}
 	if excluded := cmp.Or(page.From, c.query.Get("exclude")); excluded != "" {
-		if len(browse.SplitPath(query.Path)) > 0 {
-			return newBadRequest(`query parameters "path" and "exclude" cannot be combined`)
-		}
 		if query.Excluded, err = reader.ResolveCommitID(c.ctx, excluded); err != nil {
 			return err
 		}

@@ -268,7 +268,7 @@ paths:
       description: With a path, one page examines 1,000 commits, so only a missing next_cursor ends the list.
       parameters:
         - $ref: "#/components/parameters/revision"
-        - { name: exclude, in: query, description: "Omit the history of this revision. Not with path.", schema: { $ref: "#/components/schemas/Revision" } }
+        - { name: exclude, in: query, description: "Omit the history of this revision.", schema: { $ref: "#/components/schemas/Revision" } }
         - { name: path, in: query, description: "Only the commits that git log -- PATH lists.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"

@@ -73,7 +73,7 @@ func TestSearchEqualsGitGrep(t *testing.T) {
 	p := importHistory(t, formatEditedHistory(1))
 	for _, pattern := range []string{"return", "^.$", "^}$", "Err$|nil", `call[0-9]{2}\(é`, "[0-9]+7$", "(absent)?x", "absent", "ERR"} {
 		for parameters, flags := range map[string]string{"limit=7": "-E", "ignore_case": "-Ei", "fixed=true": "-F"} {
-			for _, path := range []string{".", "d", "a", "absent"} {
+			for _, path := range []string{".", "d", "a", "absent", "*a*", "d/*c", "*/e"} {
 				expected, _, _ := p.git.TryRun(t, "", "grep", "-In", flags, "-e", pattern, "main", "--", path)
 				actual := ""
 				for _, match := range listItems[map[string]any](p, fmt.Sprintf("/grep?%s&path=%s&pattern=%s", parameters, path, url.QueryEscape(pattern)), "matches") {
@@ -124,7 +124,7 @@ func TestChangesEqualGitDiffWithRenamesAndLineCounts(t *testing.T) {
 	for seed := range uint64(6) {
 		p := importHistory(t, formatEditedHistory(seed))
 		for _, from := range []string{"main~1", "main~6", "main~19", "side"} {
-			for _, path := range []string{".", "d", "a", "d/e"} {
+			for _, path := range []string{".", "d", "a", "d/e", "d/mo*"} {
 				for parameter, flag := range map[string]string{"true": "--find-renames", "false": "--no-renames"} {
 					actual := ""
 					for _, change := range listItems[map[string]any](p, fmt.Sprintf("/changes?limit=1&line_counts&from=%s&path=%s&renames=%s", from, path, parameter), "changes") {
@@ -137,6 +137,9 @@ func TestChangesEqualGitDiffWithRenamesAndLineCounts(t *testing.T) {
 				}
 			}
 			require.Equal(t, p.runGit("rev-list", from+"..main"), p.listCommits("limit=3&exclude="+from))
+			for _, path := range []string{"d", "a", "d/e", "last"} {
+				require.Equal(t, p.runGit("rev-list", from+"..main", "--", path), p.listCommits("limit=3&exclude="+from+"&path="+path))
+			}
 		}
 	}
 }
