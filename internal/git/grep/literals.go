@@ -14,6 +14,8 @@ type literalFilter struct {
 	ignoresCase bool
 
 	text, foldedText []byte
+	// isBypassed means that any line of text may match.
+	isBypassed bool
 	// nextIndexes holds the last result of the search for each of literals.
 	nextIndexes []int
 }
@@ -73,7 +75,13 @@ func foldASCII(buffer, text []byte) []byte {
 	return buffer
 }
 
+// hasNonASCIIFormOfLetter reports whether text has the Kelvin sign or the long s, which Unicode folds to k and s.
+func hasNonASCIIFormOfLetter(text []byte) bool {
+	return bytes.Contains(text, []byte("\u212a")) || bytes.Contains(text, []byte("\u017f"))
+}
+
 func (f *literalFilter) setText(text []byte) {
+	f.isBypassed = len(f.literals) == 0 || f.ignoresCase && hasNonASCIIFormOfLetter(text)
 	if f.text = text; f.ignoresCase {
 		f.foldedText = foldASCII(f.foldedText, text)
 		f.text = f.foldedText
@@ -85,7 +93,7 @@ func (f *literalFilter) setText(text []byte) {
 
 // findCandidate returns an index in the first line from start on that may match, or the length of the text.
 func (f *literalFilter) findCandidate(start int) int {
-	if len(f.literals) == 0 {
+	if f.isBypassed {
 		return start
 	}
 	for index, literal := range f.literals {

@@ -76,15 +76,22 @@ func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*
 	if err != nil {
 		return nil, err
 	}
-	sizes, err := r.GetBlobSizes(ctx, found)
+	entries, edited := map[string]Entry{}, make([]Entry, len(files))
+	for index, entry := range found {
+		entries[paths[index]] = entry
+	}
+	for index, file := range files {
+		if len(file.TextFragments) > 0 || file.IsDelete {
+			edited[index] = entries[file.OldName]
+		}
+	}
+	sizes, err := r.GetBlobSizes(ctx, edited)
 	if err != nil {
 		return nil, err
 	}
-	entries, totalSize := map[string]Entry{}, int64(0)
-	for index, entry := range found {
-		if entries[paths[index]] = entry; index%2 == 0 {
-			totalSize += sizes[index]
-		}
+	var totalSize int64
+	for _, size := range sizes {
+		totalSize += size
 	}
 	if totalSize > maxPatchedBytes {
 		return nil, fmt.Errorf("%w: patch: its files exceed the limit of %d bytes together", commitbuilder.ErrInvalidChange, maxPatchedBytes)
@@ -92,13 +99,17 @@ func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*
 	if err := r.reserveIfLarge(totalSize + linediff.EstimateMemory(slices.Max(sizes))); err != nil {
 		return nil, err
 	}
-	return entries, r.objects.Prefetch(ctx, listBlobIDs(found))
+	return entries, r.objects.Prefetch(ctx, listBlobIDs(edited))
 }
 
 func (r *Reader) patchFile(ctx context.Context, old Entry, file *patch.File) (commitbuilder.Change, error) {
 	change := commitbuilder.Change{Path: SplitPath(file.NewName), Mode: cmp.Or(object.Mode(file.NewMode), old.Mode, object.ModeFile).Canonicalize()}
 	if !file.IsNew && old.Mode == 0 || old.Mode == object.ModeTree || change.Mode == object.ModeTree {
 		return change, fmt.Errorf("%w: path %.200q is not a file", ErrPatchConflict, file.OldName)
+	}
+	if len(file.TextFragments) == 0 && !file.IsNew && !file.IsDelete { // A rename, copy or mode change needs no content.
+		change.ID = old.ID
+		return change, nil
 	}
 	before, isText, err := r.newPatchWriter(ctx, nil).ReadText(patch.Version{Mode: old.Mode, ID: old.ID})
 	if !isText {

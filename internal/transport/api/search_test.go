@@ -88,6 +88,12 @@ func TestSearchEqualsGitGrep(t *testing.T) {
 	}
 }
 
+func TestSearchFoldsCaseByUnicode(t *testing.T) {
+	t.Parallel()
+	p := importHistory(t, importedCommit+formatImportedFile("644", "a", "as\u212a")+formatImportedFile("644", "b", "a\u017fk"))
+	require.Len(t, listItems[any](p, "/grep?pattern=ask&ignore_case", "matches"), 2)
+}
+
 func TestSearchReportsWhatItOmits(t *testing.T) {
 	t.Parallel()
 	p := importHistory(t, importedCommit+formatImportedFile("644", "huge", strings.Repeat("x", 16<<20+1))+
@@ -146,7 +152,7 @@ func TestChangesEqualGitDiffWithRenamesAndLineCounts(t *testing.T) {
 
 func TestCommitOfAPatchHasTheTreeThatItWasMadeFrom(t *testing.T) {
 	t.Parallel()
-	p := importHistory(t, formatEditedHistory(1)+importedCommit+"D last\nD link\nM 160000 "+strings.Repeat("1", 40)+" module\n"+
+	p := importHistory(t, formatEditedHistory(1)+importedCommit+"R d.bin e.bin\nD last\nD link\nM 160000 "+strings.Repeat("1", 40)+" module\n"+
 		formatImportedFile("755", "link", "run")+formatImportedFile("644", "last/é", "a\r\n")+formatImportedFile("644", "empty", ""))
 	branchCount := 0
 	commitPatch := func(parent, patch string) (int, string) {
