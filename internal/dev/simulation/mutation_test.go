@@ -28,8 +28,8 @@ var mutations = []struct {
 		"Bucket.Put(ctx, keys.GetSlotKey(a.store.Name, record.Slot), objstore.NewBody(encoded))"}}},
 	{"invariant 1 slot is deleted", []patch{{"repository/logstore/retention.go",
 		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},
-	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/append.go",
-		"case err == nil:\n\t\ta.prober.PublishRecord", "case !errors.Is(err, objstore.ErrExists):\na.prober.PublishRecord"}}},
+	{"invariant 2 failed write counts as won", []patch{{"repository/logguard/writes.go",
+		"if err != nil {\n\t\treturn err\n\t}\n\tapply", "if errors.Is(err, objstore.ErrExists) {\nreturn err\n}\napply"}}},
 	{"invariant 2 own slot counts as lost", []patch{{"repository/logwriter/propose.go",
 		"w.proposedSlot.Store(record.Slot)\n", `w.proposedSlot.Store(record.Slot)
 		defer func() {

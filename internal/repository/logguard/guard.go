@@ -34,7 +34,7 @@ type Guard struct {
 
 // New returns the Guard of the log of name in bucket, whose failed requests interruptions counts.
 func New(runtime *logruntime.Runtime, interruptions *Interruptions, bucket objstore.Store, name reponame.Name) *Guard {
-	log := &guardedLog{runtime: runtime, interruptions: interruptions, initialInterruptionCount: interruptions.count.Load()}
+	log := &guardedLog{runtime: runtime, interruptions: interruptions, slotWrites: newWriteLock(), initialInterruptionCount: interruptions.count.Load()}
 	log.state.Store(&repostate.State{})
 	damage := &damageTracker{log: log}
 	evidence := &evidenceTracker{log: log, verifier: &slotVerifier{log: log, damage: damage}}
@@ -58,6 +58,8 @@ type guardedLog struct {
 	history       *logstore.History
 	// initialInterruptionCount interruptions precede the first request of the log.
 	initialInterruptionCount uint64
+
+	slotWrites writeLock
 
 	// state is the last applied state.
 	state      atomic.Pointer[repostate.State]

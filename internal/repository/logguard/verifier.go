@@ -66,6 +66,11 @@ func (v *slotVerifier) verifySlot(ctx context.Context, applied appliedSlot, isFr
 func (v *slotVerifier) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	isStored, err := v.hasStoredStamp(ctx, applied)
 	if errors.Is(err, objstore.ErrNotFound) {
+		unlock, lockErr := v.log.slotWrites.lockExclusive(ctx)
+		if lockErr != nil {
+			return lockErr
+		}
+		defer unlock()
 		isStored, err = v.refillGap(ctx, applied.slot)
 	}
 	if errors.Is(err, repostate.ErrDamaged) {

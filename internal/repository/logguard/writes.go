@@ -59,36 +59,47 @@ func (c *WriteChecks) LimitDetachedSlots(ctx context.Context) error {
 	return c.evidence.startAttachmentCheck(c.evidence.getWindow()[MaxDetachedSlotCount]).awaitAll(ctx)
 }
 
-// GuardCreate calls create, which creates slot, unless it finds that slot or a later one: it then returns objstore.ErrExists.
-// lastContactAt is when the store last answered a request on the log. The result is the epoch of the write.
-func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactAt time.Time, create func(context.Context) error) (Epoch, error) {
+// GuardCreate calls create, which creates slot, and after its success apply, with the epoch of the write. It returns objstore.ErrExists
+// instead if it finds that slot or a later one. lastContactAt is when the store last answered a request on the log.
+func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactAt time.Time, create func(context.Context) error, apply func(Epoch)) error {
 	predecessor := c.evidence.getWindow()[0]
 	c.evidence.suspectAfterGap(predecessor, lastContactAt)
-	sentAt, epoch := time.Now(), c.log.getEpoch()
-	err := c.writeOnConfirmedSlots(ctx, func(ctx context.Context) error {
-		if err := c.absence.checkAbsence(ctx, slot); err != nil {
-			return err
-		}
+	sentAt, epoch, unlock := time.Now(), c.log.getEpoch(), func() {}
+	defer func() { unlock() }()
+	err := checkEachAttempt(ctx, func(ctx context.Context) error {
 		sentAt = time.Now()
 		return create(ctx)
-	}, func(ctx context.Context) error {
-		if listing, err := c.log.listLog(ctx); err != nil || listing.Head > slot { // The write could only fill a gap.
-			return cmp.Or(err, objstore.ErrExists)
+	}, func(ctx context.Context, failure error) (err error) {
+		unlock() // The check may wait for the exclusive lock.
+		if err = c.checkSlotWrite(ctx, slot, failure); err == nil {
+			unlock, err = c.log.slotWrites.lockShared(ctx)
 		}
-		return c.absence.checkAbsence(ctx, slot)
+		return cmp.Or(err, c.log.getError())
 	})
 	c.evidence.suspectAfterGap(predecessor, sentAt)
-	return epoch, err
-}
-
-// HandleSlotWon follows the application of a created slot, which may be the last for a long time. It checks that the slot is not detached.
-func (c *WriteChecks) HandleSlotWon() {
-	predecessor := c.evidence.getWindow()[1]
-	c.log.runtime.StartTask(func(ctx context.Context) {
+	if err != nil {
+		return err
+	}
+	apply(epoch)
+	c.log.runtime.StartTask(func(ctx context.Context) { // The slot may be the last for a long time.
 		if ctxtime.Sleep(ctx, attachmentCheckDelay) {
 			c.evidence.startAttachmentCheck(predecessor)
 		}
 	})
+	return nil
+}
+
+// checkSlotWrite precedes each attempt to create slot. failure is that of the last attempt, or nil.
+func (c *WriteChecks) checkSlotWrite(ctx context.Context, slot uint64, failure error) error {
+	if err := c.evidence.confirmSuspects(ctx); err != nil {
+		return err
+	}
+	if failure != nil && !errors.Is(failure, objstore.ErrThrottled) {
+		if listing, err := c.log.listLog(ctx); err != nil || listing.Head > slot { // The write could only fill a gap.
+			return cmp.Or(err, objstore.ErrExists)
+		}
+	}
+	return c.absence.checkAbsence(ctx, slot)
 }
 
 // ListConfirmedLog precedes a checkpoint of lastSlot, which would hide a lost slot before it. It returns the top of the log.
@@ -105,27 +116,22 @@ func (c *WriteChecks) PutDerivedObject(ctx context.Context, key string, data []b
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}
-	return c.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.log.store.Bucket.Put(ctx, key, objstore.NewBody(data)) }, nil)
+	return checkEachAttempt(ctx, func(ctx context.Context) error { return c.log.store.Bucket.Put(ctx, key, objstore.NewBody(data)) },
+		func(ctx context.Context, _ error) error { return c.evidence.confirmSuspects(ctx) })
 }
 
 // HandleCheckpoint follows the write of a checkpoint of slot.
 func (c *WriteChecks) HandleCheckpoint(slot uint64) { c.log.observeCheckpoint(slot) }
 
-// writeOnConfirmedSlots calls write, which stores an object that follows from the applied slots, and returns its
-// error. Before each attempt it confirms the suspect slots: the object would turn their loss into a gap, or hide it.
-// An error of checkRetry, which may be nil, ends the attempts after an interruption.
-func (c *WriteChecks) writeOnConfirmedSlots(ctx context.Context, write, checkRetry func(context.Context) error) error {
-	if err := c.evidence.confirmSuspects(ctx); err != nil {
+// checkEachAttempt calls write, and check before each attempt of its store requests. An error of check ends those attempts.
+func checkEachAttempt(ctx context.Context, write func(context.Context) error, check func(_ context.Context, lastFailure error) error) error {
+	if err := check(ctx, nil); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx) // The parts of a multipart upload are retried concurrently.
 	defer cancel(nil)
 	err := write(objstore.WithRetryCondition(ctx, func(failure error) bool {
-		err := c.evidence.confirmSuspects(ctx)
-		if err == nil && checkRetry != nil && !errors.Is(failure, objstore.ErrThrottled) {
-			err = checkRetry(ctx)
-		}
-		if err != nil {
+		if err := check(ctx, failure); err != nil {
 			cancel(err)
 		}
 		return ctx.Err() == nil

@@ -89,19 +89,15 @@ func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, rec
 func (a *appender) createSlot(ctx context.Context, record *repostate.Record, encoded []byte) (isWon bool, _ error) {
 	known, _ := a.reader.WatchPosition()
 	var sentAt time.Time
-	epoch, err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {
+	err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {
 		sentAt = time.Now()
 		return a.store.Bucket.Create(ctx, keys.GetSlotKey(a.store.Name, record.Slot), encoded)
-	})
-	switch {
-	case err == nil:
+	}, func(epoch logguard.Epoch) {
 		a.prober.PublishRecord(record, epoch)
-		a.checks.HandleSlotWon()
 		a.prober.ObserveHead(record.Slot, sentAt)
-		return true, nil
-	case errors.Is(err, objstore.ErrExists):
+	})
+	if errors.Is(err, objstore.ErrExists) {
 		return false, nil
-	default:
-		return false, err
 	}
+	return err == nil, err
 }

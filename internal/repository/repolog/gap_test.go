@@ -104,3 +104,19 @@ func TestLostSlotsThatACheckpointCoversAreRefilled(t *testing.T) {
 		})
 	}
 }
+
+func TestGapIsRefilledIfTheLossIsFoundDuringTheNextWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		var writer *Log
+		writer, _ = openRecordedLog(t, interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
+			deleteNewestSlots(t, memory, 1)
+			writer.guard.Reads.StartLastSlotCheck()
+			time.Sleep(8 * testLatency)
+			return send()
+		}))
+		createBranches(t, writer, 101, 101)
+		time.Sleep(time.Second)
+		require.Equal(t, 4, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+	})
+}
