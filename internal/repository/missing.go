@@ -22,9 +22,13 @@ type MissingError struct {
 	HasDanglingRedirect bool
 	// needsRecovery means that the bucket, as a copy may, has that repository only in the pin of its rename.
 	needsRecovery bool
+	isImporting   bool
 }
 
 func (e *MissingError) Error() string {
+	if e.isImporting {
+		return fmt.Sprintf("repository %s does not exist yet: its import has not finished; if that has stopped, run it again, or delete the repository", e.Name)
+	}
 	if e.needsRecovery {
 		return fmt.Sprintf("repository %s was renamed, and this copy of the bucket lacks its new name; an operator must run: packlog recover", e.Name)
 	}
@@ -50,6 +54,9 @@ func GetRenameTarget(err error) (target reponame.Name, isRenamed bool) {
 
 // CheckExistence returns a *MissingError unless the fresh state holds a repository that has not moved to another name.
 func (r *Repository) CheckExistence(ctx context.Context, state *repostate.State) error {
+	if state.IsImporting {
+		return &MissingError{Name: r.Name, isImporting: true}
+	}
 	if state.Status == repostate.Active {
 		return nil
 	}

@@ -179,7 +179,9 @@ func (s *State) checkProtection(update *RefUpdate, requiredHead string) Verdict 
 }
 
 func (p *Push) apply(state *State, operation *Operation) {
+	isImporting := len(p.Updates) == 0 && (state.IsImporting || !state.Exists() && slices.Contains(p.Options, ImportOption))
 	state.activateForPush(p.Format)
+	state.IsImporting = isImporting
 	entry := state.newRefEntry(operation)
 	for index := range p.Updates {
 		// An update to the same value must not violate the preconditions of a concurrent push.

@@ -142,6 +142,8 @@ type Settings struct {
 	RefRules []RefRule `cbor:"10,keyasint,omitempty"`
 	// RefRulesChangedAt stands for the time of an update that an earlier format did not record.
 	RefRulesChangedAt Timestamp `cbor:"11,keyasint,omitempty"`
+	// IsImporting hides a repository that the first batch of an import has created, until a push sets a ref.
+	IsImporting bool `cbor:"20,keyasint,omitempty"`
 }
 
 // MissingLFSPolicy decides a push with a Git LFS pointer whose object the repository lacks.

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // anyType is the expected type of a ref's new value.
@@ -15,6 +16,8 @@ const anyType object.Type = 0
 
 // maxLookupBatchSize bounds the memory of a lookup, which is not charged per reference.
 const maxLookupBatchSize = 16 << 10
+
+const maxImportLookupBatchSize = 1 << 20
 
 // checkClosure proves that every object that the push refers to is in its pack
 // or in a live pack, with the expected type, and fills t.tipTypes. It returns
@@ -58,7 +61,11 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 
 // checkReferenceBatches looks up and checks references, and appends the condemned ones to condemned.
 func (t *transaction) checkReferenceBatches(ctx context.Context, references, condemned []typedID) ([]typedID, error) {
-	for batch := range slices.Chunk(references, maxLookupBatchSize) {
+	batchSize := maxLookupBatchSize
+	if slices.Contains(t.request.Options, repostate.ImportOption) { // Each batch reads nearly all rows of a large repository, which exceed the cache.
+		batchSize = maxImportLookupBatchSize
+	}
+	for batch := range slices.Chunk(references, batchSize) {
 		infos, err := t.basis.objects.Lookup(ctx, listIDs(batch))
 		if err != nil {
 			return nil, err

@@ -17,7 +17,7 @@ const statusUnreadable = "unreadable"
 // Description is a repository, as the JSON API and the command line show it.
 type Description struct {
 	Name reponame.Name `json:"name"`
-	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished. In a list it may be statusUnreadable.
+	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished. In a list it may be "importing" or statusUnreadable.
 	Status        string              `json:"status"`
 	DefaultBranch string              `json:"default_branch"`
 	ObjectFormat  string              `json:"object_format"`
@@ -95,6 +95,9 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		RenamedFrom:     state.RenamedFrom,
 		RenameTarget:    state.RenameTarget,
 		Usage:           measureUsage(state),
+	}
+	if state.IsImporting {
+		description.Status = "importing"
 	}
 	if state.MissingLFSObjects == repostate.AllowMissingLFS {
 		description.MissingLFSObjects = state.MissingLFSObjects.String()

@@ -2,8 +2,8 @@ package repoimport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +11,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -25,9 +27,20 @@ const (
 	maxBatchGrowth = 8
 )
 
+// batch is the pack of consecutive commits.
+type batch struct {
+	packMeter
+	spool *pack.Spool
+	// doneCommitCount includes the commits of all earlier batches.
+	doneCommitCount int
+}
+
 // pushHistory stores a long new history in batches, oldest first, by pushes that update no ref. So memory does not
 // grow with the source, and a repeated import skips what an interrupted one has stored. It adds that history to planned.haves.
 func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, planned *plan) error {
+	if i.BatchLimit.ObjectCount > 0 {
+		i.source.indexLargeBundle(ctx, i.BatchLimit, i.SpoolDirectory)
+	}
 	if i.source.listCommits == nil || i.BatchLimit.ObjectCount == 0 {
 		return nil
 	}
@@ -36,54 +49,60 @@ func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, plan
 	if err := i.source.listCommits(ctx, planned.wants, planned.haves, i.BatchLimit, spool); err != nil {
 		return err
 	}
-	history, stored := newHistoryScanner(i.source.format, spool.NewReader()), headSet{}
+	batches := make(chan *batch) // Git writes the next batch while this one is validated.
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(batches)
+		return i.cutHistory(ctx, state, planned, newHistoryScanner(i.source.format, spool.NewReader()), batches)
+	})
+	group.Go(func() error {
+		for next := range batches {
+			_, err := i.pushPack(ctx, &plan{}, next.spool, commit.AtSlot(state.Slot))
+			if err = cmp.Or(err, next.spool.Close()); err != nil {
+				return err
+			}
+			i.OnBatch(next.doneCommitCount)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// cutHistory sends to batches the commits of history that state lacks.
+func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, planned *plan, history historyScanner, batches chan<- *batch) error {
+	stored := headSet{}
 	for commitCount, doneCount := max(i.BatchLimit.ObjectCount/objectsPerFirstCommit, 1), 0; ; {
 		commits, err := history.readCommits(commitCount)
-		if doneCount += len(commits); err != nil {
-			return err
-		}
-		// The push of the refs takes the history too if that is less than a first batch.
-		isLast := len(commits) == 0 || doneCount == len(commits) && len(commits) < commitCount
-		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil || isLast {
+		if doneCount += len(commits); err != nil || len(commits) == 0 {
 			planned.haves = slices.Concat(planned.haves, stored.listIDs())
 			return err
 		}
+		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil {
+			return err
+		}
 		for len(commits) > 0 {
-			batch := commits[:min(len(commits), commitCount)]
-			heads := maps.Clone(stored)
-			heads.addCommits(batch...)
-			batchPlan := &plan{wants: heads.listIDs(), haves: slices.Concat(planned.haves, stored.listIDs())}
-			if len(batch) > 1 {
-				batchPlan.maxObjectCount = i.BatchLimit.ObjectCount
+			count, heads := min(len(commits), commitCount), maps.Clone(stored)
+			heads.addCommits(commits[:count]...)
+			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count}
+			if count > 1 {
+				next.limit = i.BatchLimit
 			}
-			result, err := i.pushUpdates(ctx, batchPlan, commit.AtSlot(state.Slot))
-			if errors.Is(err, errBatchTooLarge) {
-				commitCount = len(batch) / 2
+			err := i.source.writePack(ctx, heads.listIDs(), slices.Concat(planned.haves, stored.listIDs()), io.MultiWriter(next, next.spool, i.Progress))
+			if commitCount = next.scaleCommitCount(count, i.BatchLimit); next.exceedsLimit() {
+				_ = next.spool.Close() // Its content is discarded.
 				continue
-			} else if err != nil {
-				return err
 			}
-			stored, commits, commitCount = heads, commits[len(batch):], i.scaleCommitCount(len(batch), result.Pack)
-			i.OnBatch(doneCount - len(commits))
+			if err != nil {
+				return errors.Join(err, next.spool.Close())
+			}
+			select {
+			case batches <- next:
+				stored, commits = heads, commits[count:]
+			case <-ctx.Done():
+				return errors.Join(ctx.Err(), next.spool.Close())
+			}
 		}
 	}
-}
-
-var errBatchTooLarge = errors.New("the batch has too many objects")
-
-// checkObjectCount returns errBatchTooLarge if the pack in spool has more than maxCount objects, unless that is 0.
-func checkObjectCount(spool *pack.Spool, maxCount int) error {
-	var count [4]byte
-	if _, err := spool.ReadAt(count[:], pack.HeaderSize-4); err == nil && maxCount > 0 && int(binary.BigEndian.Uint32(count[:])) > maxCount {
-		return errBatchTooLarge
-	}
-	return nil // The push reports a truncated pack.
-}
-
-// scaleCommitCount returns the number of commits that fill a batch, if commitCount commits gave the pack stored.
-func (i *Importer) scaleCommitCount(commitCount int, stored *repostate.Pack) int {
-	ratio := min(maxBatchGrowth, 0.9*float64(i.BatchLimit.ObjectCount)/float64(stored.ObjectCount), float64(i.BatchLimit.ByteCount)/float64(stored.Size))
-	return max(int(float64(commitCount)*ratio), 1)
 }
 
 // skipStoredCommits returns the commits that state lacks, and adds the others to stored. Live packs hold the whole history of their commits.

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 )
 
 // maxBundleLineLength exceeds the longest ref name that a push accepts, and the subject of a prerequisite commit.
@@ -35,6 +36,7 @@ func openBundle(path string) (*Source, error) {
 		}
 	}
 	maps.DeleteFunc(source.refs, func(name string, _ object.ID) bool { return !strings.HasPrefix(name, "refs/") })
+	source.bundle = &bundlePack{path: path, offset: headerSize}
 	source.writePack = func(_ context.Context, _, _ []object.ID, output io.Writer) error {
 		return copyFile(output, path, headerSize)
 	}
@@ -63,7 +65,9 @@ func (s *Source) parseBundleLine(line string) (err error) {
 		s.format, err = object.ParseFormat(formatName)
 	case strings.HasPrefix(line, "@"):
 		err = fmt.Errorf("unsupported capability %.80q: create the bundle without a filter", line)
-	case line != "" && !strings.HasPrefix(line, "-"): // The closure check of the push covers the prerequisites.
+	case strings.HasPrefix(line, "-"): // The closure check of the push covers the prerequisites.
+		s.hasPrerequisites = true
+	case line != "":
 		err = s.addRef(line)
 	}
 	return err
@@ -77,4 +81,39 @@ func copyFile(output io.Writer, path string, offset int64) error {
 	defer file.Close()
 	_, err = io.Copy(output, io.NewSectionReader(file, offset, math.MaxInt64))
 	return err
+}
+
+// bundlePack locates the pack of a bundle. directory, unless empty, is a temporary repository with its objects.
+type bundlePack struct {
+	path, directory string
+	offset          int64
+}
+
+// indexLargeBundle lets git index a bundle that exceeds limit, so that it is imported in batches. If that
+// fails, as without git, the bundle stays one push, which reports any damage. So does an incremental one.
+func (s *Source) indexLargeBundle(ctx context.Context, limit repack.SegmentLimit, spoolDirectory string) {
+	if s.bundle == nil || s.hasPrerequisites || !errors.Is(copyFile(&packMeter{limit: limit}, s.bundle.path, s.bundle.offset), errBatchTooLarge) {
+		return
+	}
+	file, err := os.Open(s.bundle.path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if s.bundle.directory, err = os.MkdirTemp(spoolDirectory, "packlog-bundle-"); err != nil {
+		return
+	}
+	local := localRepository(s.bundle.directory)
+	if _, err = local.readOutput(ctx, "", "init", "--bare", "--object-format="+s.format.String()); err == nil {
+		_, err = local.pipeThroughGit(ctx, io.NewSectionReader(file, s.bundle.offset, math.MaxInt64), io.Discard, "index-pack", "--stdin")
+	}
+	if err == nil {
+		s.writePack, s.listCommits = local.writePack, local.listCommits
+	}
+}
+
+func (s *Source) removeIndexedBundle() {
+	if s.bundle != nil {
+		_ = os.RemoveAll(s.bundle.directory) // The import does not depend on it.
+	}
 }

@@ -79,9 +79,10 @@ func (r localRepository) listCommits(ctx context.Context, wants, haves []object.
 		return err
 	}
 	revisions, err := r.formatRevisions(ctx, wants, haves)
-	if err == nil {
-		_, err = r.runGit(ctx, revisions, output, "rev-list", "--stdin", "--parents", "--date-order", "--reverse")
+	if err != nil {
+		return err
 	}
+	_, err = r.runGit(ctx, revisions, output, "rev-list", "--stdin", "--parents", "--date-order", "--reverse")
 	return err
 }
 
@@ -102,8 +103,12 @@ func (r localRepository) writePack(ctx context.Context, wants, haves []object.ID
 	if err != nil {
 		return err
 	}
-	// Stored deltas are reused. The search for new ones is left to packlog's repack.
-	_, err = r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--quiet")
+	return r.packRevisions(ctx, revisions, output)
+}
+
+// packRevisions reuses stored deltas, and leaves the search for new ones to packlog's repack.
+func (r localRepository) packRevisions(ctx context.Context, revisions string, output io.Writer) error {
+	_, err := r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--no-use-bitmap-index", "--quiet")
 	return err
 }
 
@@ -122,9 +127,16 @@ func (r localRepository) readOutput(ctx context.Context, input string, arguments
 }
 
 func (r localRepository) runGit(ctx context.Context, input string, output io.Writer, arguments ...string) (warnings string, err error) {
+	return r.pipeThroughGit(ctx, strings.NewReader(input), output, arguments...)
+}
+
+// mappingLimits bounds the part of the source's packs that git keeps resident.
+var mappingLimits = []string{"-c", "core.packedGitLimit=256m", "-c", "core.packedGitWindowSize=4m"}
+
+func (r localRepository) pipeThroughGit(ctx context.Context, input io.Reader, output io.Writer, arguments ...string) (warnings string, err error) {
 	var diagnostics strings.Builder
-	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Stdin, command.Stdout, command.Stderr = string(r), strings.NewReader(input), output, &diagnostics
+	command := exec.CommandContext(ctx, "git", slices.Concat(mappingLimits, arguments)...)
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = string(r), input, output, &diagnostics
 	// The repository of a calling hook must not take the place of r.
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "GIT_") && !strings.HasPrefix(variable, "GIT_CONFIG")

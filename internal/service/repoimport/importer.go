@@ -61,6 +61,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 		planned.configure = cmp.Or(i.planDefaultBranch(state), i.planFallbackBranch())
 	}
 	if err == nil && len(planned.updates) > 0 {
+		defer i.source.removeIndexedBundle()
 		err = i.pushHistory(ctx, state, planned)
 	}
 	result := repolog.Result{State: state}
@@ -79,9 +80,10 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition 
 	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
 		return repolog.Result{}, err
 	}
-	if err := checkObjectCount(spool, planned.maxObjectCount); err != nil {
-		return repolog.Result{}, err
-	}
+	return i.pushPack(ctx, planned, spool, precondition)
+}
+
+func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:             planned.configure,

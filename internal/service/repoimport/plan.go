@@ -23,8 +23,6 @@ type plan struct {
 	// isPushed holds the updated refs whose value does not come from an import.
 	isPushed     map[string]bool
 	wants, haves []object.ID
-	// maxObjectCount, unless 0, is the largest object count of the pack.
-	maxObjectCount int
 }
 
 // planUpdates follows the source, but deletes only the refs that an import has set.
