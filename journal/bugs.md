@@ -61,7 +61,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Responses had delta chains that go-git refuses](bug-deep-delta-chain-in-clone.md)
 - [A shallow fetch failed while another branch was purged](bug-deepen-during-purge.md)
 - [A delayed copy of an applied lifecycle call reported that nothing was applied](bug-delayed-copy-ignores-its-verdict.md)
-- [A delayed copy of a push outlives a purge (open)](bug-delayed-pack-outlives-purge.md)
+- [A delayed copy of a push outlived a purge](bug-delayed-pack-outlives-purge.md)
 - [A deleted fork whose pin a backup had lost was not restorable](bug-deleted-fork-is-not-completed.md)
 - [A deleted fork lost a pack after a restore](bug-deleted-fork-keeps-pin-problem.md)
 - [A deleted fork of a name that the backup lacked lost its packs](bug-deleted-fork-of-lost-name-loses-packs.md)

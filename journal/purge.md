@@ -84,3 +84,15 @@ still failed: a completion that races the abort gets `InvalidPart`. With both, 0
 
 A fetch by object ID uses a state that is up to 10 s old, so a warm instance served a purged commit after the purge had exited with 0.
 A fresh state for every fetch would add a round trip to each clone. The purge waits those 10 s instead, which costs only its operator.
+
+## Purging one object
+
+A purge of a secret used to end the retention of every other deleted branch.
+
+| Option | Result |
+|---|---|
+| Retain the log's former values that do not reach the object | Loses the clean commits below the leak, and what a fork has inherited, of which its log has no record |
+| **Keep every stored commit and tag that does not reach it** | Chosen. Bisection over change lists finds the commits that add it, and their descendants follow from the parents. |
+| Record the object in the `condemn` | Not needed. A collection that finishes the pruning rescues the object; the purge's search sees that, and prunes again. |
+
+An exhaustive model of pushes, deletions, prunings, regroupings and this purge is safe in 1,350,872 states. It fails if the commits that reach the object stay, and without the final search.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -20,10 +20,11 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders, UnverifiedRelatives and statedIDs are set only by a purge.
+	// Holders, UnverifiedRelatives, IsFinal and request are set only by a purge.
 	Holders             []maintenance.Holder `json:"holders,omitempty"`
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
-	statedIDs           []object.ID
+	IsFinal             *bool                `json:"final,omitempty"`
+	request             purge.Request
 }
 
 func (s *gcSummary) addReport(report maintenance.Report, err error) {
@@ -53,8 +54,13 @@ func (s *gcSummary) formatText() string {
 	} else {
 		fmt.Fprintf(&text, "Collected %d repositories: deleted %s, aborted %d multipart uploads.\n", len(s.Reports), formatUsage(deleted), s.AbortedUploadCount)
 	}
+	if s.IsFinal != nil && !*s.IsFinal && len(s.Holders) == 0 {
+		text.WriteString(provisionalPurgeNotice)
+	}
 	return text.String()
 }
+
+const provisionalPurgeNotice = "Not final: a delayed upload can store the objects again for 16 minutes. A sweep deletes it later; 'packlog purge' waits for it.\n"
 
 // formatRemainder says what stays in the bucket, which matters when purging a secret.
 func formatRemainder(report maintenance.Report) string {
@@ -80,11 +86,15 @@ func (s *gcSummary) formatHolder(holder maintenance.Holder) string {
 		kind, remedy = "deleted repository", "to delete it permanently, run"
 	}
 	var objectFlags strings.Builder
-	for _, id := range s.statedIDs {
+	for _, id := range s.request.ObjectIDs {
 		fmt.Fprintf(&objectFlags, " --object %s", id)
 	}
-	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog gc %[2]s --grace 0s --retention 0s%[6]s\n",
-		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy, objectFlags.String())
+	command := fmt.Sprintf("gc %s --grace 0s --retention 0s%s", holder.Repository, &objectFlags)
+	if s.request.KeepsOtherObjects && !holder.IsDeleted {
+		command = fmt.Sprintf("purge %s --no-wait%s", holder.Repository, &objectFlags)
+	}
+	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog %s\n",
+		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy, command)
 }
 
 func (s *gcSummary) formatUnverifiedRelatives() string {
@@ -95,7 +105,7 @@ func (s *gcSummary) formatUnverifiedRelatives() string {
 	for _, name := range s.UnverifiedRelatives {
 		fmt.Fprintf(&text, "  possibly kept by the repository %s: git objects that packlog 0.1 pruned without recording their IDs, or those of a lost pack\n", name)
 	}
-	return text.String() + "    to search for a file, repeat this command with: --object $(git hash-object FILE)\n"
+	return text.String() + "    to search for a file, run: packlog purge NAME --object $(git hash-object FILE)\n"
 }
 
 func formatUsage(usage maintenance.Usage) string {

@@ -23,6 +23,7 @@ type commandLine struct {
 	Repo      repoCommand      `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
 	Namespace namespaceCommand `cmd:"" help:"Remove a tenant."`
 	GC        gcCommand        `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
+	Purge     purgeCommand     `cmd:"" help:"Remove a leaked secret from a repository, and search its forks for it."`
 	Verify    verifyCommand    `cmd:"" help:"Check a repository's log, checkpoints and packs."`
 	Repair    repairCommand    `cmd:"" help:"Rebuild log slots that the store has lost."`
 	Backup    backupCommand    `cmd:"" help:"Create, list, verify, prune and restore snapshots in a second store."`

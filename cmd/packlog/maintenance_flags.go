@@ -10,9 +10,13 @@ import (
 
 // collectionFlags is embedded by serve and gc.
 type collectionFlags struct {
-	Grace             *time.Duration `placeholder:"1h" help:"How long orphaned and replaced packs stay. Default: 1h, or the longest that a server was given."`
-	Retention         *time.Duration `placeholder:"14d" help:"How long deleted repositories and former ref values stay. Default: 14d, or the longest that a server was given."`
-	MaintenanceMemory byteSize       `placeholder:"2GiB" positive:"" help:"Memory of all merges and repacks together. A segment holds at most one object per KiB of it. A server's default is at most half of --memory-limit."`
+	Grace     *time.Duration `placeholder:"1h" help:"How long orphaned and replaced packs stay. Default: 1h, or the longest that a server was given."`
+	Retention *time.Duration `placeholder:"14d" help:"How long deleted repositories and former ref values stay. Default: 14d, or the longest that a server was given."`
+	maintenanceMemoryFlag
+}
+
+type maintenanceMemoryFlag struct {
+	MaintenanceMemory byteSize `placeholder:"2GiB" positive:"" help:"Memory of all merges and repacks together. A segment holds at most one object per KiB of it. A server's default is at most half of --memory-limit."`
 }
 
 func (f *collectionFlags) getPolicy() maintenance.Policy {

@@ -78,7 +78,7 @@ func (c *namespacePurgeCommand) printRemainders(output *console, nameCount int, 
 		}
 	}
 	if len(remainders) == 0 {
-		fmt.Fprintf(&text, "Purged %d names.\n", nameCount)
+		fmt.Fprintf(&text, "Purged %d names.\n%s", nameCount, provisionalPurgeNotice)
 	}
 	if err := c.printResult(output, map[string]any{"names": nameCount, "remaining": remainders}, "%s", &text); err != nil || len(remainders) == 0 {
 		return err

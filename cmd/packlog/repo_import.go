@@ -29,8 +29,8 @@ import (
 
 const importProgressInterval = time.Second
 
-// importCacheSize holds the lookup tables of 20 million objects. An import reads little else twice.
-const importCacheSize = 192 << 20
+// scanCacheSize holds the lookup tables of 20 million objects. An import or a verification reads little else twice.
+const scanCacheSize = 192 << 20
 
 const missingLFSWarningFormat = "warning: %s lacks %d of the Git LFS objects of this import, such as %s\n" +
 	"warning: checkouts fail until you " + ingest.UploadLFSObjectsAdvice + " in the source\n"
@@ -89,7 +89,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	}
 	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
-		Objects:     odb.CacheOptions{MemoryBytes: importCacheSize},
+		Objects:     odb.CacheOptions{MemoryBytes: scanCacheSize},
 		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits, MaxCommandCount: math.MaxInt32}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
 		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
 	}, nil)

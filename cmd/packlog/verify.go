@@ -8,6 +8,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/heaptuner"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -42,11 +44,12 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 		return withExitCode(exitcode.Usage, errors.New("--concurrency must be positive"))
 	}
 	c.isReadOnly = true
-	bucket, err := c.openNode(ctx, node.Options{}, nil)
+	bucket, err := c.openNode(ctx, node.Options{Objects: odb.CacheOptions{MemoryBytes: scanCacheSize}}, nil)
 	if err != nil {
 		return err
 	}
 	defer bucket.Close()
+	go heaptuner.Run(ctx, func() int64 { return bucket.Objects.GetStats().MemoryBytes })
 	if c.Prefix != nil {
 		return c.verifyPrefix(ctx, bucket, output)
 	}

@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -78,22 +77,23 @@ func TestUploadMarkerDoesNotDeferAPurge(t *testing.T) {
 
 // The network delivers the first copy of a hedged or retried PUT after the purge.
 func TestDelayedCopyOfAPushDoesNotOutliveAPurge(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
-		data, err := c.store.Get(t.Context(), key, objstore.Range{})
-		require.NoError(t, err)
-		delivery := startTask(t, func(ctx context.Context) {
-			time.Sleep(time.Minute)
-			assert.NoError(t, c.store.Put(ctx, key, objstore.NewBody(data)))
+	for _, awaitsUploads := range []bool{true, false} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+			data, err := c.store.Get(t.Context(), key, objstore.Range{})
+			require.NoError(t, err)
+			delivery := startTask(t, func(ctx context.Context) {
+				time.Sleep(15 * time.Minute)
+				assert.NoError(t, c.store.Put(ctx, key, objstore.NewBody(data)))
+			})
+			c.Push(project, "topic", topicCommit, noCommit)
+			result, err := c.startInstance().RunPurge(t.Context(), project, purge.Request{AwaitsDelayedUploads: awaitsUploads}, maintenance.Observer{})
+			require.NoError(t, err)
+			require.Equal(t, awaitsUploads, result.IsFinal)
+			if <-delivery.done; !awaitsUploads {
+				c.runSweeps(maintenance.DefaultGrace + 2*maintenance.DefaultSweepInterval)
+			}
+			require.Empty(t, c.listKeys(key))
 		})
-		c.Push(project, "topic", topicCommit, noCommit)
-		require.Empty(t, c.purge(project))
-		if <-delivery.done; len(c.listKeys(key)) > 0 {
-			violation = errors.New("the upload exists after the purge")
-		}
-		c.runSweeps(maintenance.DefaultGrace + 2*maintenance.DefaultSweepInterval)
-		require.Empty(t, c.listKeys(key))
-	})
-	knownbug.ExpectFailure(t, violation, "exists after the purge")
+	}
 }

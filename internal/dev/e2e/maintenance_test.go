@@ -106,6 +106,40 @@ func TestGCPurgesSecretFromBucket(t *testing.T) {
 	r.requireIntact()
 }
 
+func TestPurgeOfOneObjectLeavesOtherRefsRestorable(t *testing.T) {
+	t.Parallel()
+	r := createMaintainedRepository(t, GetSharedCluster(t))
+	r.CommitFile("work", "unrelated")
+	r.RunGit("tag", "--message=kept", "kept")
+	r.CommitFile("password", "hunter2")
+	secretID := r.RunGit("rev-parse", "HEAD:password")
+	r.RunGit("tag", "--message=leak", "leak", "HEAD^{tree}")
+	r.RunGit("push", r.remote, "HEAD:refs/heads/leaked", "HEAD~:refs/heads/work", "kept", "leak")
+	r.RunGit("push", r.remote, ":leaked", ":work", ":kept")
+	arguments := []string{"purge", r.name, "--no-wait", "--object=" + secretID}
+	assert.Equal(t, 4, r.operator.TryPacklog(arguments...).ExitCode, "a tag still reaches the secret")
+	for _, flag := range []string{"--quiet", "--object=", "--all-unreachable=false"} {
+		assert.Equal(t, 2, r.operator.TryPacklog("purge", r.name, flag).ExitCode, flag)
+	}
+	r.RunGit("push", r.remote, ":leak")
+
+	output := r.operator.RunPacklog(arguments...)
+
+	assert.Contains(t, output, "4 git objects pruned")
+	assert.Contains(t, output, "Not final")
+	recovered := InitRepository(t)
+	for _, path := range append(r.listFiles(keys.UploadsRoot), r.listFiles(keys.PacksRoot)...) {
+		stored, err := os.ReadFile(path)
+		require.NoError(t, err)
+		recovered.Run(string(stored), "git", "unpack-objects")
+	}
+	assert.NotZero(t, recovered.TryGit("cat-file", "-e", secretID).ExitCode)
+	assert.NotZero(t, r.operator.TryPacklog("repo", "restore", r.name, "--slot=2", "--ref=leaked").ExitCode)
+	r.operator.RunPacklog("repo", "restore", r.name, "--slot=2", "--ref=work")
+	r.operator.RunPacklog("repo", "restore", r.name, "--slot=2", "--ref=refs/tags/kept")
+	assert.Equal(t, "unrelated", r.requireIntact().RunGit("show", "kept:work"))
+}
+
 func TestPruningKeepsWhatOnlyTagsReach(t *testing.T) {
 	t.Parallel()
 	r := createMaintainedRepository(t, GetSharedCluster(t), "--object-format=sha256")

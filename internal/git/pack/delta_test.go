@@ -69,3 +69,14 @@ func FuzzDelta(f *testing.F) {
 		}
 	})
 }
+
+func TestSamplingFindsOnlyRelatedContent(t *testing.T) {
+	content := make([]byte, 128<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var index pack.DeltaIndex
+	index.Reset(content[:64<<10])
+	for shift := range 32 {
+		require.True(t, index.HasSampledMatch(content[32<<10+shift:96<<10]))
+		require.False(t, index.HasSampledMatch(content[64<<10+shift:]))
+	}
+}

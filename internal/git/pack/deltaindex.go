@@ -74,6 +74,18 @@ func (d *DeltaIndex) CreateDelta(buffer, target []byte, maxSize int) []byte {
 	return buffer
 }
 
+// HasSampledMatch reports whether the base has one of 32 short, evenly spaced parts of target.
+// If not, a delta is very unlikely to copy half of target in long runs.
+func (d *DeltaIndex) HasSampledMatch(target []byte) bool {
+	const sampleCount, sampleSize = 32, 2 * deltaBlockSize
+	for part := range slices.Chunk(target, max(len(target)/sampleCount, sampleSize)) {
+		if _, _, matchLength := d.findNextMatch(part[:min(len(part), sampleSize)], sampleSize); matchLength > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // findNextMatch returns the first part of target that the base has, and the
 // number of bytes before it. If there is none within about maxLiteralLength
 // bytes, literalLength is len(target).

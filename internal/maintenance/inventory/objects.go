@@ -17,12 +17,11 @@ import (
 )
 
 func listPackObjects(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) ([]object.ID, error) {
-	entries, err := objects.ReadEntries(ctx, pack)
-	ids := make([]object.ID, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID
+	members := reach.NewSet(objects)
+	if err := members.AddPacks(ctx, pack); err != nil {
+		return nil, err
 	}
-	return ids, err
+	return members.ListIDs(ctx)
 }
 
 // IndexReadConcurrency is the number of pack indexes that one job reads at once.
@@ -103,6 +102,9 @@ func ListReadableObjectIDs(ctx context.Context, env *job.Environment, pack Prote
 func ExcludeReachable(ctx context.Context, repo lineage.SyncedRepository, ids ObjectIDs) (ObjectIDs, error) {
 	if len(ids) == 0 || repo.Repository == nil {
 		return ids, nil
+	}
+	if stored := reach.NewSet(repo.OpenObjects(repo.State)); stored.AddPresent(ctx, ids) == nil && stored.Len() == 0 {
+		return ids, nil // After a pruning, that spares the walk.
 	}
 	var reachableIDs []object.ID
 	err := surveyPacks(ctx, repo, func(survey Survey) (err error) {

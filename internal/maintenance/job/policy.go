@@ -1,6 +1,10 @@
 package job
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
 
 // The defaults of Policy and of the interval between sweeps.
 const (
@@ -24,6 +28,8 @@ type Policy struct {
 	// Exhaustive also does the work that is not due: it searches for
 	// unreachable objects, merges all packs into one, and checks every pin.
 	Exhaustive bool
+	// PurgedIDs, unless empty, limits pruning to those objects and the ones that reach them, however young they are.
+	PurgedIDs []object.ID
 	// DryRun reports the plan of each step and writes nothing.
 	DryRun bool
 	// ExceedsServerRetention means that a server has a shorter retention, so its sweep must compute when work is due.
@@ -39,9 +45,9 @@ func HasElapsed(period time.Duration, start, now time.Time) bool {
 // GetDeletionRetention returns how long a deleted repository keeps its packs.
 func (p Policy) GetDeletionRetention() time.Duration { return max(p.Retention, p.Grace) }
 
-// IsPurge reports whether the policy removes every unreachable object at once.
+// IsPurge reports whether the policy removes PurgedIDs, or every unreachable object, at once.
 func (p Policy) IsPurge() bool {
-	return p.Exhaustive && p.Grace == 0 && p.Retention == 0 && !p.UsesDefaultGrace && !p.UsesDefaultRetention
+	return len(p.PurgedIDs) > 0 || p.Exhaustive && p.Grace == 0 && p.Retention == 0 && !p.UsesDefaultGrace && !p.UsesDefaultRetention
 }
 
 // IsPartOfPurge is also true of the collection of a purged repository's relative, which keeps its retention.

@@ -38,18 +38,20 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	defer lease.Release()
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	objects := p.Repository.OpenObjects(state)
-	roots, prunedThroughSlot, err := p.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	roots, err := p.loadRoots(ctx, state, objects, len(unreadablePacks) > 0)
 	if err != nil {
 		return prunePlan{}, err
 	}
-	plan := prunePlan{objects: objects, prunedThroughSlot: prunedThroughSlot, unreadablePacks: unreadablePacks}
+	plan := prunePlan{objects: objects, prunedThroughSlot: roots.prunedThroughSlot, unreadablePacks: unreadablePacks}
+	if len(p.Policy.PurgedIDs) > 0 { // Expired values stay too, so their pruning must remain due.
+		plan.prunedThroughSlot = state.PrunedThroughSlot
+	}
 	err = objects.Retry(ctx, func() error {
-		reachable := reach.NewSet(objects)
-		err := reachable.AddHistory(ctx, roots)
+		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
+		err := p.addKeptObjects(ctx, state, survey, roots)
 		if err != nil {
 			return err
 		}
-		survey := inventory.Survey{Objects: objects, Reachable: reachable}
 		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}

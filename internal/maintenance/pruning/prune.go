@@ -96,7 +96,7 @@ func (p *Pruner) pruneIfDue(ctx context.Context, state *repostate.State) error {
 		return nil
 	}
 	// A fork or a restore inherits objects of ref values that no push in this log discards, so listRoots lacks them.
-	if !job.HasElapsed(p.Policy.Retention, state.CreatedAt.ToTime(), p.Clock.ReadTime()) {
+	if !p.Policy.IsPurge() && !job.HasElapsed(p.Policy.Retention, state.CreatedAt.ToTime(), p.Clock.ReadTime()) {
 		return nil
 	}
 	pruneAt, err := p.GetPruneTime(ctx, state)

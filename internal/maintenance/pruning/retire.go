@@ -3,6 +3,7 @@ package pruning
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
@@ -50,10 +51,14 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
 	objects := p.Repository.OpenObjects(state)
-	roots, _, err := p.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	values, err := p.loadRoots(ctx, state, objects, len(unreadablePacks) > 0)
 	if err != nil {
 		return nil, err
 	}
+	if len(p.Policy.PurgedIDs) > 0 {
+		values.retained = slices.DeleteFunc(values.retained, inventory.NewObjectIDs(slices.Clone(unchecked.ids)).Contains)
+	}
+	roots := slices.Concat(values.retained, values.tips)
 	if p.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked, roots) {
 		return nil, nil
 	}

@@ -2,33 +2,57 @@ package pruning
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// listRoots returns the values of the refs, and the values that refs lost
-// within the retention period. No value lost in or before prunedThroughSlot is among them.
-// With lacksPacks, an absent value is a root too, since it may be in a pack that objects omits.
-func (p *Pruner) listRoots(ctx context.Context, state *repostate.State, objects *odb.Snapshot, lacksPacks bool) (roots []object.ID, prunedThroughSlot uint64, err error) {
+// rootSet holds the values from which a pruning starts its walk.
+type rootSet struct {
+	tips []object.ID
+	// retained holds the values that refs lost within the retention period, none of them in or before prunedThroughSlot.
+	retained          []object.ID
+	prunedThroughSlot uint64
+}
+
+// loadRoots retains an absent value only with lacksPacks, since it may then be in a pack that objects omits.
+func (p *Pruner) loadRoots(ctx context.Context, state *repostate.State, objects *odb.Snapshot, lacksPacks bool) (roots rootSet, _ error) {
 	discarded, prunedThroughSlot, err := p.listDiscardedValues(ctx, state)
 	if err != nil {
-		return nil, 0, err
+		return roots, err
 	}
 	// A value is absent after a pruning with a shorter retention, or if it belonged to a deleted repository.
 	infos, err := objects.Lookup(ctx, discarded)
 	if err != nil {
-		return nil, 0, err
+		return roots, err
 	}
 	for index, info := range infos {
 		if !info.IsAbsent() || lacksPacks {
-			roots = append(roots, discarded[index])
+			roots.retained = append(roots.retained, discarded[index])
 		}
 	}
-	tips, err := job.ListTips(ctx, p.Repository, state)
-	return append(roots, tips...), prunedThroughSlot, err
+	roots.prunedThroughSlot = prunedThroughSlot
+	roots.tips, err = job.ListTips(ctx, p.Repository, state)
+	return roots, err
+}
+
+// addKeptObjects fills survey.Reachable.
+func (p *Pruner) addKeptObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, roots rootSet) error {
+	if len(p.Policy.PurgedIDs) == 0 {
+		return survey.Reachable.AddHistory(ctx, slices.Concat(roots.retained, roots.tips))
+	}
+	if err := survey.Reachable.AddHistory(ctx, roots.tips); err != nil {
+		return err
+	}
+	others, err := p.listRootsOfObjectPurge(ctx, state, survey, roots.retained)
+	if err != nil {
+		return err
+	}
+	return survey.Reachable.AddHistory(ctx, others)
 }
 
 func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State) (values []object.ID, prunedThroughSlot uint64, err error) {

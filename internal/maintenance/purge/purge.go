@@ -2,12 +2,12 @@
 package purge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
@@ -15,8 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logreader"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -51,12 +49,33 @@ type Result struct {
 	Holders []Holder
 	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs, or those of a lost pack.
 	UnverifiedRelatives []reponame.Name
+	// IsFinal means that the objects are gone, and that no delayed upload can store them again.
+	IsFinal bool
 }
 
-// Purge is PurgeStore, and returns only once no instance serves the objects from its cache.
+// MaxUploadDelay bounds the time after a purge in which an earlier request can still store a purged object. Nothing in the
+// bucket shows such a request. A store accepts its signature for 15 minutes, and an instance notices the purge within one.
+const MaxUploadDelay = 16 * time.Minute
+
+// Request selects what a purge removes.
+type Request struct {
+	// ObjectIDs must be gone afterwards. They take the place of the objects that format version 1 has pruned.
+	ObjectIDs []object.ID
+	// KeepsOtherObjects removes only ObjectIDs, which must not be empty, and what reaches them.
+	KeepsOtherObjects bool
+	// AwaitsDelayedUploads repeats the search after MaxUploadDelay. Otherwise a sweep deletes such an upload.
+	AwaitsDelayedUploads bool
+}
+
+// Purge is RunPurge of every unreachable object, without the wait for delayed uploads.
 func (p *Purger) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer job.Observer) (Result, error) {
-	result, err := p.PurgeStore(ctx, name, statedIDs, observer)
-	if err != nil || len(result.Holders) > 0 {
+	return p.RunPurge(ctx, name, Request{ObjectIDs: statedIDs}, observer)
+}
+
+// RunPurge is PurgeStore, and returns only once no instance serves the objects from its cache.
+func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (Result, error) {
+	result, err := p.PurgeStore(ctx, name, request, observer)
+	if err != nil || len(result.Holders) > 0 || result.IsFinal {
 		return result, err
 	}
 	return result, AwaitCachedStates(ctx, name, observer)
@@ -65,8 +84,7 @@ func (p *Purger) Purge(ctx context.Context, name reponame.Name, statedIDs []obje
 // PurgeStore removes the objects that no ref of the repository reaches, and then searches its
 // forks, sources and former names for them. It changes no ref, and prunes no other repository.
 // A record in the bucket makes a repeated call search for the same objects, until they are gone.
-// It also searches for statedIDs, which take the place of the objects that format version 1 has pruned.
-func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer job.Observer) (result Result, err error) {
+func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (result Result, err error) {
 	initial, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return result, err
@@ -75,44 +93,21 @@ func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, statedIDs [
 	if err != nil {
 		return result, err
 	}
-	record, recordKeys, err := p.preparePurge(ctx, name, statedIDs, slices.Sorted(maps.Keys(histories)))
+	record, recordKeys, err := p.preparePurge(ctx, name, request, slices.Sorted(maps.Keys(histories)))
 	if err != nil {
 		return result, err
 	}
-	if result.AbortedUploadCount, err = p.collector.CollectFromState(ctx, initial, purgePolicy, observer); err != nil && !collection.MayUploadRemain(err) {
-		return result, err
+	run := purgeRun{Purger: p, initial: initial, request: request, record: record, observer: observer}
+	if err = run.removeObjects(ctx); err == nil && len(request.ObjectIDs) == 0 {
+		run.result.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, name, histories)
 	}
-	uploadErr := err // It fails the purge only after the other steps.
-	if err := p.awaitLargeObjectWrites(ctx, record.Names, observer); err != nil {
-		return result, err
+	if err == nil && request.AwaitsDelayedUploads && len(run.result.Holders)+len(run.result.UnverifiedRelatives) == 0 {
+		err = run.removeDelayedUploads(ctx)
 	}
-	relativeCount, err := p.collector.AbortMultipartUploads(ctx, purgePolicy, slices.Sorted(slices.Values(record.Names))...)
-	if result.AbortedUploadCount += relativeCount; err != nil && !collection.MayUploadRemain(err) {
-		return result, err
+	if err != nil || len(run.result.Holders) > 0 {
+		return run.result, err
 	}
-	uploadErr = cmp.Or(uploadErr, err)
-	if result.Holders, err = p.searchThenCollect(ctx, name, record); err == nil && len(result.Holders) > 0 {
-		// The collection may have released the pins that the search found.
-		result.Holders, err = p.searchThenCollect(ctx, name, record)
-	}
-	if err == nil {
-		err = p.checkSameRepository(ctx, initial)
-	}
-	switch {
-	case err != nil:
-		return result, err
-	case slices.ContainsFunc(result.Holders, func(holder Holder) bool { return holder.Repository == name }):
-		return result, fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", job.ErrSuperseded)
-	case len(statedIDs) == 0:
-		result.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, name, histories)
-	}
-	if err != nil || len(result.Holders) > 0 {
-		return result, err
-	}
-	if uploadErr != nil {
-		return result, fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: %w", uploadErr)
-	}
-	return result, p.Store.Delete(ctx, recordKeys...)
+	return run.result, p.Store.Delete(ctx, recordKeys...)
 }
 
 // checkSameRepository returns ErrRepositoryChanged if the name has gained a repository or a deletion since initial.
@@ -139,17 +134,18 @@ func AwaitCachedStates(ctx context.Context, name reponame.Name, observer job.Obs
 }
 
 // preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.
-func (p *Purger) preparePurge(ctx context.Context, name reponame.Name, statedIDs []object.ID, network []reponame.Name) (record inventory.Record, recordKeys []string, _ error) {
-	record, err := job.RetrySuperseded(func() (inventory.Record, error) { return p.planPurge(ctx, name, statedIDs) })
+func (p *Purger) preparePurge(ctx context.Context, name reponame.Name, request Request, network []reponame.Name) (record inventory.Record, recordKeys []string, _ error) {
+	record, err := job.RetrySuperseded(func() (inventory.Record, error) { return p.planPurge(ctx, name, request, len(network) > 1) })
 	if err != nil {
 		return record, nil, err
 	}
-	for _, id := range statedIDs {
-		if !inventory.ObjectIDs(record.ObjectIDs).Contains(id) {
-			return record, nil, fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
-		}
+	if err := request.checkUnreachable(name, record.ObjectIDs); err != nil {
+		return record, nil, err
 	}
 	record.Names = slices.Compact(slices.Sorted(slices.Values(append(record.Names, network...))))
+	if request.KeepsOtherObjects { // The caller states the same objects again.
+		return record, nil, nil
+	}
 	if len(record.Names) > 1 {
 		if err := inventory.StorePurgeRecord(ctx, p.Environment, name, record); err != nil {
 			return record, nil, err
@@ -158,53 +154,11 @@ func (p *Purger) preparePurge(ctx context.Context, name reponame.Name, statedIDs
 	return inventory.AddUnfinishedPurges(ctx, p.Environment, name, record)
 }
 
-// searchThenCollect returns the holders of the purged objects. It collects afterwards,
-// so every pack that had lost its protection before the search is deleted when it returns.
-func (p *Purger) searchThenCollect(ctx context.Context, name reponame.Name, record inventory.Record) ([]Holder, error) {
-	var network []lineage.SyncedRepository
-	var ids inventory.ObjectIDs
-	holders, err := job.RetrySuperseded(func() (_ []Holder, err error) {
-		if network, err = lineage.LoadForkNetwork(ctx, p.Environment, record.Names); err != nil {
-			return nil, err
+func (r Request) checkUnreachable(name reponame.Name, unreachableIDs inventory.ObjectIDs) error {
+	for _, id := range r.ObjectIDs {
+		if !unreachableIDs.Contains(id) {
+			return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
 		}
-		purged, err := lineage.LocateLastRepository(ctx, p.Environment, name)
-		if err != nil {
-			return nil, err
-		}
-		if ids, err = inventory.ExcludeReachable(ctx, purged, record.ObjectIDs); err != nil {
-			return nil, err
-		}
-		return p.findHolders(ctx, network, ids)
-	})
-	if err != nil {
-		return nil, err
 	}
-	if len(holders) > 0 {
-		ids = nil
-	}
-	links, err := p.collector.PrepareCollections(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_, err = job.MapConcurrently(ctx, p.CollectionConcurrency, network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
-		return p.deleteCopies(ctx, member, links, ids)
-	})
-	return holders, err
-}
-
-// deleteCopies deletes every key of member that holds git objects and is not a protected pack, and then goneIDs from its
-// records. A merge in flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
-func (p *Purger) deleteCopies(ctx context.Context, member lineage.SyncedRepository, links repository.Links, goneIDs inventory.ObjectIDs) (job.Usage, error) {
-	if err := p.PutPurgeMarker(ctx, member.Name); err != nil {
-		return job.Usage{}, err
-	}
-	deleted, err := p.collector.CollectOnlyGarbage(ctx, member.Repository, links, 0, job.Observer{})
-	// The other keys of a repository that was never pruned or deleted hold only objects that are also live there.
-	if err != nil || member.State.Exists() && member.State.ValidationFloor == 0 {
-		return deleted, err
-	}
-	return deleted, errors.Join(
-		p.collector.DeleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, member.Name), purgePolicy),
-		p.Store.Delete(ctx, keys.ListHintKeys(member.Name)...),
-		inventory.EraseFromRecords(ctx, p.Environment, member, goneIDs))
+	return nil
 }

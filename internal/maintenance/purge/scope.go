@@ -65,8 +65,8 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	return purged, nil
 }
 
-// planPurge returns the unreachable objects among statedIDs and those of the scope of name, and the names that may hold them.
-func (p *Purger) planPurge(ctx context.Context, name reponame.Name, statedIDs []object.ID) (plan inventory.Record, _ error) {
+// planPurge returns the unreachable objects that request selects in the scope of name, and the names that may hold them.
+func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, hasRelatives bool) (plan inventory.Record, _ error) {
 	scope, err := p.loadPurgeScope(ctx, name)
 	if err != nil {
 		return plan, err
@@ -75,21 +75,21 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, statedIDs []
 	if err != nil {
 		return plan, err
 	}
-	candidateIDs := slices.Clone(statedIDs)
+	candidateIDs := slices.Clone(request.ObjectIDs)
 	for _, purged := range scope {
-		ids, err := p.listCandidateObjects(ctx, purged.segments, current)
-		if err == nil && purged.isDeleted {
-			ids, err = excludeObjectsOfSources(ctx, purged.sources, ids)
+		if !request.KeepsOtherObjects && (hasRelatives || len(purged.segments)+len(purged.sources) > 1 || !purged.isDeleted) { // Otherwise nothing needs the IDs, which may be millions.
+			unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
+			if err != nil {
+				return plan, err
+			}
+			plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
 		}
-		if err != nil {
-			return plan, err
-		}
-		candidateIDs = append(candidateIDs, ids...)
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
 		}
 	}
-	plan.ObjectIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(candidateIDs))
+	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(candidateIDs))
+	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
 	return plan, err
 }
 
@@ -109,14 +109,14 @@ func excludeObjectsOfSources(ctx context.Context, sources []lineage.LogSegment, 
 	return ids, nil
 }
 
-// listCandidateObjects returns the objects in the packs of segments, and those that collections have dropped from them.
-// It may omit objects that the refs of current reach.
+// listCandidateObjects returns the objects in the packs of purged, and those that collections have dropped from them.
+// The refs of current reach none of unreachableIDs. otherIDs may omit objects that they reach.
 // A pruning writes its record before it changes the state, so the records are read after the states.
-func (p *Purger) listCandidateObjects(ctx context.Context, segments []lineage.LogSegment, current lineage.SyncedRepository) (inventory.ObjectIDs, error) {
+func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedRepository, current lineage.SyncedRepository) (unreachableIDs, otherIDs []object.ID, _ error) {
 	var packs []inventory.ProtectedPack
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
-	for _, segment := range segments {
+	for _, segment := range purged.segments {
 		for _, pack := range segment.ListProtectedPacks() {
 			if _, isListed := createdSlots[pack.Key]; !isListed {
 				createdSlots[pack.Key], packs = segment.Incarnation.CreatedSlot, append(packs, inventory.ProtectedPack{Pack: pack, Owner: segment.SyncedRepository})
@@ -124,7 +124,7 @@ func (p *Purger) listCandidateObjects(ctx context.Context, segments []lineage.Lo
 		}
 		records, err := inventory.LoadPurgeRecords(ctx, p.Environment, segment.Name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, record := range records {
 			if record.Slot != 0 && segment.ContainsSlot(record.Slot) {
@@ -132,9 +132,19 @@ func (p *Purger) listCandidateObjects(ctx context.Context, segments []lineage.Lo
 			}
 		}
 	}
-	unreachableIDs, packs := inventory.ListUnreachableObjects(ctx, current, packs)
+	unreachableIDs, packs = inventory.ListUnreachableObjects(ctx, current, packs)
+	if purged.isDeleted && len(purged.sources) > 0 { // Most packs of a deleted fork are live in its source.
+		source, err := purged.sources[0].LocateSuccessor(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		otherIDs, packs = inventory.ListUnreachableObjects(ctx, lineage.SyncedRepository{Repository: source.Repository, State: source.State}, packs)
+	}
 	stored, err := job.MapConcurrently(ctx, p.CollectionConcurrency, packs, func(ctx context.Context, pack inventory.ProtectedPack) ([]object.ID, error) {
 		return inventory.ListReadableObjectIDs(ctx, p.Environment, pack, createdSlots[pack.Key])
 	})
-	return inventory.NewObjectIDs(slices.Concat(append(stored, droppedIDs, unreachableIDs)...)), err
+	if otherIDs = inventory.NewObjectIDs(slices.Concat(append(stored, droppedIDs, otherIDs)...)); err == nil && purged.isDeleted {
+		otherIDs, err = excludeObjectsOfSources(ctx, purged.sources, otherIDs)
+	}
+	return unreachableIDs, otherIDs, err
 }

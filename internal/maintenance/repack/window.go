@@ -14,6 +14,8 @@ const (
 	windowSize = 10
 	// maxSizeRatio excludes bases that are this many times larger than the object.
 	maxSizeRatio = 32
+	// minSampledSize is the size above which an incompressible object is sampled before a whole comparison.
+	minSampledSize = 4 << 10
 )
 
 // candidate is an object in the window. Its content and index are built on first use.
@@ -92,6 +94,9 @@ func (s *searcher) tryBase(base, target *candidate) error {
 	if !base.isIndexed {
 		base.deltaIndex.Reset(base.content)
 		base.isIndexed = true
+	}
+	if isIncompressible := targetNode.Length > max(targetNode.Size/8*7, minSampledSize); isIncompressible && !base.deltaIndex.HasSampledMatch(target.content) {
+		return nil
 	}
 	s.best.tryDelta(&base.deltaIndex, base.index, depth, target.content, sizeLimit)
 	return nil

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
@@ -19,16 +18,21 @@ import (
 // checkObjects checks the packs, their closure, and the refs. Each stage
 // runs only if the one before found nothing, since it would repeat the finding.
 func (c *checker) checkObjects(ctx context.Context) error {
-	objects, graph := c.Objects.OpenSnapshot(c.state, nil), &objectGraph{indexes: make(map[object.ID]uint32)}
+	maxObjectCount := 0
+	for _, stored := range c.state.Packs {
+		maxObjectCount += int(stored.ObjectCount)
+	}
+	objects, graph := c.Objects.OpenSnapshot(c.state, nil), newObjectGraph(maxObjectCount, c.SpoolDirectory)
+	defer graph.references.Close()
 	problemCount := len(c.report.Problems)
-	entriesByPack, err := c.readIndexes(ctx, objects, graph)
-	c.report.PackCount, c.report.ObjectCount = len(c.state.Packs), len(graph.nodes)
+	digests, err := c.readIndexes(ctx, objects, graph)
+	c.report.PackCount, c.report.ObjectCount = len(c.state.Packs), graph.objectCount
 	if err != nil || len(c.report.Problems) > problemCount {
 		return err
 	}
 	for index, stored := range c.state.Packs {
 		c.reportProgress("checking pack %d of %d, with %d objects", index+1, len(c.state.Packs), stored.ObjectCount)
-		if err := c.checkLivePack(ctx, stored, entriesByPack[index], graph); err != nil {
+		if err := c.checkLivePack(ctx, stored, digests[index], graph); err != nil {
 			return err
 		}
 	}
@@ -51,8 +55,9 @@ func (c *checker) checkRetainedPacks(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *checker) readIndexes(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) ([][]pack.Entry, error) {
-	entriesByPack := make([][]pack.Entry, len(c.state.Packs))
+// readIndexes adds the live objects to graph, and returns the hashEntries of each pack.
+func (c *checker) readIndexes(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) ([]uint64, error) {
+	digests := make([]uint64, len(c.state.Packs))
 	for index, stored := range c.state.Packs {
 		entries, err := objects.ReadEntries(ctx, stored)
 		if isDamage(err) {
@@ -63,9 +68,9 @@ func (c *checker) readIndexes(ctx context.Context, objects *odb.Snapshot, graph 
 		for _, entry := range entries {
 			graph.addObject(entry.ID, entry.Type)
 		}
-		entriesByPack[index] = entries
+		digests[index] = hashEntries(entries)
 	}
-	return entriesByPack, nil
+	return digests, nil
 }
 
 func isDamage(err error) bool {
@@ -73,14 +78,27 @@ func isDamage(err error) bool {
 }
 
 // checkRefs also compares the walk that serves clones with the parsed graph.
-func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) error {
+func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) (err error) {
 	var roots []object.ID
+	var rootIndexes []uint32
 	for ref := range c.state.MustViewRefs().All() {
-		if c.checkRef(ref, graph) {
-			roots = append(roots, ref.ID)
+		index, isFound := graph.findSlot(ref.ID)
+		if !isFound {
+			c.addProblem("ref", ref.Name, "points to %s, which is in no live pack", ref.ID)
+			continue
 		}
+		peeledIndex, err := graph.peelTags(index)
+		if err != nil {
+			return err
+		}
+		if expectedIndex, _ := graph.findSlot(cmp.Or(ref.Peeled, ref.ID)); peeledIndex != expectedIndex {
+			c.addProblem("ref", ref.Name, "has the peeled value %q, to which %s does not lead", ref.Peeled, ref.ID)
+		}
+		roots, rootIndexes = append(roots, ref.ID), append(rootIndexes, index)
 	}
-	c.report.ReachableObjectCount = graph.countReachable(roots)
+	if c.report.ReachableObjectCount, err = graph.countReachable(rootIndexes); err != nil {
+		return err
+	}
 	served := reach.NewSet(objects)
 	switch err := served.AddHistory(ctx, roots); {
 	case isDamage(err):
@@ -91,19 +109,6 @@ func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *o
 		c.addProblem("pack", keys.GetPrefix(keys.PacksRoot, c.name), "commit graph and bitmaps reach %d objects, expected %d", served.Len(), c.report.ReachableObjectCount)
 	}
 	return nil
-}
-
-func (c *checker) checkRef(ref repostate.Ref, graph *objectGraph) (isPresent bool) {
-	index, found := graph.indexes[ref.ID]
-	if !found {
-		c.addProblem("ref", ref.Name, "points to %s, which is in no live pack", ref.ID)
-		return false
-	}
-	peeledIndex, found := graph.indexes[cmp.Or(ref.Peeled, ref.ID)]
-	if !found || peeledIndex != graph.peelTags(index) {
-		c.addProblem("ref", ref.Name, "has the peeled value %q, to which %s does not lead", ref.Peeled, ref.ID)
-	}
-	return true
 }
 
 // ListObjectProblems returns the problems of the kinds pack, closure and ref that state, which need not be in the log, has.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"hash/maphash"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -14,9 +14,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// checkLivePack indexes the pack again, compares the result with storedEntries,
+// checkLivePack indexes the pack again, compares the result with storedDigest,
 // and adds the references of its objects to graph.
-func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, storedEntries []pack.Entry, graph *objectGraph) error {
+func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, storedDigest uint64, graph *objectGraph) error {
 	reader := newKeyReader(ctx, c.Store, stored.Key)
 	visit := func(parsed pack.ParsedObject) error {
 		return graph.addReferences(c.state.Format, parsed, func(id object.ID, expectedType object.Type) {
@@ -24,7 +24,7 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 		})
 	}
 	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
-		Format: c.state.Format, Limits: pack.NoLimits, SpoolDirectory: c.SpoolDirectory,
+		Format: c.state.Format, Limits: pack.NoLimits, SpoolDirectory: c.SpoolDirectory, MemoryLimit: pack.DefaultMemoryLimit / 2,
 		NewVisitor: func() pack.ObjectVisitor { return visit },
 	})
 	switch {
@@ -32,7 +32,7 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 		return errors.Join(err, ctx.Err())
 	case err == nil:
 		defer indexed.Spool.Close()
-		if !slices.Equal(indexed.Entries, storedEntries) {
+		if hashEntries(indexed.Entries) != storedDigest {
 			c.addProblem("pack", stored.Key, "the index does not match the objects")
 		}
 	case reader.storeErr == nil:
@@ -53,4 +53,15 @@ func (c *checker) checkContentHash(reader *keyReader) error {
 		c.addProblem("pack", reader.key, "the SHA-256 of the content differs from the key")
 	}
 	return nil
+}
+
+var entrySeed = maphash.MakeSeed()
+
+func hashEntries(entries []pack.Entry) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(entrySeed)
+	for _, entry := range entries {
+		maphash.WriteComparable(&hash, entry)
+	}
+	return hash.Sum64()
 }

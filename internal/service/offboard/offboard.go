@@ -86,7 +86,7 @@ func (p Purger) purgeName(ctx context.Context, name reponame.Name) *Remainder {
 	if remainder := p.deleteName(ctx, name); remainder != nil { // A push may have created it again.
 		return remainder
 	}
-	result, err := p.Maintainer.PurgeStore(ctx, name, nil, maintenance.Observer{})
+	result, err := p.Maintainer.PurgeStore(ctx, name, purge.Request{}, maintenance.Observer{})
 	switch {
 	case err != nil:
 		return &Remainder{Name: name, Error: err.Error()}

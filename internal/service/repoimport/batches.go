@@ -73,7 +73,8 @@ func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, plann
 	stored := headSet{}
 	for commitCount, doneCount := max(i.BatchLimit.ObjectCount/objectsPerFirstCommit, 1), 0; ; {
 		commits, err := history.readCommits(commitCount)
-		if doneCount += len(commits); err != nil || len(commits) == 0 {
+		isShortHistory := doneCount == 0 && len(commits) < commitCount
+		if doneCount += len(commits); err != nil || len(commits) == 0 || isShortHistory && i.fitsOnePush(ctx, planned) {
 			planned.haves = slices.Concat(planned.haves, stored.listIDs())
 			return err
 		}
@@ -82,13 +83,20 @@ func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, plann
 		}
 		for len(commits) > 0 {
 			count, heads := min(len(commits), commitCount), maps.Clone(stored)
+			isRoot := len(planned.haves)+len(stored) == 0
+			if isRoot { // It often adds more files than a batch holds, and predicts nothing about its successors.
+				count = 1
+			}
 			heads.addCommits(commits[:count]...)
 			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count}
 			if count > 1 {
 				next.limit = i.BatchLimit
 			}
 			err := i.source.writePack(ctx, heads.listIDs(), slices.Concat(planned.haves, stored.listIDs()), io.MultiWriter(next, next.spool, i.Progress))
-			if commitCount = next.scaleCommitCount(count, i.BatchLimit); next.exceedsLimit() {
+			if !isRoot {
+				commitCount = next.scaleCommitCount(count, i.BatchLimit)
+			}
+			if next.exceedsLimit() {
 				_ = next.spool.Close() // Its content is discarded.
 				continue
 			}
@@ -103,6 +111,11 @@ func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, plann
 			}
 		}
 	}
+}
+
+// fitsOnePush lets a short catch-up do without a batch, which would make a pruning due.
+func (i *Importer) fitsOnePush(ctx context.Context, planned *plan) bool {
+	return i.source.writePack(ctx, planned.wants, planned.haves, &packMeter{limit: i.BatchLimit}) == nil
 }
 
 // skipStoredCommits returns the commits that state lacks, and adds the others to stored. Live packs hold the whole history of their commits.

@@ -116,7 +116,7 @@ func TestNameOfAnInterruptedImportCanBeDeletedOrPushedTo(t *testing.T) {
 		importer.OnBatch = func(int) { cancel() }
 		_, err := importer.Run(ctx)
 		require.Error(t, err)
-		_, err = instance.Node.Admin.Describe(t.Context(), name)
+		_, err = instance.Open(name).SyncExisting(t.Context())
 		require.ErrorContains(t, err, "its import has not finished")
 
 		if isDeleted {

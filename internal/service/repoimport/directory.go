@@ -103,12 +103,8 @@ func (r localRepository) writePack(ctx context.Context, wants, haves []object.ID
 	if err != nil {
 		return err
 	}
-	return r.packRevisions(ctx, revisions, output)
-}
-
-// packRevisions reuses stored deltas, and leaves the search for new ones to packlog's repack.
-func (r localRepository) packRevisions(ctx context.Context, revisions string, output io.Writer) error {
-	_, err := r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--no-use-bitmap-index", "--quiet")
+	// Stored deltas are reused. The search for new ones is left to packlog's repack.
+	_, err = r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--no-use-bitmap-index", "--quiet")
 	return err
 }
 

@@ -30,7 +30,7 @@ type Source struct {
 	// writePack writes a pack that completes the history of wants for a repository that has that of haves.
 	writePack func(ctx context.Context, wants, haves []object.ID, output io.Writer) error
 	// listCommits, if not nil, writes for each commit of that pack a line with its ID and those of its
-	// parents, which precede it. It writes nothing if that pack is within limit.
+	// parents, which precede it. It writes nothing if the whole source is within limit.
 	listCommits func(ctx context.Context, wants, haves []object.ID, limit repack.SegmentLimit, output io.Writer) error
 	// bundle is nil for a repository.
 	bundle           *bundlePack

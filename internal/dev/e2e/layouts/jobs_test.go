@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -140,7 +141,7 @@ func (s *schedule) purgeRepository() {
 	var result maintenance.PurgeResult
 	for _, name := range append(append(s.formerNames[:0:0], s.name), append(s.formerNames, s.name)...) {
 		var err error
-		result, err = job.Maintainer.PurgeStore(s.t.Context(), name, nil, maintenance.Observer{})
+		result, err = job.Maintainer.PurgeStore(s.t.Context(), name, purge.Request{}, maintenance.Observer{})
 		require.NoError(s.t, err)
 	}
 	require.Empty(s.t, result.Holders)

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+type purgeCommand struct {
+	collectorFlags
+	maintenanceMemoryFlag
+	Name           reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	ObjectIDs      []string      `name:"object" xor:"objects" required:"" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
+	AllUnreachable bool          `xor:"objects" required:"" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`
+	Wait           bool          `default:"true" negatable:"" help:"Search again after 16 minutes, when no delayed upload can reach the store any more."`
+}
+
+func (*purgeCommand) Help() string {
+	return `Rewrite or delete every ref that reaches the object first. With --object, all other former ref values stay
+restorable. It exits with 4 while a ref, a fork or a source holds the object, and can be repeated.
+
+Examples:
+
+	packlog purge acme/web --object $(git hash-object secret.pem)
+	packlog purge acme/web --all-unreachable --no-wait`
+}
+
+func (c *purgeCommand) Run(ctx context.Context, output *console) error {
+	ids, err := parseObjectIDs(c.ObjectIDs)
+	if err == nil && len(ids) == 0 && !c.AllUnreachable {
+		err = errors.New("expected --object ID or --all-unreachable")
+	}
+	if err != nil {
+		return withExitCode(exitcode.Usage, err)
+	}
+	c.memoryLimit = int64(c.MaintenanceMemory)
+	return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids, KeepsOtherObjects: !c.AllUnreachable, AwaitsDelayedUploads: c.Wait})
+}
+
+func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request) error {
+	summary := &gcSummary{request: request}
+	return c.runCollector(ctx, output, name, summary, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
+		result, err := maintainer.RunPurge(ctx, name, request, observer)
+		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
+		return result.AbortedUploadCount, err
+	})
+}
