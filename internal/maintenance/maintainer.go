@@ -80,6 +80,9 @@ func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
 	m.Compactor.ObserveResult(name, result)
 }
 
+// ReplaceLayer rebuilds, in the background, the layer of a snapshot whose pack is unreadable.
+func (m *Maintainer) ReplaceLayer(packKey string) { m.refresher.ReplaceLayer(packKey) }
+
 // GetStats returns the current statistics.
 func (m *Maintainer) GetStats() Stats {
 	stats := m.Counters.LoadStats()

@@ -74,12 +74,18 @@ type Node struct {
 
 // New returns a Node with empty caches. It sends no request. The caller closes the result.
 func New(store objstore.Store, options Options) (*Node, error) {
+	n := &Node{Store: store, Clock: cmp.Or(options.Clock, new(objstore.Clock))}
+	options.Objects.OnUnreadableLayer = func(packKey string) {
+		if n.CompactsInBackground.Load() {
+			n.Maintainer.ReplaceLayer(packKey)
+		}
+	}
 	objects, err := odb.NewCache(store, options.Objects)
 	if err != nil {
 		return nil, err
 	}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{Store: store, Clock: cmp.Or(options.Clock, new(objstore.Clock)), Objects: objects}
+	n.Objects = objects
 	n.CompactsInBackground.Store(options.Compaction)
 	if webhooks := options.Webhooks; webhooks != nil {
 		webhooks.Clock, webhooks.Logger = n.Clock, logger

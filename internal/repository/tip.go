@@ -12,17 +12,16 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
-// tipHintSplitOffset divides the hint into the ranges of its two requests. The second
-// extends past the hint's end: without a length it would be hedged like a small request.
-const (
-	tipHintSplitOffset     = tiphint.HeaderSize + blockcache.ChunkSize*3/4
-	tipHintRemainderLength = 2 * blockcache.ChunkSize
-)
+// tipHintReadLength extends past the end of a hint. Without a length, its read would be hedged like a small request.
+const tipHintReadLength = 3 * blockcache.ChunkSize
+
+// maxHintedBaseBytes is the largest base layer of which a hint holds most files.
+const maxHintedBaseBytes = 32 << 20
 
 // tipLoadTimeout ends a read of the hint, which outlives the request that starts it.
 const tipLoadTimeout = 5 * time.Second
@@ -38,18 +37,39 @@ type tipLoad struct {
 	isPrefetched atomic.Bool
 }
 
-// FindTipBlocks returns what the tip hint of state should hold, or nil if there should be none.
-func (r *Repository) FindTipBlocks(state *repostate.State) []*odb.TipBlocks {
-	if layers := listUsableLayerPacks(state); len(layers) > 0 {
-		slices.Reverse(layers)
-		return r.objects.OpenTipBlocks(layers...)
+// FindTipBlocks returns what the hint of kind should hold for state, or nil if there should be none.
+func (r *Repository) FindTipBlocks(state *repostate.State, kind keys.HintKind) []*odb.TipBlocks {
+	base, packs := splitSnapshotPacks(state)
+	if kind == keys.TipHint {
+		packs = base
+	}
+	if HasSnapshot(state) && sumPackSizes(base) > maxHintedBaseBytes {
+		// A push needs a round for its entries anyway, in which it also reads the small packs.
+		return r.objects.OpenTipBlocks(slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return pack.Size <= readahead.MaxSmallLayerBytes }), 0)
+	}
+	return r.objects.OpenTipBlocks(packs, sumPackSizes(state.Packs))
+}
+
+func sumPackSizes(packs []*repostate.Pack) (size int64) {
+	for _, pack := range packs {
+		size += pack.Size
+	}
+	return size
+}
+
+// splitSnapshotPacks returns the packs of the lowest layer, and the later layers and uploads with the newest first.
+// Until the default branch has moved enough for layers, the base is the output of the last repack or the first push.
+func splitSnapshotPacks(state *repostate.State) (base, upper []*repostate.Pack) {
+	if packs := listUsableLayerPacks(state); len(packs) > 0 {
+		base = state.HeadHistory.Layers[0].Packs
+		return base, append(state.ListHeadUploads(), packs[:len(packs)-len(base)]...)
 	}
 	for index, pack := range state.Packs {
 		if (index == 0 && pack.Slot == state.CreatedSlot || odb.IsOptimized(pack)) && !pack.Condemned && !state.IsInherited(pack) {
-			return r.objects.OpenTipBlocks(pack)
+			return []*repostate.Pack{pack}, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // StartTipLoad reads the tip hint beside the first sync. With a cached state the pack itself is as near.
@@ -64,7 +84,11 @@ func (r *Repository) StartTipLoad() {
 			defer close(done)
 			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
 			defer cancel()
-			panicguard.RunPrefetch(func() { r.loadTip(ctx) })
+			var loads sync.WaitGroup
+			for _, kind := range keys.HintKinds {
+				loads.Go(func() { panicguard.RunPrefetch(func() { r.loadTip(ctx, kind) }) })
+			}
+			loads.Wait()
 		})
 	}
 }
@@ -94,7 +118,7 @@ func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
 // AwaitTip returns when reads of state would no longer repeat those of StartTipLoad.
 func (r *Repository) AwaitTip(ctx context.Context, state *repostate.State) {
 	done := r.tip.done.Load()
-	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil {
+	if done == nil || isClosed(*done) || r.FindTipBlocks(state, keys.TipHint) == nil {
 		return
 	}
 	select {
@@ -113,44 +137,33 @@ func isClosed(channel <-chan struct{}) bool {
 }
 
 // loadTip ignores every failure, since requests then read the pack.
-func (r *Repository) loadTip(ctx context.Context) {
-	store, key := r.objects.GetStore(), keys.GetHintKey(r.Name, keys.TipHint)
+func (r *Repository) loadTip(ctx context.Context, kind keys.HintKind) {
 	startedAt := time.Now()
 	readContext := objstore.WithRetryCondition(ctx, func(error) bool { return time.Since(startedAt) < tipRetryPeriod })
-	var start, remainder []byte
-	var reads sync.WaitGroup
-	reads.Go(func() {
-		panicguard.RunPrefetch(func() {
-			remainder, _ = store.Get(readContext, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
-		})
-	})
-	start, _ = store.Get(readContext, key, objstore.Range{Length: tipHintSplitOffset})
-	reads.Wait()
-	header, err := tiphint.DecodeHeader(start)
+	hint, _ := r.objects.GetStore().Get(readContext, keys.GetHintKey(r.Name, kind), objstore.Range{Length: tipHintReadLength})
+	header, err := tiphint.DecodeHeader(hint)
 	if err != nil {
 		return
 	}
-	state, err := r.Log.ReadState(ctx, repolog.Loaded)
-	if err == nil && state.Slot < header.Slot { // The first checkpoint may precede the packs of the hint.
-		state, err = r.Log.ReadState(ctx, repolog.Recent)
-	}
-	if err != nil || !r.isTipHintUsable(state, header) {
+	cursor := r.Log.NewCursor() // The first checkpoint may precede the packs of the hint.
+	err = cursor.AdvanceUntil(ctx, func(state *repostate.State) bool { return state.Slot >= header.Slot })
+	if err != nil || !r.IsTipHintUsable(cursor.State, header) {
 		return
 	}
-	for _, tip := range r.FindTipBlocks(state) {
-		tip.CacheExtents(ctx, append(header.ListExtents(tip.GetPackKey(), start, 0), header.ListExtents(tip.GetPackKey(), remainder, tipHintSplitOffset)...))
+	for _, tip := range r.FindTipBlocks(cursor.State, kind) {
+		tip.CacheExtents(ctx, header.ListExtents(tip.GetPackKey(), hint))
 	}
 }
 
-func (r *Repository) isTipHintUsable(state *repostate.State, header tiphint.Header) bool {
+// IsTipHintUsable reports whether the repository still has all objects of the hint with header.
+func (r *Repository) IsTipHintUsable(state *repostate.State, header tiphint.Header) bool {
 	return header.Repository == r.Name && header.Slot >= state.ValidationFloor
 }
 
-// IsTipHintCurrent reports whether the hint with header holds the blocks that FindTipBlocks returns for state.
-func (r *Repository) IsTipHintCurrent(state *repostate.State, header tiphint.Header) bool {
-	var packKeys []string
-	for _, tip := range r.FindTipBlocks(state) {
+// ListTipPackKeys returns the keys of the packs of FindTipBlocks.
+func (r *Repository) ListTipPackKeys(state *repostate.State, kind keys.HintKind) (packKeys []string) {
+	for _, tip := range r.FindTipBlocks(state, kind) {
 		packKeys = append(packKeys, tip.GetPackKey())
 	}
-	return r.isTipHintUsable(state, header) && header.HoldsExactly(packKeys)
+	return packKeys
 }

@@ -2,6 +2,7 @@ package burstmodel
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,16 @@ func newAgedCluster(t *testing.T, commitCount int) *agedCluster {
 	c := &agedCluster{cluster: newCluster(t, 0)}
 	c.versions = []repogen.Version{c.repository.GetHeadVersion()}
 	c.advanceHead(c.newNode(c.memory, true), commitCount)
+	return c
+}
+
+// newLayeredCluster returns a cluster with two layers, of which the upper one has the default branch's commit.
+func newLayeredCluster(t *testing.T) *agedCluster {
+	c := newAgedCluster(t, 0)
+	for writer := c.newNode(c.memory, true); len(c.readState().HeadHistory.Layers) < 2; {
+		require.Less(t, c.commitCount, 200)
+		c.advanceHead(writer, layers.RefreshInterval)
+	}
 	return c
 }
 
@@ -141,6 +152,66 @@ func TestUnreadableLayerCostsOnlyTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReaderReplacesALayerWithADamagedBlock(t *testing.T) {
+	t.Parallel()
+	for layerIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newLayeredCluster(t)
+			stack := c.readState().HeadHistory.Layers
+			damaged := stack[layerIndex].Packs[0]
+			data, err := c.memory.Get(t.Context(), damaged.Key, objstore.Range{})
+			require.NoError(t, err)
+			data = slices.Clone(data)
+			data[damaged.Sections.TreeOffset]++
+			require.NoError(t, c.memory.Put(t.Context(), damaged.Key, objstore.NewBody(data)))
+
+			c.countObjectRounds(c.versions[stack[layerIndex].UpdateCount])
+			assert.Contains(t, c.readState().HeadHistory.ListLayerPacks(), damaged, "an instance without compaction builds nothing")
+			c.nodes = []*node.Node{c.newNode(c.memory, true)}
+			c.clone(newRandom(), true)
+			time.Sleep(time.Minute)
+
+			assert.NotContains(t, c.readState().HeadHistory.ListLayerPacks(), damaged)
+			c.requireCompleteSnapshot()
+			assert.Equal(t, 1, c.countObjectRounds(c.getVersion(0)))
+		})
+	}
+}
+
+func TestPushFromACachedBaseAwaitsNoNewerUpload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLayeredCluster(t)
+		base, receiver := c.getVersion(0), c.newNode(storetest.NewRecorder(c.memory, roundTrip), false)
+		c.nodes = []*node.Node{receiver}
+		c.clone(newRandom(), true)
+		c.advanceHead(c.newNode(c.memory, true), 3)
+		_, err := receiver.Repositories.Open(repositoryName).Log.ReadState(t.Context(), repolog.Fresh)
+		require.NoError(t, err)
+
+		assert.Less(t, c.sendPush(receiver, c.createCommit(base).GetRequest("refs/heads/new", object.ID{})), roundTrip)
+	})
+}
+
+func TestColdPushOnASnapshotValidatesDuringItsSync(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLayeredCluster(t)
+		c.advanceHead(c.newNode(c.memory, true), 3)
+		for _, age := range []int{0, 3, 5, 3 + layers.RefreshInterval} {
+			receiver, startedAt := c.newNode(storetest.NewRecorder(c.memory, roundTrip), false), time.Now()
+			_, err := receiver.Repositories.Open(repositoryName).Log.ReadState(t.Context(), repolog.Fresh)
+			require.NoError(t, err)
+			syncDuration := time.Since(startedAt)
+
+			push := c.createCommit(c.getVersion(age)).GetRequest(fmt.Sprint("refs/heads/new-", age), object.ID{})
+			validation := c.sendPush(c.newNode(storetest.NewRecorder(c.memory, roundTrip), false), push)
+
+			assert.LessOrEqual(t, validation/roundTrip, syncDuration/roundTrip, "age %d", age)
+		}
+	})
 }
 
 func TestPushOnAnUnknownHeadSearchesNoHistory(t *testing.T) {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -42,7 +43,7 @@ func isLatestKey(key string) bool {
 // isHintKey reports whether key is a fixed key whose readers verify its content against the log.
 func isHintKey(key string) bool {
 	name, _ := keys.ParseRepository(key)
-	return key == keys.GetTailKey(name) || key == keys.GetHintKey(name, keys.TipHint)
+	return key == keys.GetTailKey(name) || slices.Contains(keys.ListHintKeys(name), key)
 }
 
 func (b *bucket) putObject(sender, key string, data []byte) error {

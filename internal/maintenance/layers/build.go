@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -20,6 +21,8 @@ const (
 	MaxObjectBytes = 4 << 20
 	// memoryPerMember covers a member, its path and its entry in the set of selected IDs.
 	memoryPerMember = 400
+	// maxSizeOrderedBytes is the inflated size up to which requests read a layer whole, so that its blobs need not be in path order.
+	maxSizeOrderedBytes = 32 << 20
 	// maxStrideCount bounds LayerSections.EntryCounts, which every checkpoint holds.
 	maxStrideCount = 4096
 )
@@ -53,6 +56,9 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	members, inflatedBytes, err := omitLargeMembers(ctx, objects, members, options.MaxHistoryBytes)
 	if err != nil {
 		return err
+	}
+	if inflatedBytes <= maxSizeOrderedBytes {
+		slices.SortStableFunc(members, compareBlobSizes)
 	}
 	disk, err := admission.Reserve(ctx, admission.Disk, min(inflatedBytes, options.MaxBytes)+min(inflatedBytes, options.MaxPackBytes))
 	if err != nil {
@@ -90,6 +96,7 @@ func omitLargeMembers(ctx context.Context, objects *odb.Snapshot, members []memb
 	infos, err := objects.Lookup(ctx, listIDs(members))
 	kept = members[:0]
 	for index, info := range infos {
+		members[index].size = info.Size
 		if info.Size <= MaxObjectBytes && (members[index].section != sectionHistory || inflatedBytes+info.Size <= maxHistoryBytes) {
 			kept, inflatedBytes = append(kept, members[index]), inflatedBytes+info.Size
 		}

@@ -29,12 +29,22 @@ type member struct {
 	// age is the number of updates of the default branch since the commit that has the object.
 	age  int
 	path string
+	// size is the inflated size.
+	size int64
 	// offset and length locate the staged entry. length is 0 if the object is omitted.
 	offset, length int64
 }
 
 func compareMembers(a, b member) int {
 	return cmp.Or(cmp.Compare(a.section, b.section), cmp.Compare(a.age, b.age), strings.Compare(a.path, b.path))
+}
+
+// compareBlobSizes puts the smaller blobs of the layer's commit last, so that most of them are in a hint.
+func compareBlobSizes(a, b member) int {
+	if a.section != sectionBlobs || b.section != sectionBlobs {
+		return cmp.Compare(a.section, b.section)
+	}
+	return cmp.Compare(b.size, a.size)
 }
 
 // comparison is two commits or two trees, of which oldID may be zero.

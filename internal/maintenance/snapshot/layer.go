@@ -25,9 +25,9 @@ const (
 )
 
 // addLayer builds and commits the layer of plan. It first claims a large one, so that
-// the next refreshes stack on it. After a crash, the claim expires.
+// the next refreshes stack on it, and an unreadable one, so that only one of its readers builds it. After a crash, the claim expires.
 func (r *snapshotRefresh) addLayer(ctx context.Context, plan *layers.Plan) error {
-	if !plan.IsBase() && plan.EstimatedBytes < minClaimedLayerBytes {
+	if !plan.IsBase() && plan.EstimatedBytes < minClaimedLayerBytes && r.unreadableKey == "" {
 		return r.buildLayer(ctx, plan)
 	}
 	if !r.isQuiet {

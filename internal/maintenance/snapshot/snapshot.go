@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/layers"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -25,6 +27,8 @@ import (
 type Refresher struct {
 	*job.Environment
 	refreshPermits *semaphore.Weighted
+	// pendingHints holds the keys of the hints that may have changed since their last write began.
+	pendingHints sync.Map
 }
 
 // NewRefresher starts no goroutine.
@@ -34,8 +38,10 @@ func NewRefresher(env *job.Environment) *Refresher {
 
 // ObserveResult starts the refreshes that an operation of this instance has made due. It does no I/O.
 func (r *Refresher) ObserveResult(name reponame.Name, result repolog.Result) {
-	r.observeCreation(name, result)
-	r.observeHeadUpdate(name, result)
+	if result.Verdict.IsAccepted() {
+		r.observeHintChange(name, result)
+		r.observeHeadUpdate(name, result)
+	}
 }
 
 // The limits are measured in journal/snapshot.md.
@@ -57,44 +63,73 @@ type snapshotRefresh struct {
 	isQuiet bool
 	// checksPacks makes the refresh replace the layers whose packs are not in the store.
 	checksPacks bool
-	submit      func(context.Context, repostate.Operation) error
+	// unreadableKey, unless empty, names a pack whose layer the refresh replaces.
+	unreadableKey string
+	submit        func(context.Context, repostate.Operation) error
 }
 
 // observeHeadUpdate starts a refresh if the operation of result, which this instance submitted, makes one due.
 // If that fails, the next one includes its changes.
 func (r *Refresher) observeHeadUpdate(name reponame.Name, result repolog.Result) {
 	before, after := &result.Previous.HeadHistory, &result.State.HeadHistory
-	if before.UpdateCount == after.UpdateCount || !result.Verdict.IsAccepted() {
+	if before.UpdateCount == after.UpdateCount || !setsHead(result) {
 		return
 	}
-	push, head := result.Record.Decisions[result.DecisionIndex].Operation.Push, result.State.GetHeadID()
-	setsHead := push != nil && slices.ContainsFunc(push.Updates, func(update repostate.RefUpdate) bool { return update.Name == result.State.Head && update.New == head })
 	isLargeChange := after.RewindSlot == result.Slot || result.Pack != nil && result.Pack.Size >= repository.SmallPackSize
 	isDue := before.UpdateCount/layers.RefreshInterval != after.UpdateCount/layers.RefreshInterval || isLargeChange && len(after.Layers) > 0
-	if !setsHead || !isDue || !needsSnapshot(result.State) {
+	if !isDue || !needsSnapshot(result.State) {
 		return
 	}
-	r.StartBackgroundJob(result.UploadKey+"/snapshot", "snapshot refresh failed", name, 0, func(ctx context.Context) error {
+	r.startRefresh(name, result.UploadKey+"/snapshot", "")
+}
+
+// setsHead reports whether the operation of result gave the default branch its last value in that slot.
+func setsHead(result repolog.Result) bool {
+	push, head := result.Record.Decisions[result.DecisionIndex].Operation.Push, result.State.GetHeadID()
+	return push != nil && slices.ContainsFunc(push.Updates, func(update repostate.RefUpdate) bool { return update.Name == result.State.Head && update.New == head })
+}
+
+// ReplaceLayer starts a refresh that rebuilds the layer of the unreadable pack with packKey, and those above it.
+func (r *Refresher) ReplaceLayer(packKey string) {
+	if name, ok := keys.ParseRepository(packKey); ok {
+		r.startRefresh(name, packKey, packKey)
+	}
+}
+
+func (r *Refresher) startRefresh(name reponame.Name, jobKey, unreadableKey string) {
+	r.StartBackgroundJob(jobKey, "snapshot refresh failed", name, 0, func(ctx context.Context) error {
 		if err := r.refreshPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer r.refreshPermits.Release(1)
-		return r.refreshSnapshot(ctx, r.OpenRepository(name))
+		err := r.refreshSnapshot(ctx, r.OpenRepository(name), unreadableKey)
+		if errors.Is(err, job.ErrSuperseded) { // An earlier refresh has merged the layer below, and lacks the last updates.
+			err = r.refreshSnapshot(ctx, r.OpenRepository(name), unreadableKey)
+		}
+		return err
+	})
+}
+
+// findLayer returns the index of the layer of state that has the pack with packKey, or -1.
+func findLayer(state *repostate.State, packKey string) int {
+	return slices.IndexFunc(state.HeadHistory.Layers, func(layer repostate.Layer) bool {
+		return slices.ContainsFunc(layer.Packs, func(pack *repostate.Pack) bool { return pack.Key == packKey })
 	})
 }
 
 // refreshSnapshot brings the snapshot up to date with the cached state, whose uploads lead a sweep to what a crash orphans.
-func (r *Refresher) refreshSnapshot(ctx context.Context, repo *repository.Repository) error {
-	refresh := snapshotRefresh{Environment: r.Environment, repo: repo, state: repo.Log.NewCursor().State}
-	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
-		result, err := job.SubmitUpload(ctx, repo, operation, nil)
-		hasSameKey := func(a, b *odb.TipBlocks) bool { return a.GetPackKey() == b.GetPackKey() }
-		if err != nil || slices.EqualFunc(repo.FindTipBlocks(result.Previous), repo.FindTipBlocks(result.State), hasSameKey) {
+func (r *Refresher) refreshSnapshot(ctx context.Context, repo *repository.Repository, unreadableKey string) (err error) {
+	refresh := snapshotRefresh{Environment: r.Environment, repo: repo, state: repo.Log.NewCursor().State, unreadableKey: unreadableKey}
+	if unreadableKey != "" { // Another instance may have replaced the layer.
+		if refresh.state, err = repo.Log.ReadState(ctx, repolog.Fresh); err != nil || findLayer(refresh.state, unreadableKey) < 0 {
 			return err
 		}
-		return r.UpdateTipHint(ctx, repo)
 	}
-	return job.IgnoreSuperseded(refresh.updateLayers(ctx))
+	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
+		_, err := job.SubmitUpload(ctx, repo, operation, nil)
+		return err
+	}
+	return refresh.updateLayers(ctx)
 }
 
 // MaintainSnapshot also replaces lost layers, and removes a snapshot that a quiet repository should not store.
@@ -164,6 +199,9 @@ func (r *snapshotRefresh) removeReplacedLayers(ctx context.Context, plan *layers
 // countUsableLayers counts the first layers that are stored, and whose commits the default branch reaches.
 func (r *snapshotRefresh) countUsableLayers(ctx context.Context) (int, error) {
 	stack := r.state.HeadHistory.Layers
+	if index := findLayer(r.state, r.unreadableKey); index >= 0 {
+		stack = stack[:index]
+	}
 	for index := 0; r.checksPacks && index < len(stack); index++ {
 		for _, pack := range stack[index].Packs {
 			last, err := r.Store.Get(ctx, pack.Key, objstore.Range{Offset: pack.Size - 1, Length: 1})

@@ -4,68 +4,72 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
-// UpdateTipHint makes the tip hint agree with the cached state. Deleting a hint is always safe.
+// UpdateTipHint makes the hints agree with the cached state. Deleting a hint is always safe.
 func (r *Refresher) UpdateTipHint(ctx context.Context, repo *repository.Repository) error {
-	key := keys.GetHintKey(repo.Name, keys.TipHint)
+	state := repo.Log.NewCursor().State
+	mayHaveHadLayers := job.SumObjectCounts(state.Packs) >= minSnapshotObjectCount || state.ValidationFloor > 1
+	if err := r.repairHint(ctx, repo, keys.TipHint); err != nil || !mayHaveHadLayers {
+		return err
+	}
+	return r.repairHint(ctx, repo, keys.LayersHint)
+}
+
+// repairHint replaces the hint of kind unless its header agrees with the cached state.
+func (r *Refresher) repairHint(ctx context.Context, repo *repository.Repository, kind keys.HintKind) error {
+	key := keys.GetHintKey(repo.Name, kind)
 	stored, err := repo.Log.Store.ReadDerivedObject(ctx, key, objstore.Range{Length: tiphint.HeaderSize})
 	if errors.Is(err, repostate.ErrDamaged) {
 		err = r.Store.Delete(ctx, key)
 	}
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("read tip hint: %w", err)
+		return fmt.Errorf("read hint %s: %w", key, err)
 	}
 	state := repo.Log.NewCursor().State
+	packKeys := repo.ListTipPackKeys(state, kind)
 	header, err := tiphint.DecodeHeader(stored)
-	if err == nil && repo.IsTipHintCurrent(state, header) {
+	if err == nil && repo.IsTipHintUsable(state, header) && header.HoldsExactly(packKeys) || len(stored)+len(packKeys) == 0 {
 		return nil
 	}
-	if tip := repo.FindTipBlocks(state); tip != nil {
-		return r.writeTipHint(ctx, repo, tiphint.Header{Repository: repo.Name, Slot: state.Slot}, tip)
-	}
-	if len(stored) > 0 {
-		return r.Store.Delete(ctx, key)
-	}
-	return nil
+	return r.replaceHint(ctx, repo, state, kind)
 }
 
-// writeTipHint may store the hint after a purge has ended, so it then reads the log and deletes
+// replaceHint may store the hint after a purge has ended, so it then reads the log and deletes
 // an outdated hint. After a crash between those steps, the due marker leads a sweep to it.
-func (r *Refresher) writeTipHint(ctx context.Context, repo *repository.Repository, header tiphint.Header, tips []*odb.TipBlocks) error {
+func (r *Refresher) replaceHint(ctx context.Context, repo *repository.Repository, state *repostate.State, kind keys.HintKind) error {
+	key, tips := keys.GetHintKey(repo.Name, kind), repo.FindTipBlocks(state, kind)
+	if tips == nil {
+		return r.Store.Delete(ctx, key)
+	}
+	header := tiphint.Header{Repository: repo.Name, Slot: state.Slot}
 	hint, err := buildTipHint(ctx, &header, tips)
-	if errors.Is(err, odb.ErrPackMissing) {
-		return nil // Whoever deleted the pack updates the hint.
+	if odb.NeedsOtherPack(err) {
+		return nil // Whoever replaces the pack updates the hint.
 	} else if err != nil {
 		return err
 	}
-	markerKey, err := r.PutGuardMarker(ctx, repo)
-	if err != nil {
+	return r.GuardWrites(ctx, repo, func() error {
+		if err := r.Store.Put(ctx, key, objstore.NewBody(hint)); err != nil {
+			return fmt.Errorf("store hint %s: %w", key, err)
+		}
+		fresh, err := repo.Log.ReadState(ctx, repolog.Fresh)
+		if err == nil && (!repo.IsTipHintUsable(fresh, header) || repo.FindTipBlocks(fresh, kind) == nil) {
+			return r.Store.Delete(ctx, key)
+		}
 		return err
-	}
-	key := keys.GetHintKey(repo.Name, keys.TipHint)
-	if err := r.Store.Put(ctx, key, objstore.NewBody(hint)); err != nil {
-		return fmt.Errorf("store tip hint: %w", err)
-	}
-	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	if err == nil && !repo.IsTipHintCurrent(state, header) {
-		err = r.Store.Delete(ctx, key)
-	}
-	if err != nil {
-		return err
-	}
-	return r.Store.Delete(ctx, markerKey)
+	})
 }
 
 // buildTipHint also sets the ranges of header.
@@ -81,19 +85,42 @@ func buildTipHint(ctx context.Context, header *tiphint.Header, tips []*odb.TipBl
 	return tiphint.Encode(*header, content)
 }
 
-// observeCreation copies the small pack of a push that has created a repository into the hint.
-// That upload leads a sweep to the repository, which replaces or deletes the hint.
-func (r *Refresher) observeCreation(name reponame.Name, result repolog.Result) {
-	if result.Previous.Exists() || result.Pack == nil || result.Pack.Size > readahead.MaxSmallPackBytes || !result.Verdict.IsAccepted() {
+// observeHintChange starts to store each hint that the operation of result has changed.
+// The upload of that operation leads a sweep to the repository, which replaces or deletes the hint.
+func (r *Refresher) observeHintChange(name reponame.Name, result repolog.Result) {
+	before, after := &result.Previous.HeadHistory, &result.State.HeadHistory
+	isCreation := !result.Previous.Exists() && result.Pack != nil
+	changesLayers := result.Record.Decisions[result.DecisionIndex].Operation.ReplaceLayers != nil
+	extendsLayers := before.UpdateCount != after.UpdateCount && len(after.Layers) > 0 && setsHead(result)
+	if !isCreation && !changesLayers && !extendsLayers {
 		return
 	}
-	key := keys.GetHintKey(name, keys.TipHint)
-	r.StartBackgroundJob(key, "storing the tip hint failed", name, 0, func(ctx context.Context) error {
-		repo, header := r.OpenRepository(name), tiphint.Header{Repository: name, Slot: result.Slot}
-		hint, err := buildTipHint(ctx, &header, repo.FindTipBlocks(result.State))
-		if err != nil {
-			return job.ClassifyReadError(ctx, repo, result.State, result.State.Packs, err)
+	for _, kind := range keys.HintKinds {
+		key := keys.GetHintKey(name, kind)
+		r.pendingHints.Store(key, true)
+		r.StartBackgroundJob(key, "storing a hint failed", name, 0, func(ctx context.Context) error {
+			return r.followHint(ctx, r.OpenRepository(name), result.Previous, kind)
+		})
+	}
+}
+
+// followHint stores the hint of kind for the cached state, while a change is pending. The stored one is that of previous.
+func (r *Refresher) followHint(ctx context.Context, repo *repository.Repository, previous *repostate.State, kind keys.HintKind) error {
+	for {
+		if _, isPending := r.pendingHints.LoadAndDelete(keys.GetHintKey(repo.Name, kind)); !isPending {
+			return nil
 		}
-		return r.PutUnlessOutdated(ctx, repo, result.Slot, key, objstore.NewBody(hint))
-	})
+		state := repo.Log.NewCursor().State
+		if packKeys := repo.ListTipPackKeys(state, kind); packKeys == nil || slices.Equal(packKeys, repo.ListTipPackKeys(previous, kind)) {
+			continue
+		}
+		hint, err := buildTipHint(ctx, &tiphint.Header{Repository: repo.Name, Slot: state.Slot}, repo.FindTipBlocks(state, kind))
+		if err != nil {
+			return job.ClassifyReadError(ctx, repo, state, state.Packs, err)
+		}
+		if err := r.PutUnlessOutdated(ctx, repo, state.Slot, keys.GetHintKey(repo.Name, kind), objstore.NewBody(hint)); err != nil {
+			return err
+		}
+		previous = state
+	}
 }

@@ -93,13 +93,16 @@ func ParseDerivedKey(key string) (kind DerivedKind, name string, ok bool) {
 // HintKind is the name of a key under HintsRoot.
 type HintKind string
 
-// TipHint holds objects of the default branch's tip.
-const TipHint HintKind = "tip"
+// The hints are copies of blocks of the default branch's snapshot.
+const (
+	// TipHint holds blocks of its base.
+	TipHint HintKind = "tip"
+	// LayersHint holds blocks of the layers above the base, which change much more often.
+	LayersHint HintKind = "layers"
+)
 
-// hintKinds lists the kinds that collection deletes.
-var hintKinds = []HintKind{
-	TipHint,
-}
+// HintKinds lists every kind.
+var HintKinds = []HintKind{TipHint, LayersHint}
 
 // GetHintKey returns the only key of kind in repository.
 func GetHintKey(repository reponame.Name, kind HintKind) string {
@@ -108,8 +111,8 @@ func GetHintKey(repository reponame.Name, kind HintKind) string {
 
 // ListHintKeys returns every key that repository can have under HintsRoot.
 func ListHintKeys(repository reponame.Name) []string {
-	hintKeys := make([]string, len(hintKinds))
-	for index, kind := range hintKinds {
+	hintKeys := make([]string, len(HintKinds))
+	for index, kind := range HintKinds {
 		hintKeys[index] = GetHintKey(repository, kind)
 	}
 	return hintKeys

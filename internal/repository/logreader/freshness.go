@@ -79,6 +79,17 @@ func (c *Cursor) Advance(ctx context.Context, freshness Freshness) error {
 	return err
 }
 
+// AdvanceUntil moves State to a Recent state, or to the first one on the way that isSufficient accepts.
+func (c *Cursor) AdvanceUntil(ctx context.Context, isSufficient func(*repostate.State) bool) error {
+	current, err := c.reader.waitForPosition(ctx, func(current Position) bool {
+		return c.reader.hasRecentState(current) || isSufficient(current.State)
+	})
+	if err == nil {
+		c.State = current.State
+	}
+	return err
+}
+
 // Confirm calls check on a Loaded state. If isRefusal accepts its error, it
 // calls check again on a Fresh state, unless that is the same state.
 func (c *Cursor) Confirm(ctx context.Context, check func() error, isRefusal func(error) bool) error {

@@ -50,6 +50,8 @@ type CacheOptions struct {
 	DiskBytes int64
 	// Directory holds the disk cache, and SpoolDirectory temporary files; "" selects os.TempDir.
 	Directory, SpoolDirectory string
+	// OnUnreadableLayer, if not nil, receives the key of a pack of a snapshot that a request found missing or damaged.
+	OnUnreadableLayer func(packKey string)
 	// OnForcedDeferral is that of blockcache.Options, for tests.
 	OnForcedDeferral func()
 }

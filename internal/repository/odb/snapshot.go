@@ -94,6 +94,10 @@ func (s *Snapshot) ReplaceReader(ctx context.Context, used *packreader.Reader, c
 	}
 	key, isUnreadable := FindUnreadablePack(cause)
 	if isUnreadable && containsPack(used.Packs.ListPreferred(), key) {
+		isLayer := slices.ContainsFunc(used.Packs.ListPreferred(), func(listed *repostate.Pack) bool { return listed.Key == key && listed.IsLayer() })
+		if report := s.cache.options.OnUnreadableLayer; report != nil && isLayer {
+			report(key)
+		}
 		s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Live)))
 		return nil
 	}

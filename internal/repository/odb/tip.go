@@ -16,17 +16,18 @@ type TipBlocks struct {
 	spans  []blockcache.Span
 }
 
-// OpenTipBlocks returns the blocks of those of packs that are worth a copy, up to readahead.MaxTipBytes. It does no I/O.
-func (c *Cache) OpenTipBlocks(packs ...*repostate.Pack) (selected []*TipBlocks) {
-	reader, remainingBytes := c.blocks.NewReader(nil), int64(readahead.MaxTipBytes)
+// OpenTipBlocks returns the blocks of packs that readahead.PlanTipSpans selects. It does no I/O.
+func (c *Cache) OpenTipBlocks(packs []*repostate.Pack, liveBytes int64) (selected []*TipBlocks) {
+	reader := c.blocks.NewReader(nil)
+	var opened []readahead.SnapshotPack
 	for _, listed := range packs {
-		stored, err := packreader.OpenStoredPack(reader, listed)
-		if err != nil {
-			continue // The next read of the pack reports it.
+		if stored, err := packreader.OpenStoredPack(reader, listed); err == nil { // The next read of the pack reports an error.
+			opened = append(opened, readahead.SnapshotPack{Listed: listed, Pack: stored})
 		}
-		spans := readahead.ListTipSpans(listed, stored)
-		if byteCount := readahead.SumLengths(spans); byteCount > 0 && byteCount <= remainingBytes {
-			selected, remainingBytes = append(selected, &TipBlocks{reader, stored.File, spans}), remainingBytes-byteCount
+	}
+	for index, spans := range readahead.PlanTipSpans(opened, liveBytes) {
+		if spans != nil {
+			selected = append(selected, &TipBlocks{reader, opened[index].File, spans})
 		}
 	}
 	return selected

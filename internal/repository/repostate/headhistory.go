@@ -10,8 +10,8 @@ import (
 const (
 	// MaxFormerHeadCount bounds HeadHistory.FormerIDs. See journal/former-heads.md.
 	MaxFormerHeadCount = 1024
-	// maxHeadUploadCount bounds HeadHistory.Uploads.
-	maxHeadUploadCount = 16
+	// maxHeadUploadCount bounds HeadHistory.Uploads. It covers three failed refreshes of the snapshot.
+	maxHeadUploadCount = 40
 )
 
 // HeadHistory describes the last updates of the default branch. No verdict of a push depends on it.

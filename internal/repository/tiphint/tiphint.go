@@ -86,14 +86,15 @@ func DecodeHeader(data []byte) (header Header, err error) {
 	return header, nil
 }
 
-// ListExtents returns the parts of the pack with packKey that data holds, which is the hint's bytes from offset on.
-func (h *Header) ListExtents(packKey string, data []byte, offset int64) (extents []blockcache.Extent) {
-	start := HeaderSize - offset // The start of the next extent in data.
+// ListExtents returns the parts of the pack with packKey that hint holds.
+func (h *Header) ListExtents(packKey string, hint []byte) (extents []blockcache.Extent) {
+	content := hint[HeaderSize:]
 	for _, packRange := range h.Ranges {
-		if first, end := max(start, 0), min(start+packRange.Length, int64(len(data))); first < end && packRange.isInPack(packKey) {
-			extents = append(extents, blockcache.Extent{Offset: packRange.Offset + first - start, Data: data[first:end]})
+		length := min(max(packRange.Length, 0), int64(len(content)))
+		if length > 0 && packRange.isInPack(packKey) {
+			extents = append(extents, blockcache.Extent{Offset: packRange.Offset, Data: content[:length]})
 		}
-		start += packRange.Length
+		content = content[length:]
 	}
 	return extents
 }

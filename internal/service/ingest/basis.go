@@ -70,18 +70,16 @@ func (b *validationBasis) assumeAbsence() {
 	}
 }
 
-// catchUpWith waits for the recent state, whose read is under way, unless the default branch or the pushed ref has had each of
-// parents. Such a parent is probably newer than the state, and only a search of every segment would show its absence.
+// catchUpWith follows the read of the recent state, which is under way, until the default branch or the pushed ref has had each of
+// parents. Another parent is probably newer than the state, and only a search of every segment would show its absence.
 func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) error {
 	if err := b.cursor.Advance(ctx, repolog.Loaded); err != nil {
 		return err
 	}
-	state := b.cursor.State
-	isUnknown := func(id object.ID) bool { return id != b.firstUpdate.Old && !state.WasHead(id) }
-	if repository.HasSnapshot(state) && slices.ContainsFunc(parents, isUnknown) {
-		return b.cursor.Advance(ctx, repolog.Recent)
-	}
-	return nil
+	return b.cursor.AdvanceUntil(ctx, func(state *repostate.State) bool {
+		isUnknown := func(id object.ID) bool { return id != b.firstUpdate.Old && !state.WasHead(id) }
+		return !repository.HasSnapshot(state) || !slices.ContainsFunc(parents, isUnknown)
+	})
 }
 
 // runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.

@@ -16,6 +16,10 @@ var ErrNotFound = errors.New("object not found")
 
 // Locator finds the locations of object IDs.
 type Locator struct {
+	// InterchangeableCount is a number of first packs, all trusted. Among them a search takes a copy that is
+	// in memory before a lower one that is not. It suits a request that does not identify objects by location.
+	InterchangeableCount int
+
 	index      *Index
 	prefetcher *Prefetcher
 	derived    *DerivedCache
@@ -57,7 +61,10 @@ func (l *Locator) locateKeyInPack(access *blockcache.Access, ordinal int, key ui
 
 // searchPacks returns the first result of search in the packs that may have key.
 func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search packSearch) (at packlist.Location, err error) {
-	at, lastOrdinal := packlist.NoLocation, 0
+	if at = l.searchMemory(access, key, search); at != packlist.NoLocation {
+		return at, nil
+	}
+	lastOrdinal := 0
 	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
 		lastOrdinal = ordinal
 		at, err = search(access, ordinal)
@@ -67,6 +74,25 @@ func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search pack
 		l.requestLaterCandidates(access, key, lastOrdinal, search)
 	}
 	return at, err
+}
+
+// searchMemory returns the first result of search in the interchangeable packs that needs no load.
+func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search packSearch) packlist.Location {
+	found := packlist.NoLocation
+	if l.InterchangeableCount < 2 {
+		return found
+	}
+	probe := access.NewProbe()
+	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
+		if ordinal >= l.InterchangeableCount {
+			return false
+		}
+		if at, err := search(probe, ordinal); err == nil {
+			found = at
+		}
+		return found == packlist.NoLocation && ordinal+1 < l.InterchangeableCount
+	})
+	return found
 }
 
 // requestLaterCandidates makes the packs after deferredOrdinal that may have key

@@ -46,6 +46,7 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 func (r *Reader) PrependPack(first *storedpack.Pack) *Reader {
 	combined := New(r.cache, nil, r.Packs.PrependPack(first.Format, &repostate.Pack{ObjectCount: first.ObjectCount}))
 	combined.opened[0].Store(first)
+	combined.Locator.InterchangeableCount = r.Locator.InterchangeableCount + 1
 	if ordinal := r.Prefetcher.mainOrdinal; ordinal < len(r.opened) && r.opened[ordinal].Load() != nil {
 		reopened, _ := combined.OpenPack(ordinal + 1) // r has opened the same pack.
 		reopened.PrefersPrefix.Store(r.opened[ordinal].Load().PrefersPrefix.Load())

@@ -11,8 +11,8 @@ import (
 
 // The limits trade bytes for round trips: see journal/snapshot.md.
 const (
-	// maxSmallLayerBytes is the size up to which every request reads the current objects of a layer.
-	maxSmallLayerBytes = 512 << 10
+	// MaxSmallLayerBytes is the size up to which every request reads the current objects of a layer.
+	MaxSmallLayerBytes = 512 << 10
 	// maxLayerIndexBytes covers the lookup tables of 2 million objects.
 	maxLayerIndexBytes = 16 << 20
 	// maxLayerTreeBytes covers the trees of a million files.
@@ -43,8 +43,11 @@ func (p LayerPack) getIndexSpan() blockcache.Span {
 func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
 	var tables, trees, contents []blockcache.Span
 	for _, layer := range packs {
-		if current := layer.getCurrentSpan(); current.Length <= maxSmallLayerBytes {
+		if current := layer.getCurrentSpan(); current.Length <= MaxSmallLayerBytes {
 			spans = append(spans, current, layer.GetTrailerSpan())
+			if expected == ScopeTree { // The base of a push is often a former value of the default branch.
+				spans = append(spans, layer.GetPackSpan().Slice(0, MaxSmallLayerBytes))
+			}
 			continue
 		}
 		firstTree := layer.CountEntriesBefore(layer.TreeOffset)

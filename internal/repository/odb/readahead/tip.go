@@ -6,35 +6,57 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// The limits are measured in journal/tip-hint.md.
+// The limits are measured in journal/snapshot.md.
 const (
-	// MaxTipBytes is what two requests transfer in a fraction of a round trip. It covers the lookup tables of 600,000 objects.
-	MaxTipBytes = 5 << 20
-	// maxPrefixTipBytes replaces it for an optimized pack.
-	maxPrefixTipBytes = 2 * blockcache.ChunkSize
-	// minPackToTipRatio bounds the bytes that the copy of a prefix adds to an idle repository.
-	minPackToTipRatio = 10
+	// maxTipIndexBytes is what one request transfers in about a round trip. It covers the lookup tables of 600,000 objects.
+	maxTipIndexBytes = 5 << 20
+	// maxTipBytes limits a hint that also holds entries.
+	maxTipBytes = 2 * blockcache.ChunkSize
+	// minLiveToTipRatio bounds the bytes that such a hint adds to an idle repository.
+	minLiveToTipRatio = 10
 )
 
-// ListTipSpans returns the whole blocks of a pack that a cold instance should read beside the log, or nil.
-func ListTipSpans(listed *repostate.Pack, stored *storedpack.Pack) []blockcache.Span {
+// SnapshotPack is an opened pack that holds objects of the default branch's tree.
+type SnapshotPack struct {
+	Listed *repostate.Pack
+	*storedpack.Pack
+}
+
+// splitSpans returns what a push reads of the pack. The trees and the smaller files are at the end of entries.
+func (p SnapshotPack) splitSpans() (entries blockcache.Span, index []blockcache.Span) {
 	switch {
-	case listed.IsLayer() && (LayerPack{stored, listed.Sections}).getCurrentSpan().Length <= maxSmallLayerBytes:
-		return nil // The next refreshes replace it.
-	case listed.IsLayer():
-		return stored.File.AlignSpans([]blockcache.Span{LayerPack{stored, listed.Sections}.getIndexSpan()})
-	case listed.Size <= MaxSmallPackBytes && !storedpack.IsOptimized(listed.Summary): // A copy would add a PUT to each settling.
-		return []blockcache.Span{stored.GetFileSpan()}
-	case !storedpack.HasPrefixLookup(listed.Summary):
-		return nil
+	case p.Listed.IsLayer():
+		return p.GetPackSpan(), []blockcache.Span{LayerPack{p.Pack, p.Listed.Sections}.getIndexSpan()}
+	case p.Listed.Size <= MaxSmallPackBytes && !storedpack.IsOptimized(p.Listed.Summary): // A copy would add a PUT to each settling.
+		return entries, []blockcache.Span{p.GetFileSpan()}
+	case storedpack.HasPrefixLookup(p.Listed.Summary):
+		p.PrefersPrefix.Store(true)
+		spans := ListFirstSpans(p.Pack, ScopeTree)
+		return spans[0], spans[1:]
 	}
-	stored.PrefersPrefix.Store(true)
-	spans := ListFirstSpans(stored, ScopeTree)
-	indexBytes := SumLengths(stored.File.AlignSpans(spans[1:]))
-	entryBytes := min(maxPrefixTipBytes, listed.Size/minPackToTipRatio) - indexBytes
-	if entryBytes < indexBytes { // That would not hold the trees.
-		return nil
+	return entries, nil
+}
+
+// PlanTipSpans returns for each of packs the whole blocks that a cold instance should read beside the log: the
+// indexes that fit, and then the ends of the entries. Earlier packs come first. liveBytes is the size of the repository.
+func PlanTipSpans(packs []SnapshotPack, liveBytes int64) [][]blockcache.Span {
+	planned, indexBytes := make([][]blockcache.Span, len(packs)), int64(0)
+	for ordinal, pack := range packs {
+		_, index := pack.splitSpans()
+		if aligned := pack.File.AlignSpans(index); index != nil && indexBytes+SumLengths(aligned) <= maxTipIndexBytes {
+			planned[ordinal], indexBytes = aligned, indexBytes+SumLengths(aligned)
+		}
 	}
-	spans[0] = spans[0].Slice(max(spans[0].Length-entryBytes, 0), entryBytes) // The trees and the smaller files.
-	return stored.File.AlignSpans(spans)
+	remainingBytes := min(maxTipBytes, liveBytes/minLiveToTipRatio) - indexBytes
+	for ordinal, pack := range packs {
+		switch entries, _ := pack.splitSpans(); {
+		case planned[ordinal] == nil || entries.Length == 0:
+		case remainingBytes >= min(entries.Length, SumLengths(planned[ordinal])): // Less than the index would not hold the trees.
+			entries = entries.Slice(max(entries.Length-remainingBytes, 0), remainingBytes)
+			planned[ordinal], remainingBytes = pack.File.AlignSpans(append(planned[ordinal], entries)), remainingBytes-entries.Length
+		case !pack.Listed.IsLayer(): // One round reads a prefix with its index.
+			planned[ordinal] = nil
+		}
+	}
+	return planned
 }
