@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,16 @@ type tailWriter struct {
 	failedAt   time.Time
 }
 
+// changesSnapshot reports whether record moves a default branch that has a snapshot, or replaces its layers.
+// Cold instances need that slot to validate the next burst, however few instances have written the log so far.
+func changesSnapshot(previous *repostate.State, record *repostate.Record) bool {
+	isHead := func(update repostate.RefUpdate) bool { return update.Name == previous.Head }
+	return len(previous.HeadHistory.Layers) > 0 && slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
+		push := decision.Operation.Push
+		return decision.Operation.ReplaceLayers != nil || push != nil && slices.ContainsFunc(push.Updates, isHead)
+	})
+}
+
 // publishProposal takes a record that is about to be written, and its encoding. If the log is shared, it starts to store the
 // tail, which then takes effect together with the slot. A proposal that may be one of many waits until it has won.
 func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
@@ -54,7 +65,7 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	current, _ := w.reader.WatchPosition()
 	previous, pause := current.State.Stamp, record.Time.ToTime().Sub(current.State.Time.ToTime())
 	isShared := logreader.IsSharedLog(previous, record) || record.Time.ToTime().Sub(current.SharedAt) < logreader.SharingPeriod
-	needsTail := isShared && max(pause, 0) >= w.store.Bucket.GetProfile().MinKeyWriteInterval
+	needsTail := (isShared || changesSnapshot(current.State, record)) && max(pause, 0) >= w.store.Bucket.GetProfile().MinKeyWriteInterval
 	isContested := previous.WriterID != record.WriterID && (record.IsTakeover || len(record.Decisions) >= minContestedDecisionCount ||
 		w.store.Bucket.GetProfile().LocksKeys || w.runtime.ToRoundTrips(pause) >= minOnsetPause)
 	w.mutex.Lock()
