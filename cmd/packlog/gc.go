@@ -84,7 +84,7 @@ func (c *collectorFlags) runCollector(
 		return err
 	}
 	bucket, err := c.openNode(ctx, node.Options{
-		Objects: odb.CacheOptions{MemoryBytes: min(odb.DefaultMemoryBytes, cmp.Or(c.memoryLimit, maintenance.DefaultMemoryLimit)/gcCacheShare)},
+		Objects: c.newCacheOptions(min(odb.DefaultMemoryBytes, cmp.Or(c.memoryLimit, maintenance.DefaultMemoryLimit)/gcCacheShare)),
 		Maintenance: maintenance.Options{
 			CollectionConcurrency: c.Concurrency, MemoryLimit: c.memoryLimit,
 			ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,

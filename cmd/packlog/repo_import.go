@@ -20,7 +20,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/process/trace"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -89,7 +88,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	}
 	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
-		Objects:     odb.CacheOptions{MemoryBytes: scanCacheSize},
+		Objects:     c.newCacheOptions(scanCacheSize),
 		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits, MaxCommandCount: math.MaxInt32}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
 		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
 	}, nil)

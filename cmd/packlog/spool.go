@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
 // spoolFlags is embedded by the commands that write packs.
@@ -20,4 +21,12 @@ func (f *spoolFlags) createSpoolDirectory() error {
 		return withExitCode(exitcode.Usage, fmt.Errorf("--spool-directory: %w", err))
 	}
 	return nil
+}
+
+// commandDiskCacheSize holds the rows and trees of 40 million objects, which a job reads at random.
+const commandDiskCacheSize = 4 << 30
+
+// newCacheOptions returns a cache that spills to the spool directory.
+func (f *spoolFlags) newCacheOptions(memoryBytes int64) odb.CacheOptions {
+	return odb.CacheOptions{MemoryBytes: memoryBytes, DiskBytes: commandDiskCacheSize, Directory: f.SpoolDirectory, SpoolDirectory: f.SpoolDirectory}
 }

@@ -76,7 +76,7 @@ func (t *transaction) listReferencedTrees(ctx context.Context, ids []object.ID) 
 	return trees, err
 }
 
-// visitStoredObjects calls visit for those of ids that the repository has.
+// visitStoredObjects calls visit at least once for the commits and trees among ids that the repository has.
 func (t *transaction) visitStoredObjects(ctx context.Context, ids []object.ID, visit baseConsumer) error {
 	if len(ids) == 0 {
 		return nil
@@ -85,7 +85,19 @@ func (t *transaction) visitStoredObjects(ctx context.Context, ids []object.ID, v
 	if err != nil {
 		return err
 	}
-	return classifyIndexError(t.readStoredObjects(ctx, ids, infos, visit))
+	for _, objectType := range []object.Type{object.TypeCommit, object.TypeTree} {
+		var selected []object.ID
+		for index, info := range infos {
+			if info.Type == objectType {
+				selected = append(selected, ids[index])
+			}
+		}
+		err := t.basis.objects.VisitObjects(ctx, selected, objectType, func(index int, content []byte) error { return visit(selected[index], objectType, content) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newTreeDepthRejection(id object.ID) error {
