@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 )
@@ -33,9 +34,9 @@ func (s *schedule) listPages(query string) (values []string) {
 }
 
 func (s *schedule) compareListing(query string, gitArguments ...string) {
-	expected := listSortedFields(s.history.Run(s.t, "", gitArguments...))
+	expected := s.history.listFields(gitArguments...)
 	query += fmt.Sprint("&limit=", min(1+len(expected)/pickElement(s.random, 1, 5), 1000))
-	require.Equal(s.t, expected, slices.Sorted(slices.Values(s.listPages(query))), query)
+	require.Equal(s.t, strings.Join(expected, "\n"), strings.Join(s.listPages(query), "\n"), query)
 }
 
 func (s *schedule) compareAPIReads() {

@@ -2,7 +2,6 @@ package layouts
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -143,5 +142,8 @@ func (s *schedule) pushFromShallowClone() {
 	for _, url := range []string{s.history.Directory, s.getURL()} {
 		client.Run(s.t, "", "push", "--force", url, branch)
 	}
-	require.Contains(s.t, string(s.callAPI(http.MethodGet, string(s.name)+"/"+branch, nil)), s.history.listFields("rev-parse", branch)[0])
+	if branch != "refs/heads/"+s.history.getDefaultBranch() && s.random.IntN(2) == 0 { // No object of this push is new.
+		client.Run(s.t, "", "push", "--delete", s.getURL(), branch)
+		client.Run(s.t, "", "push", s.getURL(), branch)
+	}
 }

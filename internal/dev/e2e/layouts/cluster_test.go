@@ -89,7 +89,7 @@ func (c *cluster) newLogger() *slog.Logger {
 func (c *cluster) newNode(store objstore.Store, hasCompaction bool) *node.Node {
 	options := node.Options{Logger: c.newLogger(), Compaction: hasCompaction, ClonePacks: clonepack.Options{Signer: c, MinRepositorySize: 1}}
 	options.Maintenance.MemoryLimit = int64(c.segmentObjectCount) * repack.MemoryPerObject / 3 * 8
-	options.Objects.MemoryBytes = c.cacheBytes
+	options.Objects.MemoryBytes, options.UploadPack.KeepaliveInterval = c.cacheBytes, 20*time.Millisecond
 	created, err := node.New(store, options)
 	require.NoError(c.t, err)
 	return created

@@ -105,6 +105,8 @@ func (h *history) formatChange(trees []string) string {
 		return "D " + path + "\n"
 	case choice == 2:
 		return fmt.Sprintf("M 160000 %0*x %s\n", 2*h.Format.Size(), 1+h.random.IntN(3), path)
+	case choice == 4:
+		return formatFile("644", ".gitmodules", fmt.Sprintf("[submodule %q]\npath = %[1]s\nurl = ../module\n", path))
 	case choice == 3 && len(trees) > 0:
 		return fmt.Sprintf("M 040000 %s %s\n", pickElement(h.random, trees...), pickElement(h.random, "a", "d", "d/e", "copy"))
 	default:

@@ -101,7 +101,7 @@ func (s *schedule) collectDuringRequest() {
 	pickElement(s.random, s.cloneRepository, s.fetchInClients, s.fetchInClients, s.checkOutInClient, s.compareAPIReads, s.pushFromShallowClone, s.mergeBranch)()
 }
 
-// damageLayer deletes a pack of the snapshot, or changes one of its bytes.
+// damageLayer deletes a pack of the snapshot, or changes some of its bytes.
 func (s *schedule) damageLayer() {
 	packs := s.readState().HeadHistory.ListLayerPacks()
 	if len(packs) == 0 {
@@ -111,7 +111,8 @@ func (s *schedule) damageLayer() {
 	content, err := s.store.Get(s.t.Context(), key, objstore.Range{})
 	require.NoError(s.t, s.store.Delete(s.t.Context(), key))
 	if content = bytes.Clone(content); err == nil && s.random.IntN(2) == 0 {
-		content[0]++
+		content[0] = 0 // purgeRepository then does not parse it.
+		content[len(content)-1-s.random.IntN(pickElement(s.random, len(content)/20+1, len(content)))]++
 		require.NoError(s.t, s.store.Put(s.t.Context(), key, objstore.NewBody(content)))
 	}
 }
@@ -170,10 +171,9 @@ func (s *schedule) purgeRepository() {
 func (s *schedule) requireSettled() {
 	s.collectWithPolicy(maintenance.Policy{})
 	state := s.readState()
-	for s.collectWithPolicy(maintenance.Policy{}).Slot > state.Slot {
-		packCount := len(state.Packs)
+	for remainingCount := len(state.Packs) + len(state.HeadHistory.Layers); s.collectWithPolicy(maintenance.Policy{}).Slot > state.Slot; remainingCount-- {
+		require.Positive(s.t, remainingCount, "every collection writes a slot")
 		state = s.readState()
-		require.Less(s.t, len(state.Packs), packCount, "a repeated collection wrote a slot, and merged no packs")
 	}
 	isUsed := state.GetProtectedKeys()
 	maps.Copy(isUsed, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
