@@ -58,7 +58,9 @@ func (s *schedule) mergeBranch() {
 	s.history.addCommits("merged", s.history.pickCommit(s.history.listCommits()), 1)
 	s.pushRefs()
 	var response struct{ Results []struct{ Status string } }
-	body := s.callAPI(http.MethodPost, string(s.name)+"/merges", map[string]any{"ref": branch, "sources": []string{"merged"}})
+	path := fmt.Sprint(s.name, "/merges", pickElement(s.random, "", fmt.Sprint("?observed_slot=", s.readState().Slot)))
+	s.endPausedJob()
+	body := s.callAPI(http.MethodPost, path, map[string]any{"ref": branch, "sources": []string{"merged"}})
 	require.NoError(s.t, json.Unmarshal(body, &response))
 	expected, _, err := s.history.TryRun(s.t, "", "merge-tree", "--write-tree", branch, "merged")
 	require.Equal(s.t, err != nil, response.Results[0].Status == "conflict", "%s\n%s", expected, body)

@@ -103,9 +103,9 @@ func (c *cluster) interceptRequest(ctx context.Context, request objstore.Request
 	return send(ctx)
 }
 
-// restartInstance cancels the background jobs of an instance, and empties its caches.
+// restartInstance cancels the background jobs of an instance, and empties its caches. Only the first runs such jobs, so some are omitted.
 func (c *cluster) restartInstance(index int) {
-	started, authenticator := c.newNode(objstore.Intercept(c.store, c.interceptRequest), true), auth.NewAuthenticator(nil, auth.ScopeAdmin)
+	started, authenticator := c.newNode(objstore.Intercept(c.store, c.interceptRequest), index == 0), auth.NewAuthenticator(nil, auth.ScopeAdmin)
 	revocations, err := auth.LoadRevocations(c.t.Context(), c.store, started.Clock)
 	require.NoError(c.t, err)
 	server := httpserver.New(httpserver.Options{

@@ -15,6 +15,8 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/layers"
+	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
 const startTime = 1_700_000_000
@@ -179,6 +181,28 @@ func (h *history) addLargeFile() {
 	content, branch := make([]byte, layers.MaxObjectBytes+pickElement(h.random, -3<<20, 0, 1)), "refs/heads/"+h.getDefaultBranch()
 	_, _ = rand.NewChaCha8([32]byte{1: 1}).Read(content) // It never fails.
 	h.importStream(h.formatCommitHeader(branch, branch+"^0") + formatFile("644", "large", string(content)))
+}
+
+// addCommitNearLimit adds a commit whose depth, changed paths or parents are just below or above a limit of an index or a cache.
+func (h *history) addCommitNearLimit() {
+	branch, excess := "refs/heads/"+h.getDefaultBranch(), h.random.IntN(4)-2
+	parents, commits := []string{branch + "^0"}, h.listCommits()
+	var changes strings.Builder
+	switch h.random.IntN(5) {
+	case 0:
+		for index := range pathindex.MaxPathsPerCommit + excess {
+			changes.WriteString(formatFile("644", fmt.Sprint("small/file", index), ""))
+		}
+		changes.WriteString(h.formatCommitHeader(branch) + "D small\n")
+	case 1, 2:
+		changes.WriteString(formatFile("644", strings.Repeat("d/", reach.MaxCheckoutDepth+excess)+"file0", h.formatContent()))
+	default:
+		for range pickElement(h.random, 8, 16) + excess {
+			parents = append(parents, h.pickCommit(commits))
+		}
+		fmt.Fprintf(&changes, "M 040000 %s \"\"\n", h.listFields("rev-parse", parents[len(parents)-1]+"^{tree}")[0])
+	}
+	h.importStream(h.formatCommitHeader(branch, parents...) + changes.String())
 }
 
 // addTag tags an object of any type.

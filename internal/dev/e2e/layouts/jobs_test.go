@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,6 +137,9 @@ func (s *schedule) stopBackgroundJobs() {
 
 // purgeRepository requires that afterwards no key holds an unreachable object.
 func (s *schedule) purgeRepository() {
+	for ; len(s.sourceNames) > 0; s.sourceNames = s.sourceNames[1:] {
+		s.callAPI(http.MethodDelete, string(s.sourceNames[0]), nil)
+	}
 	s.stopBackgroundJobs()
 	job := s.newNode(s.store, false)
 	defer job.Close()

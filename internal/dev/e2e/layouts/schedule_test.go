@@ -34,6 +34,8 @@ type schedule struct {
 	random      *rand.Rand
 	name        reponame.Name
 	formerNames []reponame.Name
+	// sourceNames holds those of formerNames that are not deleted yet.
+	sourceNames []reponame.Name
 	clients     []*clientPair
 	pausedJobs  []func()
 	// secrets maps blob IDs to parts of their content. beforeSecret is the parent of the last commit that added one.
@@ -51,6 +53,7 @@ var steps = []struct {
 	{"rewrite a branch", 3, (*schedule).rewriteBranch},
 	{"delete a ref", 2, (*schedule).deleteRef},
 	{"add a tag", 2, func(s *schedule) { s.history.addTag(); s.pushRefs() }},
+	{"commit near a limit", 1, func(s *schedule) { s.history.addCommitNearLimit(); s.pushRefs() }},
 	{"commit a secret", 1, (*schedule).commitSecret},
 	{"rewind the default branch", 2, (*schedule).rewindDefaultBranch},
 	{"change the default branch", 1, (*schedule).changeDefaultBranch},
@@ -181,16 +184,18 @@ func (s *schedule) changeDefaultBranch() {
 	s.callAPI(http.MethodPatch, string(s.name), map[string]string{"default_branch": branch})
 }
 
+// moveRepository leaves the source of a fork until the next purge, because the fork reads its segments.
 func (s *schedule) moveRepository() {
-	operation, path := pickElement(s.random, "/fork", "/rename", "/restore"), string(s.name)
-	if operation != "/restore" {
-		s.formerNames, s.name = append(s.formerNames, s.name), s.name+"x"
-		s.callAPI(http.MethodPost, path+operation, map[string]any{"name": s.name})
-	}
-	if operation != "/rename" {
+	switch operation, path := pickElement(s.random, "/fork", "/rename", "/restore"), string(s.name); operation {
+	case "/restore":
 		s.callAPI(http.MethodDelete, path, nil)
-	}
-	if operation == "/restore" {
 		s.callAPI(http.MethodPost, path+operation, struct{}{})
+	default:
+		s.callAPI(http.MethodPost, path+operation, map[string]any{"name": s.name + "x"})
+		if operation == "/fork" {
+			s.sourceNames = append(s.sourceNames, s.name)
+			s.collectGarbage()
+		}
+		s.formerNames, s.name = append(s.formerNames, s.name), s.name+"x"
 	}
 }
