@@ -107,3 +107,24 @@ so no sync can vouch for another. Capabilities from a cached state would be righ
 
 Real `single --rotate` costs $23.5. But `steady` rose from $42.1-43.5 to $43.6-45.2 in three runs each, with the other changes of the same period, and its limit is $45. Early probes on idle
 instances were removed for it; one run with them gave $45.4. Sizing a sync's probes by the stated listing interval gained nothing in virtual time ($37.7 against $37.2).
+
+## A second pass, for 0.4.0
+
+The p99 was 389-413 ms again, against a target of 370. In virtual time it was 360 ms: the fourth slowest of 300 pushes, as a mean over 32-40 runs, with a standard error of 2 ms.
+The model had first shown 370, because it gave both copies of a slot write the same latency. Each row includes those above it.
+
+| Wait in the slowest pushes | Change | p99, ms |
+|---|---|---:|
+| A cold advertisement read the first slot only after the absent tail | The second round starts at the listing or the latest checkpoint, whichever returns first | 358 |
+| The next slot waited for one read of a predecessor, which is slower than the faster of two writes; a few empty listings ended the onset | Three copies of that read; the arrival rate is averaged over 2 R. Slots are 51 ms apart, not 56. | 356 |
+| A fifth of the cold pushes came after the 16th slot | The onset lasts 32 slots | 350 |
+| A contender with an old view proposed a slot that was long taken, and replaced the tail with an old one | It catches up first, and a late proposer stores its tail only if it wins | 350; 10 PUTs fewer |
+| Followers repeated the probes of the two newest estimated slots, which did not exist yet. One slow upload delayed their estimates. | They repeat the slots near their verdict, and weigh the first write samples against the read latency | 346 |
+
+| Tried and dropped | p99, ms | Price |
+|---|---:|---|
+| Followers probe every R/8 | -6 | 2,400 GETs |
+| Three copies of each slot write | -2 | 60 PUTs |
+| No confirmation of predecessors, as with the profile `aws` | -6 | The protection against lost slots |
+| The tail is always read whole | 0 | |
+| No tail beside a slot until the proposer has seen a shared one | +3 | |

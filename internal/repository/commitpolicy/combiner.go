@@ -51,7 +51,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Queue.CanRead {
 		return &Action{Kind: ReadManifests}
 	}
-	if action := c.lister.chooseListing(s, c.isAtOnset(s)); action != nil {
+	if action := c.lister.chooseListing(s, c.isAtOnset(s) && s.Log.IsOwn); action != nil {
 		return action
 	}
 	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()
@@ -65,7 +65,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 // isAtOnset reports whether a burst has just begun. Its first pushes lose time on cold instances and make
 // its p99, so the combiner doubles its listings and writes for them. See journal/burst-onset.md.
 func (c *combiner) isAtOnset(s *step) bool {
-	return s.Log.Slot < c.startSlot+WindowLength && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
+	return s.Log.Slot < c.startSlot+s.tuning.OnsetSlotCount && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
 		s.getSlotInterval() == 0 && s.Log.Mark.TimeoutExtension == 0
 }
 

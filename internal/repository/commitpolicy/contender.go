@@ -46,7 +46,7 @@ func (c *contender) chooseAction(s *step) *Action {
 		return nil
 	case s.Backlog.StoredCount == 0:
 		return &Action{Kind: Stop}
-	case s.Backlog.Since.Sub(s.Log.FreshAt) > s.Latency.toTimeout(s.tuning.MaxViewAge):
+	case s.hasOutdatedView():
 		return s.chooseCatchUp()
 	case s.Log.isBehind() && c.lostRaceCount == 0:
 		return s.prober.chooseProbe(s)
@@ -71,6 +71,14 @@ func (c *contender) handleResult(action *Action, result Result) {
 	case action.Kind == Write:
 		c.lostRaceCount++
 	}
+}
+
+func (s *step) hasOutdatedView() bool {
+	maxAge := s.tuning.MaxViewAge
+	if s.Log.hasForeignCombiner() {
+		maxAge = s.tuning.MaxBusyViewAge
+	}
+	return s.Backlog.Since.Sub(s.Log.FreshAt) > s.Latency.toTimeout(maxAge)
 }
 
 // isRankingOverdue detects a store on which listings queue. Until a slot names a combiner, every new push would add one.

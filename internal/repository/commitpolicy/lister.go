@@ -90,7 +90,8 @@ func (l *lister) countWindowSlots(s *step) uint64 {
 }
 
 func (l *lister) handleResult(action *Action, result Result) {
-	const sampleWeight = 0.25
+	// The average spans at least 2 round trips, or a few empty listings in a row would end the onset.
+	sampleWeight := min(0.25, float64(action.listingInterval)/2)
 	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
 	l.lastEndAt = result.EndedAt
 	if action.startedAt.After(l.lastStartAt) {

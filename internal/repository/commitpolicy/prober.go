@@ -15,8 +15,7 @@ type prober struct {
 func (p *prober) chooseProbe(s *step) *Action {
 	for {
 		for slot := max(p.nextSlot, s.Log.Slot+1); slot <= p.lastSlot; slot++ {
-			isRepeated := s.repeatsProbes() && slot+s.tuning.RepeatedProbeCount > p.lastSlot
-			if isRepeated || !s.inFlight.hasSlot(Probe, slot) {
+			if !s.inFlight.hasSlot(Probe, slot) || s.repeatsProbes() && s.needsAnotherProbe(slot) {
 				p.nextSlot = slot + 1
 				return &Action{Kind: Probe, Slot: slot}
 			}
@@ -53,6 +52,35 @@ func (s *step) awaitsStalledProbes() bool {
 func (s *step) repeatsProbes() bool {
 	isEarly := s.isCombinerActive() && s.isWithin(s.tuning.EarlyWait, s.Backlog.Since)
 	return s.Log.Mark.SlotInterval == 0 && !s.isCrowded() && !isEarly
+}
+
+// needsAnotherProbe reports whether the verdict probably waits for slot, and the probes in flight may have been too early for it.
+func (s *step) needsAnotherProbe(slot uint64) bool {
+	dueAt, margin := s.estimateSlotTime(slot), s.Latency.ToDuration(s.tuning.VerdictMargin)
+	switch {
+	case dueAt.Before(s.Backlog.Since.Add(-margin)):
+		return false
+	case slot <= s.Log.Head:
+		return !slices.ContainsFunc(s.inFlight, func(action *Action) bool {
+			return action.Kind == Probe && action.Slot == slot && action.startedAt.Sub(dueAt) > s.getSlotPeriod()
+		})
+	default:
+		return slot == s.Log.Head+1 || s.estimateSlotTime(slot-1).Before(s.Backlog.Since.Add(margin))
+	}
+}
+
+// estimateSlotTime returns the time from which a probe may find slot, if an unpaced combiner writes back to back.
+func (s *step) estimateSlotTime(slot uint64) time.Time {
+	dueAt := s.Log.WrittenAt.Add(s.getProbeDelay() + time.Duration(slot-s.Log.Slot-1)*s.getSlotPeriod())
+	if slot <= s.Log.Head {
+		return dueAt
+	}
+	return getLater(dueAt, s.Log.FreshAt.Add(time.Duration(slot-s.Log.Head-1)*s.getSlotPeriod()))
+}
+
+// getProbeDelay returns the time from the write of a slot to the first probe of the next.
+func (s *step) getProbeDelay() time.Duration {
+	return s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead)
 }
 
 func (s *step) isCrowded() bool {
@@ -94,7 +122,7 @@ func (s *step) getSlotPeriod() time.Duration {
 
 // estimateNextSlotTime returns the time from which a probe may find the slot after the applied one.
 func (s *step) estimateNextSlotTime() time.Time {
-	dueAt := s.Log.WrittenAt.Add(s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead))
+	dueAt := s.Log.WrittenAt.Add(s.getProbeDelay())
 	if interval := s.Log.Mark.SlotInterval; interval > 0 {
 		dueAt = s.Log.WrittenAt.Add(min(interval, s.getTimeoutAllowance()) + s.Latency.Write/2)
 	} else if s.isCrowded() {
@@ -114,7 +142,7 @@ func (s *step) estimateHead(dueAt time.Time) uint64 {
 		return max(s.Log.Head, dueSlot)
 	case s.Log.isBehind() || s.Queue.FoundCount > 0 || s.Backlog.Since.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.BackToBackAge):
 		// Other instances have uploads too, so one of them may have begun to combine.
-		return min(max(s.Log.Head+1, dueSlot), s.Log.Head+1+s.tuning.RepeatedProbeCount)
+		return min(max(s.Log.Head+1, dueSlot), s.Log.Head+1+s.tuning.SpeculativeProbeCount)
 	default:
 		return s.Log.Head + 1
 	}

@@ -13,8 +13,8 @@ type Tuning struct {
 	SharedUseAge RoundTrips
 	// BackToBackAge is the age of an own slot up to which another direct write could starve other instances.
 	BackToBackAge RoundTrips
-	// MaxViewAge is the age past which a view is too old to choose a role by.
-	MaxViewAge RoundTrips
+	// MaxViewAge is the age past which a view is too old to choose a role by. MaxBusyViewAge replaces it after another combiner's slot.
+	MaxViewAge, MaxBusyViewAge RoundTrips
 	// MaxLostRaceCount is the number of lost direct writes after which an instance combines even if it waits alone.
 	MaxLostRaceCount int
 	// RankedCount is the number of uploads that a contender lists. If there are
@@ -35,8 +35,10 @@ type Tuning struct {
 	EarlyWait RoundTrips
 	// ProbeLead is how long before a slot's expected write it is first probed.
 	ProbeLead RoundTrips
-	// RepeatedProbeCount is the number of newest due slots that are probed again while a probe is in flight.
-	RepeatedProbeCount uint64
+	// Only the slots that are due within VerdictMargin of the upload, and the one after them, are probed again while a probe is in flight.
+	VerdictMargin RoundTrips
+	// SpeculativeProbeCount is the number of further slots that are probed in case another instance has begun to combine.
+	SpeculativeProbeCount uint64
 	// MaxProbeCount is the number of due slots past which catching up is cheaper.
 	MaxProbeCount uint64
 	// A follower takes over once a probe finds no slot SlotTimeout after the last one was
@@ -81,6 +83,8 @@ type Tuning struct {
 	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip on: at the onset
 	// of a burst, or if writes take MinDuplicatedLatencyRatio times as long as reads and so dominate a commit.
 	MinDuplicatedRate, MinDuplicatedLatencyRatio float64
+	// OnsetSlotCount is the number of a combiner's first slots that count as the onset.
+	OnsetSlotCount uint64
 	// DuplicatedWriteTime is the expected time of the faster of the two, in write latencies.
 	DuplicatedWriteTime RoundTrips
 
@@ -94,10 +98,10 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the server uses.
 func NewDefaultTuning() *Tuning {
 	return &Tuning{
-		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8,
+		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8, MaxBusyViewAge: 4,
 		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3, RankingTimeout: 1.5,
 
-		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
+		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, VerdictMargin: 1.1, SpeculativeProbeCount: 2, MaxProbeCount: 12,
 		MinLockingProbeInterval: 1, MaxLockingProbeInterval: 8,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
 		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 1.5,
@@ -109,7 +113,7 @@ func NewDefaultTuning() *Tuning {
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
 		SlotIntervalLimit: 180 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
-		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, DuplicatedWriteTime: 0.85,
+		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, OnsetSlotCount: 32, DuplicatedWriteTime: 0.85,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second, YieldPeriod: 64, YieldDuration: 6,
 	}

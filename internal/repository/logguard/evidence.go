@@ -34,8 +34,10 @@ type slotEvidence struct {
 
 type evidenceRead struct {
 	epoch Epoch
-	done  chan struct{}
-	err   error
+	// done is closed at the first result, under the evidenceTracker's mutex.
+	done   chan struct{}
+	isDone bool
+	err    error
 }
 
 // evidenceWindow holds the evidence of the last applied slots, newest first. A slot that a checkpoint skipped has nil.
@@ -134,18 +136,39 @@ func (t *evidenceTracker) isConfirmedLocked(evidence *slotEvidence, minEpoch Epo
 func (t *evidenceTracker) startReadLocked(evidence *slotEvidence) {
 	read := &evidenceRead{epoch: t.log.getEpoch(), done: make(chan struct{})}
 	evidence.pendingRead = read
+	t.sendRead(evidence, read)
+}
+
+// sendRead starts one request for read. The first of them to end sets its result.
+func (t *evidenceTracker) sendRead(evidence *slotEvidence, read *evidenceRead) {
 	t.log.runtime.StartTask(func(ctx context.Context) {
-		defer close(read.done)
-		read.err = t.verifier.verifySlot(ctx, evidence.appliedSlot, evidence.isFromCheckpoint)
+		err := t.verifier.verifySlot(ctx, evidence.appliedSlot, evidence.isFromCheckpoint)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
+		if read.isDone {
+			return
+		}
 		if evidence.pendingRead == read {
 			evidence.pendingRead = nil
 		}
-		if read.err == nil {
+		if err == nil {
 			evidence.epoch, evidence.receivedAt = max(evidence.epoch, read.epoch), time.Now()
 		}
+		read.isDone, read.err = true, err
+		close(read.done)
 	})
+}
+
+// duplicateRead sends copyCount more requests for the read of evidence that is in flight, if there is one.
+func (t *evidenceTracker) duplicateRead(evidence *slotEvidence, copyCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if evidence == nil || evidence.pendingRead == nil {
+		return
+	}
+	for range copyCount {
+		t.sendRead(evidence, evidence.pendingRead)
+	}
 }
 
 type evidenceReads []*evidenceRead

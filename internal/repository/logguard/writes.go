@@ -59,6 +59,12 @@ func (c *WriteChecks) LimitDetachedSlots(ctx context.Context) error {
 	return c.evidence.startAttachmentCheck(c.evidence.getWindow()[MaxDetachedSlotCount]).awaitAll(ctx)
 }
 
+// DuplicateAttachmentCheck accompanies a duplicated write. A single read would usually outlast that, and delay the next slot.
+func (c *WriteChecks) DuplicateAttachmentCheck() {
+	const copyCount = 2
+	c.evidence.duplicateRead(c.evidence.getWindow()[MaxDetachedSlotCount-1], copyCount)
+}
+
 // GuardCreate calls create, which creates slot, and after its success apply, with the epoch of the write. It returns objstore.ErrExists
 // instead if it finds that slot or a later one. lastContactAt is when the store last answered a request on the log.
 func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactAt time.Time, create func(context.Context) error, apply func(Epoch)) error {

@@ -3,6 +3,7 @@ package logreader
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -29,6 +30,8 @@ const (
 type copyReads struct {
 	awaitLatest func() *repostate.Checkpoint
 	awaitTail   func() *logstore.Tail
+	// tailSlot is 0 until the tail has arrived, and then its last slot.
+	tailSlot *atomic.Uint64
 	// isTailSufficient predicts that the tail starts at or before the slot after the known one.
 	isTailSufficient bool
 }
@@ -44,6 +47,7 @@ func (s *syncer) startCopyReads(known Position, needsTail bool) copyReads {
 	if unseenSize > 0 && !mayPrecedeTail && known.ExpectsTail() {
 		tailRange.Length = minTailReadSize + int64(tailReadMargin*float64(unseenSize))
 	}
+	tailSlot := new(atomic.Uint64)
 	return copyReads{
 		isTailSufficient: known.ExpectsTail() && !mayPrecedeTail,
 		awaitLatest: logruntime.StartOptionalTask(s.runtime, isCold || needsTail && mayPrecedeTail && !logstore.HasLargeCheckpoint(known.State), func(ctx context.Context) *repostate.Checkpoint {
@@ -57,11 +61,11 @@ func (s *syncer) startCopyReads(known Position, needsTail bool) copyReads {
 			}
 			return latest.(*repostate.Checkpoint)
 		}),
-		awaitTail: s.startTailRead(known, needsTail, tailRange),
+		awaitTail: s.startTailRead(known, needsTail, tailRange, tailSlot), tailSlot: tailSlot,
 	}
 }
 
-func (s *syncer) startTailRead(known Position, isRequired bool, byteRange objstore.Range) (awaitTail func() *logstore.Tail) {
+func (s *syncer) startTailRead(known Position, isRequired bool, byteRange objstore.Range, lastSlot *atomic.Uint64) (awaitTail func() *logstore.Tail) {
 	if !isRequired {
 		return func() *logstore.Tail { return &logstore.Tail{} }
 	}
@@ -70,14 +74,8 @@ func (s *syncer) startTailRead(known Position, isRequired bool, byteRange objsto
 			ctxtime.Sleep(ctx, s.runtime.ToDuration(tailReadDelay))
 		}
 		data, _ := s.store.TryReadDerivedObject(ctx, keys.GetTailKey(s.store.Name), byteRange)
-		return new(logstore.DecodeTail(data, s.store.Name))
+		tail := logstore.DecodeTail(data, s.store.Name)
+		lastSlot.Store(tail.LastSlot)
+		return &tail
 	})
-}
-
-// getLastSlot waits for both copies, and returns the last slot that either holds, or 0.
-func (c copyReads) getLastSlot() uint64 {
-	if latest := c.awaitLatest(); latest != nil {
-		return max(latest.Metadata.Slot, c.awaitTail().LastSlot)
-	}
-	return c.awaitTail().LastSlot
 }

@@ -35,6 +35,20 @@ type slotFetcher struct {
 func (f *slotFetcher) probeSlots(ctx context.Context, count, sharedCount int, awaitConfirmation func(context.Context) error) (reachedHead bool, err error) {
 	known, _ := f.applied.watchPosition()
 	firstSlot, sentAt := known.State.Slot+1, time.Now()
+	absentSlot, err := f.findAbsentSlot(ctx, firstSlot, count, sharedCount)
+	if err == nil && absentSlot == firstSlot && awaitConfirmation != nil {
+		err = awaitConfirmation(ctx)
+	}
+	if err != nil || absentSlot == 0 {
+		return false, err
+	}
+	f.applied.observeHead(absentSlot-1, sentAt)
+	return true, nil
+}
+
+// findAbsentSlot reads count slots from firstSlot on at once, and returns the first absent one, or 0.
+func (f *slotFetcher) findAbsentSlot(ctx context.Context, firstSlot uint64, count, sharedCount int) (absentSlot uint64, err error) {
+	known, _ := f.applied.watchPosition()
 	results := make([]chan error, count)
 	for index := range results {
 		results[index] = make(chan error, 1)
@@ -51,18 +65,12 @@ func (f *slotFetcher) probeSlots(ctx context.Context, count, sharedCount int, aw
 			err = context.Cause(ctx)
 		}
 		if slot := firstSlot + uint64(index); errors.Is(err, objstore.ErrNotFound) && slot > known.Head {
-			if index == 0 && awaitConfirmation != nil {
-				if err := awaitConfirmation(ctx); err != nil {
-					return false, err
-				}
-			}
-			f.applied.observeHead(slot-1, sentAt)
-			return true, nil
+			return slot, nil
 		} else if err != nil {
-			return false, logstore.ReportGap(err)
+			return 0, logstore.ReportGap(err)
 		}
 	}
-	return false, nil
+	return 0, nil
 }
 
 // awaitSlotRead returns the result of a read, or nil as soon as another one has supplied slot.

@@ -10,20 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logstore"
 )
 
 const (
 	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
 	maxListingCount = 4
-	// earlyProbeCount covers the first slots of a burst, whose tail is stored late.
-	earlyProbeCount = 2
-	// busyProbeCount covers the slots that a combiner writes between a listing and the probes after it, and the absent one.
-	busyProbeCount = 3
-	// earlyProbeDelay saves those probes if the listing and the copies arrive together.
-	earlyProbeDelay = 200 * time.Microsecond
 	// maxUnprovenSlotCount is the number of slots that are read directly, rather than risk a round trip on a failed comparison.
 	maxUnprovenSlotCount = 4
 	// maxGapRatio limits the slots that are read before a tail, for each slot in it, and maxGapSlotCount their total.
@@ -36,16 +28,20 @@ const (
 type listingSync struct {
 	*syncer
 	// known is the position at the start.
-	known    Position
-	copies   copyReads
+	known  Position
+	copies copyReads
+	// isUrgent means that a push waits for the sync.
+	isUrgent bool
 	isListed atomic.Bool
+	// proof is nil until a probe has found a slot absent.
+	proof atomic.Pointer[headProof]
 }
 
 // syncByListing runs a listingSync. Most logs have no tail, so it requests that only if needsTail, for a push, or if the log had one.
 func (s *syncer) syncByListing(ctx context.Context, needsTail bool) error {
 	known, _ := s.applied.watchPosition()
 	copies := s.startCopyReads(known, needsTail || s.activity.isUrgent(known) || known.ExpectsTail())
-	return (&listingSync{syncer: s, known: known, copies: copies}).readToHead(ctx)
+	return (&listingSync{syncer: s, known: known, copies: copies, isUrgent: s.activity.isUrgent(known)}).readToHead(ctx)
 }
 
 func (s *listingSync) readToHead(ctx context.Context) error {
@@ -69,6 +65,8 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 			listing.Checkpoints = nil
 		}
 		provesHead := listing.ProvesHead(s.store.Bucket.GetProfile()) && listing.Head >= known.Head
+		s.startListedSlotReads(listing)
+		awaitProof := s.startListedHeadProbes(listing)
 		if known.State.Slot == 0 && (listing.HasLatest || !provesHead) {
 			s.publishLatest() // A push validates on it while the later slots load.
 		}
@@ -82,56 +80,9 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 		if err := s.publishTail(ctx, listing); err != nil {
 			return err
 		}
-		if err := s.readListedObjects(ctx, listing); err == nil && !provesHead && !awaitProbe() {
+		if err := s.readListedObjects(ctx, listing); err == nil && !provesHead && !awaitProbe() && !awaitProof() {
 			return s.probeUntilHead(ctx)
 		} else if !errors.Is(err, logstore.ErrUnusableCheckpoint) {
-			return err
-		}
-	}
-}
-
-// startEarlyProbes reads the slots after the copies for a push on a cold Reader, if the listing is slower than those.
-func (s *listingSync) startEarlyProbes() {
-	if s.known.State.Slot > 0 || !s.activity.isUrgent(s.known) {
-		return
-	}
-	for offset := range uint64(earlyProbeCount) {
-		s.runtime.StartTask(func(ctx context.Context) {
-			if lastSlot := s.copies.getLastSlot(); lastSlot > 0 && ctxtime.Sleep(ctx, earlyProbeDelay) && !s.isListed.Load() {
-				_ = s.fetcher.requestSlot(ctx, lastSlot+1+offset) // The sync repeats a read that fails.
-			}
-		})
-	}
-}
-
-// startHeadProbe probes the slot after the known head if the listing may not prove that it is absent: on a store that omits keys, or for
-// a push that may create the log. The returned function waits, and reports whether the slot was absent. It then records that.
-func (s *listingSync) startHeadProbe() (awaitProbe func() (isHeadUnchanged bool)) {
-	head, sentAt := s.known.Head, time.Now()
-	isRequired := s.store.Bucket.GetProfile().MayOmitKeys
-	if s.known.State.Slot == 0 {
-		isRequired = s.activity.isUrgent(s.known) && !(logstore.Listing{}).ProvesHead(s.store.Bucket.GetProfile())
-	}
-	awaitAbsence := logruntime.StartOptionalTask(s.runtime, isRequired, func(ctx context.Context) bool {
-		return s.store.IsSlotAbsent(ctx, head+1)
-	})
-	return func() bool {
-		isHeadUnchanged := s.applied.getState().Slot == head && awaitAbsence()
-		if isHeadUnchanged {
-			s.applied.observeHead(head, sentAt)
-		}
-		return isHeadUnchanged
-	}
-}
-
-// probeUntilHead applies the slots after the state until one is absent.
-func (s *listingSync) probeUntilHead(ctx context.Context) error {
-	count := 1
-	if s.activity.HasActiveCombiner() {
-		count = busyProbeCount
-	}
-	for ; ; count = min(count*widenedProbeCount, logstore.MaxConcurrentReads) {
-		if reachedHead, err := s.fetcher.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
 			return err
 		}
 	}

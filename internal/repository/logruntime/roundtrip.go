@@ -61,6 +61,16 @@ func (a *movingAverage) addSample(sample time.Duration) {
 	a.mean = max(a.mean+time.Duration(int64(sample-a.mean)/a.sampleCount), minLatency)
 }
 
+// estimateMean returns prior if there is no sample. While there are few, it counts a
+// similar prior as further samples: a single slow upload would otherwise delay every probe after it.
+func (a *movingAverage) estimateMean(prior time.Duration) time.Duration {
+	const minSampleCount = 4
+	if a.sampleCount >= minSampleCount || a.sampleCount > 0 && (a.mean > 2*prior || prior > 2*a.mean) {
+		return a.mean
+	}
+	return prior + (a.mean-prior)*time.Duration(a.sampleCount)/minSampleCount
+}
+
 // MeterStore returns a store whose answered requests are samples.
 func (r *Runtime) MeterStore(store objstore.Store) objstore.Store {
 	m := &r.latency
@@ -104,7 +114,7 @@ func (r *Runtime) GetLatency() commitpolicy.Latency {
 	defer m.mutex.Unlock()
 	read := cmp.Or(m.read.mean, initialLatency)
 	list := cmp.Or(m.list.mean, read)
-	return commitpolicy.Latency{Read: read, Write: cmp.Or(m.write.mean, max(read, list)), List: list}
+	return commitpolicy.Latency{Read: read, Write: m.write.estimateMean(max(read, list)), List: list}
 }
 
 // ToDuration converts count at the current latency.

@@ -66,6 +66,9 @@ func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, rec
 	var duplicate errgroup.Group
 	var isDuplicateWon bool
 	if isDuplicated {
+		if state.WriterID == record.WriterID {
+			a.checks.DuplicateAttachmentCheck()
+		}
 		duplicate.Go(func() (err error) {
 			isDuplicateWon, err = a.createSlot(ctx, record, encoded)
 			return err

@@ -102,16 +102,18 @@ func TestEveryPrefixOfATailIsATail(t *testing.T) {
 
 func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
 	const previousWriterID, otherWriterID = 1, 2
-	onsetPause := time.Duration(minOnsetPause) * testLatency
+	onsetPause := time.Duration(logreader.MinOnsetPause) * testLatency
 	for name, test := range map[string]struct {
 		stamp                   repostate.Stamp
-		pause                   time.Duration
+		pause, viewAge          time.Duration
 		profile                 objstore.Profile
 		besideCount, totalCount int
 	}{
 		"a single writer":                    {stamp: repostate.Stamp{WriterID: previousWriterID}},
 		"a combiner":                         {stamp: repostate.Stamp{WriterID: previousWriterID, Combining: true}, besideCount: 1, totalCount: 1},
 		"another writer":                     {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause - testLatency, besideCount: 1, totalCount: 1},
+		"a recent view":                      {stamp: repostate.Stamp{WriterID: otherWriterID}, viewAge: 2 * testLatency, besideCount: 1, totalCount: 1},
+		"an old view":                        {stamp: repostate.Stamp{WriterID: otherWriterID}, viewAge: 2*testLatency + 1, totalCount: 1},
 		"a takeover":                         {stamp: repostate.Stamp{WriterID: otherWriterID, IsTakeover: true}, totalCount: 1},
 		"a possible onset":                   {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: onsetPause, totalCount: 1},
 		"within the sharing period":          {stamp: repostate.Stamp{WriterID: otherWriterID}, pause: logreader.SharingPeriod - time.Second, totalCount: 1},
@@ -124,6 +126,7 @@ func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
 				log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), test.profile))
 				log.prober.PublishRecord(&repostate.Record{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
 				time.Sleep(test.pause)
+				log.prober.ObserveHead(1, time.Now().Add(-test.viewAge))
 				record := &repostate.Record{Slot: 2, Stamp: test.stamp, PredecessorHash: log.Reader.GetState().Hash}
 				record.Decisions = repostate.DecisionList{{Operation: &repostate.Operation{Push: &repostate.Push{}}}}
 				record.Time = repostate.NewTimestamp(time.Now())

@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// After a pause of minOnsetPause, a burst may begin, in which many instances propose the same slot.
-	minOnsetPause logruntime.RoundTrips = 48
 	// From minContestedDecisionCount uploads on, several of their authors probably propose them too.
 	minContestedDecisionCount = 4
+	// A proposal on a view older than maxProposerViewAge may be several slots late. Its tail would replace a newer one.
+	maxProposerViewAge logruntime.RoundTrips = 2
 	// deferredTailDelay lets the responses to the clients precede a tail that is stored after its slot.
 	deferredTailDelay = 200 * time.Microsecond
 	// A write that takes tailWriteTimeout ends the writes for tailFailurePause: some stores allow one write of a key per second.
@@ -66,8 +66,9 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	previous, pause := current.State.Stamp, record.Time.ToTime().Sub(current.State.Time.ToTime())
 	isShared := logreader.IsSharedLog(previous, record) || record.Time.ToTime().Sub(current.SharedAt) < logreader.SharingPeriod
 	needsTail := (isShared || changesSnapshot(current.State, record)) && max(pause, 0) >= w.store.Bucket.GetProfile().MinKeyWriteInterval
-	isContested := previous.WriterID != record.WriterID && (record.IsTakeover || len(record.Decisions) >= minContestedDecisionCount ||
-		w.store.Bucket.GetProfile().LocksKeys || w.runtime.ToRoundTrips(pause) >= minOnsetPause)
+	mayBeOutdated := w.runtime.GetAge(current.FreshAt) > maxProposerViewAge
+	isContested := previous.WriterID != record.WriterID && (mayBeOutdated || record.IsTakeover || len(record.Decisions) >= minContestedDecisionCount ||
+		w.store.Bucket.GetProfile().LocksKeys || w.runtime.ToRoundTrips(pause) >= logreader.MinOnsetPause)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.proposal, w.proposalFrame, w.isDeferred = record, frame, needsTail && isContested

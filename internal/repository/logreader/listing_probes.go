@@ -1,0 +1,126 @@
+package logreader
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
+)
+
+const (
+	// MinOnsetPause is the pause after which a burst may begin, in which many instances propose the same slot.
+	MinOnsetPause logruntime.RoundTrips = 48
+	// earlyProbeCount covers the first slots of a burst, whose tail is stored late.
+	earlyProbeCount = 2
+	// busyProbeCount covers the slots that a combiner writes between a listing and the probes after it, and the absent one.
+	busyProbeCount = 3
+	// earlyProbeDelay saves those probes if the listing and the copies arrive together.
+	earlyProbeDelay = 200 * time.Microsecond
+)
+
+// startEarlyProbes reads the slots after each copy for a push on a cold Reader, if the listing is slower than that.
+func (s *listingSync) startEarlyProbes() {
+	if s.known.State.Slot > 0 || !s.isUrgent {
+		return
+	}
+	s.runtime.StartTask(func(ctx context.Context) {
+		latest := s.copies.awaitLatest()
+		if latest == nil || !ctxtime.Sleep(ctx, earlyProbeDelay) {
+			return
+		}
+		if !s.isListed.Load() && s.copies.tailSlot.Load() <= latest.Metadata.Slot {
+			s.runtime.StartTask(func(ctx context.Context) { s.probeAfter(ctx, latest.Metadata.Slot, earlyProbeCount) })
+		}
+		if tail := s.copies.awaitTail(); tail.LastSlot > latest.Metadata.Slot && ctxtime.Sleep(ctx, earlyProbeDelay) && !s.isListed.Load() {
+			s.probeAfter(ctx, tail.LastSlot, earlyProbeCount)
+		}
+	})
+}
+
+// startListedSlotReads reads the first slots of a burst for a push, without waiting for a tail that probably lacks them.
+func (s *listingSync) startListedSlotReads(listing logstore.Listing) {
+	lastSlot := max(s.known.State.Slot, listing.FindNewestCheckpoint().Slot, s.copies.tailSlot.Load())
+	followsPause := listing.Slots[listing.Head].ModifiedAt.Sub(listing.Slots[lastSlot].ModifiedAt) >= s.runtime.ToDuration(MinOnsetPause)
+	if !s.isUrgent || !followsPause || s.known.ExpectsTail() || listing.Head > lastSlot+busyProbeCount {
+		return
+	}
+	s.runtime.StartTask(func(ctx context.Context) {
+		_ = s.fetcher.fetchExistingSlots(ctx, lastSlot+1, listing.Head) // The sync repeats a read that fails.
+	})
+}
+
+// headProof records that no slot followed head at sentAt.
+type headProof struct {
+	head   uint64
+	sentAt time.Time
+}
+
+// probeAfter reads count slots after lastSlot, and records a headProof if one is absent. The sync repeats a read that fails.
+func (s *listingSync) probeAfter(ctx context.Context, lastSlot uint64, count int) {
+	sentAt := time.Now()
+	if absentSlot, err := s.fetcher.findAbsentSlot(ctx, lastSlot+1, count, 0); err == nil && absentSlot > 0 {
+		s.proof.Store(&headProof{absentSlot - 1, sentAt})
+	}
+}
+
+// startListedHeadProbes looks for the head beside the second round, if listing shows new slots on a store that omits keys.
+// The returned function waits, and reports whether a probe of this sync has found the head. It then records that.
+func (s *listingSync) startListedHeadProbes(listing logstore.Listing) (awaitProof func() (isProven bool)) {
+	hasProof := func() bool {
+		proof := s.proof.Load()
+		return proof != nil && proof.head >= listing.Head
+	}
+	awaitProbes := logruntime.StartOptionalTask(s.runtime, s.store.Bucket.GetProfile().MayOmitKeys && listing.Head > s.known.Head, func(ctx context.Context) bool {
+		count := 1
+		if s.isUrgent || s.copies.tailSlot.Load() > 0 {
+			count = busyProbeCount
+		}
+		if !hasProof() {
+			s.probeAfter(ctx, listing.Head, count)
+		}
+		return hasProof()
+	})
+	return func() bool {
+		if !awaitProbes() {
+			return false
+		}
+		proof := s.proof.Load()
+		s.applied.observeHead(proof.head, proof.sentAt)
+		return true
+	}
+}
+
+// startHeadProbe probes the slot after the known head if the listing may not prove that it is absent: on a store that omits keys, or for
+// a push that may create the log. The returned function waits, and reports whether the slot was absent. It then records that.
+func (s *listingSync) startHeadProbe() (awaitProbe func() (isHeadUnchanged bool)) {
+	head, sentAt := s.known.Head, time.Now()
+	isRequired := s.store.Bucket.GetProfile().MayOmitKeys
+	if s.known.State.Slot == 0 {
+		isRequired = s.isUrgent && !(logstore.Listing{}).ProvesHead(s.store.Bucket.GetProfile())
+	}
+	awaitAbsence := logruntime.StartOptionalTask(s.runtime, isRequired, func(ctx context.Context) bool {
+		return s.store.IsSlotAbsent(ctx, head+1)
+	})
+	return func() bool {
+		isHeadUnchanged := s.applied.getState().Slot == head && awaitAbsence()
+		if isHeadUnchanged {
+			s.applied.observeHead(head, sentAt)
+		}
+		return isHeadUnchanged
+	}
+}
+
+// probeUntilHead applies the slots after the state until one is absent.
+func (s *listingSync) probeUntilHead(ctx context.Context) error {
+	count := 1
+	if s.activity.HasActiveCombiner() {
+		count = busyProbeCount
+	}
+	for ; ; count = min(count*widenedProbeCount, logstore.MaxConcurrentReads) {
+		if reachedHead, err := s.fetcher.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
+			return err
+		}
+	}
+}
