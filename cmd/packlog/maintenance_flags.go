@@ -33,6 +33,7 @@ func (f *collectionFlags) getPolicy() maintenance.Policy {
 type maintenanceFlags struct {
 	collectionFlags
 	SweepInterval time.Duration `default:"15m" help:"Time between the collection sweeps that all instances share. 0s turns them off."`
+	SweepRate     int           `default:"250" positive:"" help:"Repositories per second that the sweeps of all instances together visit."`
 	Compaction    bool          `default:"true" negatable:"" help:"Merge packs in the background."`
 }
 

@@ -118,7 +118,9 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	}
 	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
 	if c.SweepInterval > 0 {
-		sweeps.Go(func() { running.Maintainer.RunSweeps(ctx, c.getPolicy(), c.SweepInterval) })
+		policy := c.getPolicy()
+		policy.SweepRate = c.SweepRate
+		sweeps.Go(func() { running.Maintainer.RunSweeps(ctx, policy, c.SweepInterval) })
 	}
 	logger.Info("listening", "store_profile", running.Store.GetProfile().Name,
 		"commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess, "memory_limit", int64(c.MemoryLimit))

@@ -1,161 +1,135 @@
 package objstore
 
 import (
-	"context"
-	"errors"
-	"slices"
-	"sync"
+	"math"
 	"time"
-
-	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 const (
 	// controlInterval separates the updates of an admissionRate.
 	controlInterval = 500 * time.Millisecond
 	// The rate is limited after a second with at least minThrottledCount throttled
-	// reads, if their share exceeds activationThrottleShare. It then settles at targetThrottleShare.
-	minThrottledCount       = 12
-	activationThrottleShare = 1.0 / 3
-	targetThrottleShare     = 1.0 / 4
-	integralGain            = 1.0 / 16
-	// Below negligibleThrottledCount the overload has ended, and the rate doubles in each interval.
-	negligibleThrottledCount = 1.0 / 8
-	// A lastingThrottleShare above futileThrottleShare shows that fewer admissions do not end the throttling, so the rate grows again.
-	futileThrottleShare = 3.0 / 8
-	// lastingIntervalCount is the time constant of lastingThrottleShare. It must exceed the time to finish the requests admitted before an overload was detected.
-	lastingIntervalCount = 32
+	// reads, if their share exceeds the target share by activationShareMargin.
+	minThrottledCount     = 12
+	activationShareMargin = 1.0 / 12
+	integralGain          = 1.0 / 16
 	// minAdmissionRate is in repositories per second.
 	minAdmissionRate = 0.25
+	// minBacklogShare of the admissions go to the backlog even during an overload.
+	minBacklogShare = 1.0 / 8
+	// The backlog's rate grows in each uncongested interval, and decays at the start of each congestion.
+	backlogGrowthFactor, backlogDecayFactor = 9.0 / 8, 2.0 / 3
+	// The limit on new requests ends after releaseIntervalCount uncongested intervals in which none has waited.
+	releaseIntervalCount = 3
+	// A congestion that the backlog may have caused limits new requests only after backlogPauseIntervalCount intervals.
+	backlogPauseIntervalCount = 4
+	// maxIdleIntervalCount intervals reduce all counts to about 0.
+	maxIdleIntervalCount = 16
 )
 
-// admissionRate delays new client requests while the store throttles the reads of those in progress. All
-// requests that wait for one repository are one admission, and can share their reads. The zero value is ready to use.
+// admissionRate computes, from the throttled share of the reads, the rates at which an instance admits new client requests
+// and its backlog. It has no clock and no lock. The zero value is ready to use. See journal/store-overload.md.
 type admissionRate struct {
-	mutex sync.Mutex
-	// rate is in admissions per second. 0 means no limit.
-	rate float64
-	// waiting is in order of arrival.
-	waiting    []waitingRepository
-	admittedAt time.Time
+	// integralRate is the integral term, in admissions per second. 0 means no limit.
+	integralRate float64
+	// spareRate is the rate of the backlog that causes no throttling.
+	spareRate float64
+	baseline  throttleBaseline
 
 	intervalStart time.Time
-	// The counts are halved after each interval, so they approximate those of the last second.
-	answeredCount, throttledCount, admittedCount float64
-	lastingThrottleShare                         float64
+	// reads and admittedCount are halved after each interval, so they approximate the counts of the last second.
+	reads         readCounts
+	admittedCount float64
+	// hasDeferred is set if a new request has joined the backlog in this interval.
+	hasDeferred bool
+	// These count consecutive intervals.
+	congestedCount, uncongestedCount, undeferredCount int
 }
 
-type waitingRepository struct {
-	name     string
-	admitted chan struct{}
-}
+func (a *admissionRate) isLimited() bool { return a.integralRate > 0 }
 
-func (a *admissionRate) awaitAdmission(ctx context.Context, repository string) error {
-	admitted := a.enqueue(repository)
-	if admitted == nil {
-		return nil
-	}
-	defer trace.StartWait(ctx, trace.PhaseQueue)()
-	select {
-	case <-admitted:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// enqueue returns nil if repository is admitted at once.
-func (a *admissionRate) enqueue(repository string) <-chan struct{} {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.updateRateLocked()
-	if index := slices.IndexFunc(a.waiting, func(other waitingRepository) bool { return other.name == repository }); index >= 0 {
-		return a.waiting[index].admitted
-	}
-	if len(a.waiting) == 0 {
-		delay := a.tryAdmitLocked()
-		if delay <= 0 {
-			return nil
-		}
-		time.AfterFunc(delay, a.admitWaiting)
-	}
-	admitted := make(chan struct{})
-	a.waiting = append(a.waiting, waitingRepository{repository, admitted})
-	return admitted
-}
-
-func (a *admissionRate) admitWaiting() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for a.updateRateLocked(); len(a.waiting) > 0; a.waiting = a.waiting[1:] {
-		if delay := a.tryAdmitLocked(); delay > 0 {
-			time.AfterFunc(delay, a.admitWaiting)
-			return
-		}
-		close(a.waiting[0].admitted)
-	}
-}
-
-// tryAdmitLocked records an admission, or returns the positive delay after which to call it again.
-func (a *admissionRate) tryAdmitLocked() time.Duration {
-	if a.rate > 0 {
-		a.rate = max(a.rate, minAdmissionRate)
-		rate := max(a.rate*a.getRateFactorLocked(), minAdmissionRate)
-		if delay := time.Duration(float64(time.Second)/rate) - time.Since(a.admittedAt); delay > 0 {
-			return min(delay, controlInterval)
-		}
-	}
-	a.admittedAt = time.Now()
-	a.admittedCount++
-	return 0
-}
-
-// recordResult takes the result of one attempt of a read of priority High.
-func (a *admissionRate) recordResult(err error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.updateRateLocked()
-	if errors.Is(err, ErrThrottled) {
-		a.throttledCount++
-	} else if isConclusive(err) {
-		a.answeredCount++
-	}
-	if a.rate == 0 && a.throttledCount >= minThrottledCount && a.getThrottledShareLocked() > activationThrottleShare {
-		a.rate = max(a.admittedCount/2, minAdmissionRate)
-	}
-}
-
-func (a *admissionRate) getThrottledShareLocked() float64 {
-	return a.throttledCount / max(a.throttledCount+a.answeredCount, 1)
-}
-
-// getRateFactorLocked is the proportional term: 2 without throttling, and 1 at targetThrottleShare.
-func (a *admissionRate) getRateFactorLocked() float64 {
-	if a.lastingThrottleShare > futileThrottleShare {
-		return 1
-	}
-	return max(2-a.getThrottledShareLocked()/targetThrottleShare, 0)
-}
-
-// updateRateLocked applies the integral term. It is slow, because admitted requests go on reading for seconds.
-func (a *admissionRate) updateRateLocked() {
-	elapsed := time.Since(a.intervalStart)
-	switch {
-	case elapsed < controlInterval:
+// recordRead takes the result of one attempt of a read of priority High.
+func (a *admissionRate) recordRead(now time.Time, isThrottled bool) {
+	a.reads.addRead(isThrottled)
+	a.baseline.recordRead(now, isThrottled, time.Duration(a.undeferredCount)*controlInterval < baselineSampleCount*minSampleDuration)
+	if a.isLimited() || a.spareRate > 0 && a.congestedCount < backlogPauseIntervalCount {
 		return
-	case elapsed > 4*controlInterval: // The instance was idle.
-		a.rate, a.answeredCount, a.throttledCount, a.admittedCount, a.lastingThrottleShare = 0, 0, 0, 0, 0
-	case a.lastingThrottleShare > futileThrottleShare && len(a.waiting) > 0:
-		a.rate *= 2
-	case a.throttledCount >= negligibleThrottledCount:
-		if factor := a.getRateFactorLocked(); factor < 1 || len(a.waiting) > 0 { // An unused rate would grow without bound.
-			a.rate *= 1 + (factor-1)*integralGain
-		}
-	case len(a.waiting) > 0:
-		a.rate *= 2
-	default:
-		a.rate = 0
 	}
-	a.lastingThrottleShare += (a.getThrottledShareLocked() - a.lastingThrottleShare) / lastingIntervalCount
-	a.intervalStart, a.answeredCount, a.throttledCount, a.admittedCount = time.Now(), a.answeredCount/2, a.throttledCount/2, a.admittedCount/2
+	if a.reads.throttled >= minThrottledCount && a.reads.getThrottledShare() > a.baseline.getTargetShare()+activationShareMargin {
+		a.integralRate, a.undeferredCount = max(a.admittedCount/2, minAdmissionRate), 0
+		a.baseline.startMeasurement(now)
+	}
+}
+
+// recordQueueing takes a read that has waited long for a permit. That proves an overload, which a baseline may have hidden.
+func (a *admissionRate) recordQueueing(now time.Time) {
+	a.baseline = throttleBaseline{currentStart: now}
+}
+
+// isCongested reports whether the throttled reads exceed those of the baseline by two standard deviations.
+func (a *admissionRate) isCongested() bool {
+	expectedCount := a.reads.total * a.baseline.share
+	return a.reads.throttled > expectedCount+2*math.Sqrt(expectedCount)+0.5
+}
+
+// getProportionalFactor returns 2 at the baseline share, and 1 at the target share.
+func (a *admissionRate) getProportionalFactor() float64 {
+	excess := (a.reads.getThrottledShare() - a.baseline.share) / (a.baseline.getTargetShare() - a.baseline.share)
+	return min(max(2-excess, 0), 2)
+}
+
+func (a *admissionRate) getNewRequestRate() float64 {
+	return max(a.integralRate*a.getProportionalFactor(), minAdmissionRate)
+}
+
+func (a *admissionRate) getBacklogRate() float64 {
+	guaranteedRate := max(a.admittedCount, minAdmissionRate) * minBacklogShare
+	if a.isCongested() {
+		return guaranteedRate
+	}
+	return max(a.spareRate, guaranteedRate)
+}
+
+// updateRates applies the intervals that have ended by now.
+func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
+	for index := range min(now.Sub(a.intervalStart)/controlInterval, maxIdleIntervalCount) {
+		a.congestedCount = countConsecutive(a.congestedCount, a.isCongested())
+		a.uncongestedCount = countConsecutive(a.uncongestedCount, !a.isCongested())
+		a.undeferredCount = countConsecutive(a.undeferredCount, !a.hasDeferred)
+		if a.updateIntegralRate(); index == 0 { // A pause of the process does not show spare capacity.
+			a.updateSpareRate(hasBacklog)
+		}
+		a.reads, a.admittedCount = readCounts{a.reads.total / 2, a.reads.throttled / 2}, a.admittedCount/2
+		a.intervalStart, a.hasDeferred = now, false
+	}
+}
+
+// updateIntegralRate is slow, because admitted requests go on reading for seconds.
+func (a *admissionRate) updateIntegralRate() {
+	switch factor := a.getProportionalFactor(); {
+	case !a.isLimited(), min(a.uncongestedCount, a.undeferredCount) >= releaseIntervalCount:
+		a.integralRate = 0
+	case a.hasDeferred && a.uncongestedCount > 1:
+		a.integralRate *= 2
+	case a.hasDeferred || factor < 1: // An unused rate would grow without bound.
+		a.integralRate = max(a.integralRate*(1+(factor-1)*integralGain), minAdmissionRate)
+	}
+}
+
+func (a *admissionRate) updateSpareRate(hasBacklog bool) {
+	switch {
+	case !hasBacklog:
+		a.spareRate = 0
+	case a.congestedCount == 1:
+		a.spareRate *= backlogDecayFactor
+	case a.congestedCount == 0 && !a.hasDeferred:
+		a.spareRate = max(a.getBacklogRate()*backlogGrowthFactor, minAdmissionRate)
+	}
+}
+
+func countConsecutive(count int, isContinued bool) int {
+	if isContinued {
+		return count + 1
+	}
+	return 0
 }

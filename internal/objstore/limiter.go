@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -32,7 +33,7 @@ const (
 // throttleBudgets makes a class yield once the throttled share of the attempts exceeds about perAnswer/(1+perAnswer).
 // All instances observe the same share, so the priorities also hold between instances.
 var throttleBudgets = [classCount]throttleBudget{
-	highClass:  {burst: 16, perAnswer: 1, refillInterval: 125 * time.Millisecond},
+	highClass:  {burst: 16, perAnswer: 3.0 / 2, refillInterval: 125 * time.Millisecond},
 	lowClass:   {burst: 4, perAnswer: 1.0 / 20, refillInterval: 333 * time.Millisecond},
 	sweepClass: {burst: 2, perAnswer: 1.0 / 96, refillInterval: 5 * time.Second},
 }
@@ -44,14 +45,15 @@ const prefixSegmentCount = 3
 // priority. See journal/store-overload.md for the rate, and journal/instance-budget.md for the link.
 type Limiter struct {
 	// Reads and writes have separate quotas, and use opposite directions of the link.
-	reads, writes directionLimits
+	reads, writes *directionLimits
 	parts         *admission.Pool
-	admissions    admissionRate
+	admissions    admissionQueue
 }
 
 type directionLimits struct {
 	lowPriorityBytes *admission.Pool
 	byClass          [classCount]*adaptiveLimit
+	scope            throttleScope
 }
 
 // NewLimiter returns a Limiter that has seen no throttling.
@@ -61,8 +63,8 @@ func NewLimiter() *Limiter {
 	}
 }
 
-func newDirectionLimits() directionLimits {
-	limits := directionLimits{lowPriorityBytes: admission.NewPool(admission.PoolOptions{Capacity: lowPriorityBytesInFlight})}
+func newDirectionLimits() *directionLimits {
+	limits := &directionLimits{lowPriorityBytes: admission.NewPool(admission.PoolOptions{Capacity: lowPriorityBytesInFlight})}
 	for class, budget := range throttleBudgets {
 		limits.byClass[class] = newAdaptiveLimit(budget)
 	}
@@ -92,23 +94,27 @@ func getRequestClass(ctx context.Context) requestClass {
 
 // AwaitCapacity delays a new client request for repository while the store throttles reads, so that the pushes in progress commit first.
 func (l *Limiter) AwaitCapacity(ctx context.Context, repository string) error {
-	return l.admissions.awaitAdmission(ctx, repository)
+	return l.admissions.awaitAdmission(ctx, repository, !l.reads.scope.includesRepository(repository))
 }
 
 // Wrap returns a Store whose attempts l limits. store must not retry.
 func (l *Limiter) Wrap(store Store) Store {
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (response Response, err error) {
-		limits, class := &l.writes, getRequestClass(ctx)
+		limits, class := l.writes, getRequestClass(ctx)
 		if request.Kind.isRead() {
-			limits = &l.reads
+			limits = l.reads
 		}
 		if entry := getQueueEntry(ctx); entry != nil {
 			response, err = entry.sendInTurn(ctx, send)
 		} else {
 			response, err = l.sendWithPermit(ctx, limits, class, request, send)
 		}
-		if class == highClass && request.Kind.isRead() {
-			l.admissions.recordResult(err)
+		isThrottled := errors.Is(err, ErrThrottled)
+		if isThrottled {
+			limits.scope.addRepository(getKeyRepository(request.Key))
+		}
+		if class == highClass && request.Kind.isRead() && (isThrottled || isConclusive(err)) {
+			l.admissions.recordRead(isThrottled)
 		}
 		for _, lowerLimit := range limits.byClass[class+1:] {
 			lowerLimit.recordResult(err, true)
@@ -117,10 +123,17 @@ func (l *Limiter) Wrap(store Store) Store {
 	})
 }
 
-func (l *Limiter) sendWithPermit(ctx context.Context, limits *directionLimits, class requestClass, request Request, send Sender) (Response, error) {
-	permit, err := limits.byClass[class].acquirePermit(ctx, admission.Waiter{Tenant: getRatePrefix(request.Key), IsRetry: ctx.Value(retriedKey{}) != nil})
-	if err != nil {
-		return Response{}, err
+func (l *Limiter) sendWithPermit(ctx context.Context, limits *directionLimits, class requestClass, request Request, send Sender) (_ Response, err error) {
+	var permit *admission.Lease
+	if class == sweepClass || limits.scope.includesRepository(getKeyRepository(request.Key)) {
+		start := time.Now()
+		permit, err = limits.byClass[class].acquirePermit(ctx, admission.Waiter{Tenant: getRatePrefix(request.Key), IsRetry: ctx.Value(retriedKey{}) != nil})
+		if class == highClass && limits == l.reads {
+			l.admissions.recordPermitWait(time.Since(start))
+		}
+		if err != nil {
+			return Response{}, err
+		}
 	}
 	defer permit.Release()
 	isLargePut := request.Kind == KindPut && request.Size > maxLowPriorityBytes

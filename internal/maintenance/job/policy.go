@@ -11,6 +11,7 @@ const (
 	DefaultGrace         = time.Hour
 	DefaultRetention     = 14 * 24 * time.Hour
 	DefaultSweepInterval = 15 * time.Minute
+	DefaultSweepRate     = 250
 	// MinServingRetention is the shortest retention for a server's own sweeps:
 	// retention lets a request finish after the branch that it saw was deleted.
 	MinServingRetention = time.Hour
@@ -30,6 +31,8 @@ type Policy struct {
 	Exhaustive bool
 	// PurgedIDs, unless empty, limits pruning to those objects and the ones that reach them, however young they are.
 	PurgedIDs []object.ID
+	// SweepRate limits the repositories per second that all instances together claim in one sweep. 0 means DefaultSweepRate.
+	SweepRate int
 	// DryRun reports the plan of each step and writes nothing.
 	DryRun bool
 	// ExceedsServerRetention means that a server has a shorter retention, so its sweep must compute when work is due.

@@ -17,9 +17,6 @@ import (
 // keptSweepCount is the number of intervals for which a sweep's claims stay.
 const keptSweepCount = 8
 
-// maxSweepRate limits the repositories per second that all instances together claim in one sweep. See journal/store-overload.md.
-const maxSweepRate = 250
-
 // sweepRound is the sweep of one interval. Instances divide it by creating
 // numbered claims, each of which holds the cursor of the next page. Nobody
 // waits on a claim: the page of a crashed instance is part of the next sweep.
@@ -61,9 +58,8 @@ func (r sweepRound) findNextPage(ctx context.Context) (unclaimedPage, error) {
 }
 
 // claimPage reports whether this process is the one that collects the page. It first waits
-// until visitCount repositories since the previous claim are within maxSweepRate.
-func (r sweepRound) claimPage(ctx context.Context, page unclaimedPage, nextCursor string, visitCount int) (bool, error) {
-	pageTime := time.Duration(visitCount) * time.Second / maxSweepRate
+// until pageTime after the previous claim. See journal/store-overload.md.
+func (r sweepRound) claimPage(ctx context.Context, page unclaimedPage, nextCursor string, pageTime time.Duration) (bool, error) {
 	if delay := page.previousClaimAt.Add(pageTime).Sub(r.Clock.ReadTime()); delay > 0 && !ctxtime.Sleep(ctx, min(delay, pageTime)) {
 		return false, context.Cause(ctx)
 	}

@@ -2,6 +2,7 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -67,7 +68,8 @@ func (s *Sweeper) Sweep(ctx context.Context, policy job.Policy, interval time.Du
 		if err != nil {
 			return err
 		}
-		isClaimed, err := round.claimPage(ctx, next, page.nextCursor, len(visits))
+		pageTime := time.Duration(len(visits)) * time.Second / time.Duration(cmp.Or(policy.SweepRate, job.DefaultSweepRate))
+		isClaimed, err := round.claimPage(ctx, next, page.nextCursor, pageTime)
 		if err != nil || !isClaimed && round.hasEnded() { // The winner continues the round.
 			return err
 		}
