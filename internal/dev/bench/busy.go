@@ -55,8 +55,10 @@ func (w *Busy) Run(ctx context.Context, h *Harness) error {
 	run, err := h.measureRun(ctx, h.cluster, label, func(results *recorder) {
 		duration := w.Duration * time.Duration(len(w.Rates))
 		results.divideIntoWindows(w.Windows*len(w.Rates), duration)
+		results.countByArrival()
 		runLoads(results, func(results *recorder) { pushOnce(ctx, results, agents, arrivals) }, h.prepareKills(ctx, w.KillShare, duration))
 		results.addWindows()
+		results.addArrivalWindows()
 	})
 	if err != nil {
 		return err

@@ -26,6 +26,8 @@ const (
 type recorder struct {
 	startedAt time.Time
 	mutex     sync.Mutex
+	// arrivalWindows counts each operation in the window in which it was scheduled. It may be nil.
+	arrivalWindows []report.Histogram
 	// histograms holds, for each kind of operation, one element for each window and one for the time after them.
 	histograms   map[string][]report.Histogram
 	windowCount  int
@@ -52,6 +54,9 @@ func (r *recorder) recordLatency(operation string, scheduledAt time.Time, isSucc
 		r.histograms[operation] = make([]report.Histogram, r.windowCount+1)
 	}
 	r.histograms[operation][r.getWindowIndex(now)].AddLatency(now.Sub(scheduledAt), isSuccess)
+	if r.arrivalWindows != nil {
+		r.arrivalWindows[r.getWindowIndex(scheduledAt)].AddLatency(now.Sub(scheduledAt), isSuccess)
+	}
 }
 
 // recordFailure adds an error or a wrong answer, unless err is nil.

@@ -33,6 +33,18 @@ func (r *recorder) addWindows() {
 	}
 }
 
+// countByArrival separates the operations after an overload from its backlog. It must follow divideIntoWindows.
+func (r *recorder) countByArrival() { r.arrivalWindows = make([]report.Histogram, r.windowCount+1) }
+
+func (r *recorder) addArrivalWindows() {
+	for index, histogram := range r.arrivalWindows[:r.windowCount] {
+		if r.windowCount > 1 && !histogram.IsEmpty() {
+			name := fmt.Sprintf("started by %s", r.windowLength*time.Duration(index+1))
+			r.run.Windows = append(r.run.Windows, histogram.Summarize(name, r.windowLength))
+		}
+	}
+}
+
 // addDrift compares the last window of run with the second, since the first holds the ramp-up.
 func addDrift(run *report.Run) {
 	if len(run.Windows) > 2 {
