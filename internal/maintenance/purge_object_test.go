@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 var (
@@ -125,4 +129,48 @@ func TestPurgeOfOneObjectFailsIfAPushRestoresIt(t *testing.T) {
 			c.requireIntact(project)
 		},
 	}.runAtEveryPause(t)
+}
+
+func TestAncestorOfAPurgedCommitIsRetainedByLaterPrunings(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		time.Sleep(maintenance.DefaultRetention) // A younger repository is not pruned.
+		discardLeakAndUnrelatedBranch(c)
+		require.Empty(t, c.purgeOneObject(project))
+
+		time.Sleep(maintenance.DefaultRetention - time.Hour)
+		c.RequireCollect(project, zeroGrace)
+		c.assertOnlyTheLeakIsGone(project)
+
+		time.Sleep(maintenance.DefaultRetention / 4)
+		c.runSweeps(3 * time.Hour)
+		assert.False(t, c.HasObject(project, cleanCommit.ID))
+	})
+}
+
+func TestPurgeOfOneObjectRemovesATag(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		time.Sleep(maintenance.DefaultRetention)
+		var builder packtest.Builder
+		addTag := func(target object.ID, targetType object.Type) object.ID {
+			content := fmt.Appendf(nil, "object %s\ntype %s\ntag v1\ntagger T <t@example.com> 1700000000 +0000\n\nsecret\n", target, targetType)
+			builder.AddObject(object.TypeTag, content)
+			return object.SHA1.HashObject(object.TypeTag, content)
+		}
+		innerID := addTag(baseCommit.ID, object.TypeCommit)
+		outerID := addTag(innerID, object.TypeTag)
+		for _, request := range []ingest.Request{
+			{Updates: []repostate.RefUpdate{{Name: "refs/tags/v1", New: outerID}}, Pack: bytes.NewReader(builder.BuildPack())},
+			{Updates: []repostate.RefUpdate{{Name: "refs/tags/v1", Old: outerID}}},
+		} {
+			result, err := c.Node.Ingester.Push(t.Context(), c.Open(project), request)
+			require.NoError(t, err)
+			require.Zero(t, result.Verdict)
+		}
+
+		_, err := c.RunPurge(t.Context(), project, purge.Request{ObjectIDs: []object.ID{innerID}, KeepsOtherObjects: true}, maintenance.Observer{})
+
+		require.NoError(t, err)
+		assert.False(t, c.HasObject(project, innerID))
+		c.requireIntact(project)
+	})
 }

@@ -22,6 +22,8 @@ type prunePlan struct {
 	objects           *odb.Snapshot
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
+	// retainedIDs is that of the Condemn.
+	retainedIDs []object.ID
 	// role is that of the output of a regrouping.
 	role storedpack.Role
 	// unreadablePacks holds the inputs whose objects are unknown.
@@ -46,10 +48,9 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	if len(p.Policy.PurgedIDs) > 0 { // Expired values stay too, so their pruning must remain due.
 		plan.prunedThroughSlot = state.PrunedThroughSlot
 	}
-	err = objects.Retry(ctx, func() error {
+	err = objects.Retry(ctx, func() (err error) {
 		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
-		err := p.addKeptObjects(ctx, state, survey, roots)
-		if err != nil {
+		if plan.retainedIDs, err = p.addKeptObjects(ctx, state, survey, roots); err != nil {
 			return err
 		}
 		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {

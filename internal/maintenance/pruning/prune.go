@@ -146,7 +146,7 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 	if err != nil {
 		return err
 	}
-	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
+	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot, RetainedIDs: plan.retainedIDs}
 	content := segmentContent{ids: lastSegment, sources: p.listSources(plan), regrouping: repack.Regrouping{Role: plan.role}}
 	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), repostate.Operation{Condemn: condemn}, content)
 	if err != nil {

@@ -18,32 +18,38 @@ type referrerSearch struct {
 	purged  *reach.Set
 	// isReferrer has the result for each object that was tested.
 	isReferrer map[object.ID]bool
+	// children holds for each object the tested commits and tags of which it is a parent or the target.
+	children map[object.ID][]object.ID
 }
 
 // listRootsOfObjectPurge returns every unreachable commit, tag and retained value that does not reach
 // one of Policy.PurgedIDs. So the history that a fork has inherited stays too, of which its log has no record.
-func (p *Pruner) listRootsOfObjectPurge(ctx context.Context, state *repostate.State, survey inventory.Survey, retained []object.ID) (roots []object.ID, _ error) {
-	search := referrerSearch{objects: survey.Objects, purged: reach.NewSet(survey.Objects), isReferrer: make(map[object.ID]bool)}
+// newTips holds those of them that lose a child, through which a former ref value may have retained them.
+func (p *Pruner) listRootsOfObjectPurge(ctx context.Context, state *repostate.State, survey inventory.Survey, retained []object.ID) (roots, newTips []object.ID, _ error) {
+	search := referrerSearch{objects: survey.Objects, purged: reach.NewSet(survey.Objects), isReferrer: map[object.ID]bool{}, children: map[object.ID][]object.ID{}}
 	_, unreachable, err := survey.ReadObjects(ctx, state.Packs...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	commits, commitErr := listMembersOfType(ctx, unreachable, object.TypeCommit)
 	tags, tagErr := listMembersOfType(ctx, unreachable, object.TypeTag)
 	if err := cmp.Or(commitErr, tagErr, search.purged.AddPresent(ctx, p.Policy.PurgedIDs)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := search.markCommits(ctx, commits); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, id := range slices.Concat(commits, tags, retained) {
 		if isReferrer, err := search.testObject(ctx, id); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if !isReferrer {
 			roots = append(roots, id)
 		}
 	}
-	return roots, nil
+	isReferrer := func(id object.ID) bool { return search.isReferrer[id] }
+	return roots, slices.DeleteFunc(slices.Concat(commits, tags), func(id object.ID) bool {
+		return isReferrer(id) || !slices.ContainsFunc(search.children[id], isReferrer)
+	}), nil
 }
 
 func listMembersOfType(ctx context.Context, set *reach.Set, objectType object.Type) ([]object.ID, error) {
@@ -58,7 +64,6 @@ func listMembersOfType(ctx context.Context, set *reach.Set, objectType object.Ty
 func (s referrerSearch) markCommits(ctx context.Context, commits []object.ID) error {
 	const commitsPerRead = 1 << 16
 	var pending []object.ID
-	children := make(map[object.ID][]object.ID)
 	for batch := range slices.Chunk(commits, commitsPerRead) {
 		adding, addingErr := s.listAddingCommits(ctx, batch)
 		chains, err := s.objects.ReadCommits(ctx, batch, 0)
@@ -69,13 +74,13 @@ func (s referrerSearch) markCommits(ctx context.Context, commits []object.ID) er
 		for index, id := range batch {
 			s.isReferrer[id] = false
 			for _, parent := range chains[index][0].Parents {
-				children[parent] = append(children[parent], id)
+				s.children[parent] = append(s.children[parent], id)
 			}
 		}
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
 		if id := pending[0]; !s.isReferrer[id] {
-			s.isReferrer[id], pending = true, append(pending, children[id]...)
+			s.isReferrer[id], pending = true, append(pending, s.children[id]...)
 		}
 	}
 	return nil
@@ -110,7 +115,10 @@ func (s referrerSearch) testObject(ctx context.Context, id object.ID) (bool, err
 		if err := cmp.Or(readErr, err); err != nil {
 			return false, err
 		}
-		return s.testObject(ctx, tag.Target)
+		isPurged, purgedErr := s.purged.ContainsEach(ctx, []object.ID{id})
+		reachesPurged, err := s.testObject(ctx, tag.Target)
+		s.isReferrer[id], s.children[tag.Target] = reachesPurged || slices.Contains(isPurged, true), append(s.children[tag.Target], id)
+		return s.isReferrer[id], cmp.Or(purgedErr, err)
 	default:
 		closure := reach.NewSet(s.objects)
 		err = closure.AddHistory(ctx, []object.ID{id})

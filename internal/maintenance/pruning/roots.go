@@ -40,19 +40,19 @@ func (p *Pruner) loadRoots(ctx context.Context, state *repostate.State, objects 
 	return roots, err
 }
 
-// addKeptObjects fills survey.Reachable.
-func (p *Pruner) addKeptObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, roots rootSet) error {
+// addKeptObjects fills survey.Reachable. It returns the value of Condemn.RetainedIDs.
+func (p *Pruner) addKeptObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, roots rootSet) ([]object.ID, error) {
 	if len(p.Policy.PurgedIDs) == 0 {
-		return survey.Reachable.AddHistory(ctx, slices.Concat(roots.retained, roots.tips))
+		return nil, survey.Reachable.AddHistory(ctx, slices.Concat(roots.retained, roots.tips))
 	}
 	if err := survey.Reachable.AddHistory(ctx, roots.tips); err != nil {
-		return err
+		return nil, err
 	}
-	others, err := p.listRootsOfObjectPurge(ctx, state, survey, roots.retained)
+	others, newTips, err := p.listRootsOfObjectPurge(ctx, state, survey, roots.retained)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return survey.Reachable.AddHistory(ctx, others)
+	return newTips, survey.Reachable.AddHistory(ctx, others)
 }
 
 func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State) (values []object.ID, prunedThroughSlot uint64, err error) {
@@ -60,6 +60,9 @@ func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State
 	firstSlot := state.PrunedThroughSlot + 1
 	prunedThroughSlot = state.Slot
 	err = p.VisitRecentOperations(ctx, firstSlot, state.LastDiscardSlot, p.Policy.Retention, func(slot uint64, operation *repostate.Operation) {
+		if condemn := operation.Condemn; condemn != nil && len(condemn.RetainedIDs) > 0 {
+			values, prunedThroughSlot = append(values, condemn.RetainedIDs...), slot-1
+		}
 		if operation.Push == nil || operation.Push.Format != state.Format {
 			return
 		}

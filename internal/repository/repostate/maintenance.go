@@ -3,6 +3,7 @@ package repostate
 import (
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -72,6 +73,8 @@ type Condemn struct {
 	Inputs KeyList `cbor:"1,keyasint,omitempty"`
 	// PrunedThroughSlot is the last slot whose discarded ref values are not kept.
 	PrunedThroughSlot uint64 `cbor:"2,keyasint,omitempty"`
+	// RetainedIDs holds unreachable objects whose children a purge drops. They count as ref values that this slot discards.
+	RetainedIDs []object.ID `cbor:"3,keyasint,omitempty"`
 }
 
 func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
@@ -89,6 +92,9 @@ func (c *Condemn) apply(state *State, _ *Operation) {
 	// If compaction replaced an input meanwhile, its unreachable objects survive in the replacement.
 	if liveInputCount == len(c.Inputs) {
 		state.PrunedThroughSlot = max(state.PrunedThroughSlot, c.PrunedThroughSlot)
+	}
+	if len(c.RetainedIDs) > 0 {
+		state.recordDiscard()
 	}
 }
 
