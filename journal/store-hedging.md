@@ -53,3 +53,15 @@ times as the second half of the budget is spent. Its gain is not proven: a later
 
 A canceled read used to close its connection. A response of at most 64 KiB that arrives within 500 ms is now read and discarded. At most 32 dials run at once per priority, and a
 request takes a released connection if that comes first. Neither was measured alone.
+
+## A brown-out
+
+`mixed --failures brown-out` makes 20% of the requests take 0.3-1 s, and push p99 rose to 4.9 s. Hedges used up their budget. The slow requests then
+completed, became the 90th percentile, and raised the delay until hedging had stopped. A hedge that answers first, within the delay, is now refunded:
+an overloaded store does not answer like that. In virtual time, at 200 reads a second:
+
+| Slow attempts | p99 before | Hedges per read | p99 with refunds | Hedges per read |
+|---|---:|---:|---:|---:|
+| 20% | 923 ms | 0.11 | 263 ms | 0.23 |
+| 35% | 981 ms | 0.04 | 960 ms | 0.16 |
+| 50% | 987 ms | 0.02 | 985 ms | 0.04 |

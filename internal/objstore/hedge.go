@@ -19,7 +19,7 @@ const (
 	samplesPerEstimate = 4
 	maxLatencySamples  = 64
 	// Each answered request earns one token and each hedge costs hedgeCost, so
-	// that hedges add at most a tenth to the load.
+	// that futile hedges add at most a tenth to the load.
 	hedgeCost      = 10
 	maxHedgeTokens = 16 * hedgeCost
 )
@@ -93,6 +93,15 @@ func (h *hedger) getDelay() time.Duration {
 	defer h.mutex.Unlock()
 	// Most hedges are futile when a slow store or machine uses up the budget, so its second half is for ever slower requests.
 	return h.delay * (maxHedgeTokens / 2) / time.Duration(min(max(h.tokens, 2*hedgeCost), maxHedgeTokens/2))
+}
+
+// recordWinningHedge refunds a hedge that answered first, unless it was slow too: the store had the capacity for it.
+func (h *hedger) recordWinningHedge(latency time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if latency <= h.delay {
+		h.tokens = min(h.tokens+hedgeCost, maxHedgeTokens)
+	}
 }
 
 func (h *hedger) spendTokens() bool {

@@ -167,14 +167,19 @@ func TestListingsThatAreAlwaysSlowerThanReadsAreNotHedged(t *testing.T) {
 }
 
 func TestHedgeDelayGrowsOnceHalfOfTheBudgetIsSpent(t *testing.T) {
-	for spentCount, isLonger := range map[int]bool{8: false, 10: true} {
+	for spentCount, isLonger := range map[int]bool{8: false, 9: true} {
 		synctest.Test(t, func(t *testing.T) {
 			store := newHedgeFixture(t)
-			var duration time.Duration
-			for range spentCount + 1 {
-				store.script = []attempt{{latency: time.Minute}}
-				duration, _ = measureGet(t.Context(), store)
+			for range spentCount {
+				store.script = []attempt{{latency: time.Minute}, {latency: time.Minute}}
+				ctx, cancel := context.WithTimeout(t.Context(), 2*usualLatency)
+				_, err := measureGet(ctx, store)
+				cancel()
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.NoError(t, store.Put(t.Context(), "key", objstore.NewBody(nil))) // A prompt answer reopens the gate.
 			}
+			store.script = []attempt{{latency: time.Minute}}
+			duration, _ := measureGet(t.Context(), store)
 			assert.Equal(t, spentCount+1, store.hedgeCount)
 			assert.Equal(t, isLonger, duration > usualLatency*5/4+usualLatency)
 		})

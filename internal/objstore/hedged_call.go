@@ -58,6 +58,7 @@ func (h *hedger) sendHedged(ctx context.Context, send Sender, shared *transfer) 
 // runAttempts makes one attempt, and up to hedgeCount more if that outlasts the hedge delay.
 func (c *hedgedCall) runAttempts(ctx context.Context, hedgeCount int) {
 	hedgesDone := make(chan struct{})
+	startedAt := time.Now()
 	timer := time.AfterFunc(c.hedger.getDelay(), func() {
 		defer close(hedgesDone)
 		if hedgeCount > 0 && !c.transfer.isClaimed() && !c.hasFinalOrThrottledResult() && c.hedger.spendTokens() {
@@ -65,7 +66,11 @@ func (c *hedgedCall) runAttempts(ctx context.Context, hedgeCount int) {
 			c.runAttempts(context.WithValue(ctx, hedgedKey{}, true), hedgeCount-1)
 		}
 	})
-	c.recordResult(c.sendTimed(ctx))
+	response, err := c.sendTimed(ctx)
+	if isHedge := hedgeCount < maxHedgeCount; isHedge && isConclusive(err) && !c.hasFinalOrThrottledResult() {
+		c.hedger.recordWinningHedge(time.Since(startedAt))
+	}
+	c.recordResult(response, err)
 	if !timer.Stop() {
 		<-hedgesDone
 	}
