@@ -40,8 +40,8 @@ func TestHAProxySendsEveryRequestOfARepositoryToOneInstance(t *testing.T) {
 	assert.Greater(t, len(allInstances), 10)
 }
 
-// holdFetches starts requestCount fetches of one repository that never end, and returns the count of each instance that got any.
-func holdFetches(t *testing.T, instanceCount, requestCount int) []int {
+// holdRequests starts requestCount requests for path that never end, and returns the count of each instance that got any.
+func holdRequests(t *testing.T, path string, instanceCount, requestCount int) []int {
 	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(instanceCount, func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Instance", getInstanceAddress(request))
 		writeAndFlush(response, "pack")
@@ -49,7 +49,7 @@ func holdFetches(t *testing.T, instanceCount, requestCount int) []int {
 	}))
 	activeCounts := map[string]int{}
 	for range requestCount {
-		response, err := http.Post(url+"/acme/app/git-upload-pack", "", nil)
+		response, err := http.Post(url+path, "", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
 		activeCounts[response.Header.Get("Instance")]++
@@ -59,9 +59,11 @@ func holdFetches(t *testing.T, instanceCount, requestCount int) []int {
 
 func TestHAProxySpreadsABusyRepositoryOverFewInstances(t *testing.T) {
 	t.Parallel()
-	assert.Len(t, holdFetches(t, 20, 31), 1)
-	assert.Len(t, holdFetches(t, 20, 63), 2)
-	assert.Len(t, holdFetches(t, 3, 400), 3)
+	for _, path := range []string{"/acme/app/git-upload-pack", "/api/v1/repositories/acme/app/events/stream"} {
+		assert.Len(t, holdRequests(t, path, 20, 31), 1)
+		assert.Len(t, holdRequests(t, path, 20, 63), 2)
+		assert.Len(t, holdRequests(t, path, 3, 400), 3)
+	}
 }
 
 func TestHAProxyRetriesOnOtherInstancesThanTheHashedOne(t *testing.T) {
