@@ -20,6 +20,16 @@ func (r *Repository) OpenRecentTrees(ctx context.Context, state *repostate.State
 		return nil
 	}
 	objects := r.OpenHeadObjects(state)
-	objects.ReadAheadCommit(ctx, state.GetHeadID())
+	objects.ReadAheadFormerTrees(ctx, state.GetHeadID())
+	return objects
+}
+
+// OpenCommitPacks returns the objects of state for a fetch of the commits in packs, which must not be condemned.
+func (r *Repository) OpenCommitPacks(ctx context.Context, state *repostate.State, packs []*repostate.Pack) *odb.Snapshot {
+	if HasSnapshot(state) {
+		packs = append(packs, r.listHeadPacks(state)...)
+	}
+	objects := r.openPreferring(state, packs)
+	objects.ReadAheadTree(ctx, state.GetHeadID())
 	return objects
 }

@@ -33,7 +33,7 @@ func (r *Repository) NewValidationReader(state *repostate.State, update repostat
 	}
 	reader.Snapshot = r.openPreferring(state, slices.Concat(reader.uploads, r.listHeadPacks(state), merged))
 	packs := reader.GetReader()
-	packs.Locator.InterchangeableCount = packs.Packs.PreferredCount
+	packs.Locator.InterchangeableCount = packs.Packs.CountTrustedPacks()
 	// A new branch usually starts from the default branch, while another may be much older.
 	if update.Old.IsZero() || update.Name == state.Head {
 		reader.head = state.GetHeadID()

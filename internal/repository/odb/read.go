@@ -41,7 +41,7 @@ func (s *Snapshot) LookupForReading(ctx context.Context, ids []object.ID) ([]Inf
 func (s *Snapshot) lookUpInfos(ctx context.Context, ids []object.ID, isForReading bool) ([]Info, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]Info, error) {
 		infos := make([]Info, len(ids))
-		visitLocations := reader.Locator.VisitLocations
+		visitLocations := reader.Locator.VisitAnyCopies
 		if isForReading {
 			visitLocations = reader.Locator.VisitForReading
 		}
@@ -169,7 +169,7 @@ func (s *Snapshot) visitByLocation(
 	ctx context.Context, ids []object.ID, visit func(int, []byte) error, read func(*packreader.Reader, *blockcache.Access, packlist.Location) ([]byte, error),
 ) error {
 	return s.retry(ctx, func(reader *packreader.Reader) error {
-		locations, err := reader.Locator.RequireAll(ctx, ids)
+		locations, err := reader.Locator.RequireAnyCopies(ctx, ids)
 		if err != nil {
 			return err
 		}

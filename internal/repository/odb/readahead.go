@@ -19,6 +19,11 @@ func (s *Snapshot) ReadAheadCommit(ctx context.Context, head object.ID) {
 	s.current.Load().Prefetcher.ReadAhead(ctx, readahead.ScopeCommit, head)
 }
 
+// ReadAheadFormerTrees is ReadAheadCommit for a request that also reads the trees of recent ancestors of head.
+func (s *Snapshot) ReadAheadFormerTrees(ctx context.Context, head object.ID) {
+	s.current.Load().Prefetcher.ReadAhead(ctx, readahead.ScopeFormerTrees, head)
+}
+
 // ReadAheadTree is ReadAheadCommit without the graph, for a push on top of head.
 func (s *Snapshot) ReadAheadTree(ctx context.Context, head object.ID) {
 	s.current.Load().Prefetcher.ReadAhead(ctx, readahead.ScopeTree, head)

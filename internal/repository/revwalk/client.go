@@ -25,13 +25,17 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 	if query.Filter.omitsTreesAndBlobs() || len(history.clientCommits) == 0 {
 		return objects, nil
 	}
-	haves, err := w.readCommits(ctx, query.Haves[:min(len(query.Haves), maxExaminedHaves)])
+	haveIDs := query.listExaminedHaves()
+	if w.usesCommitPacks() {
+		haveIDs = w.listHaveTips(query)
+	}
+	haves, err := w.readCommits(ctx, haveIDs)
 	if err != nil {
 		return nil, err
 	}
 	commits, maxObjectCount := slices.Concat(history.clientCommits, haves), minSearchedObjectCount+searchedObjectRatio*candidates.Len()
 	// A bitmap would also cover the history below a shallow commit.
-	if len(query.ClientShallow) == 0 && w.objects != query.HeadObjects && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
+	if len(query.ClientShallow) == 0 && !w.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
 		indexed := slices.DeleteFunc(slices.Clone(commits), func(commit *Commit) bool { return !commit.hasGeneration() })
 		isAdded, err := objects.TryAddHistory(ctx, getCommitIDs(indexed), maxObjectCount)
 		if err != nil || isAdded && len(indexed) == len(commits) {

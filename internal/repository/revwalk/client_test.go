@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -76,16 +77,17 @@ func TestFetchUsesOnlyNearBitmaps(t *testing.T) {
 	}
 }
 
-func TestOnlyShortRangesAreSelectedFromHeadObjects(t *testing.T) {
+func TestOnlyShortRangesAreSelectedFromTheirOwnPacks(t *testing.T) {
 	t.Parallel()
 	var objects repotest.Objects
 	var commits []object.ID
-	for index := range revwalk.MaxHeadCommitCount + 2 {
+	for index := range revwalk.MaxRecentCommitCount + 2 {
 		commits = append(commits, objects.AddCommit(index, objects.AddTree(), commits[max(index-1, 0):]...))
 	}
-	history, head := objects.OpenSnapshot(t), objects.OpenSnapshot(t)
-	for count, expected := range map[int]*odb.Snapshot{revwalk.MaxHeadCommitCount: head, revwalk.MaxHeadCommitCount + 1: history} {
-		query := revwalk.Query{Wants: revwalk.Roots{Commits: commits[count : count+1]}, Haves: commits[:1], HeadObjects: head}
+	history, recent := objects.OpenSnapshot(t), objects.OpenSnapshot(t)
+	for count, expected := range map[int]*odb.Snapshot{revwalk.MaxRecentCommitCount: recent, revwalk.MaxRecentCommitCount + 1: history} {
+		query := revwalk.Query{Wants: revwalk.Roots{Commits: commits[count : count+1]}, Haves: commits[:1]}
+		query.OpenCommitPacks = func([]*repostate.Pack) *odb.Snapshot { return recent }
 		selection, err := revwalk.NewWalker(history).SelectObjects(t.Context(), query)
 		require.NoError(t, err)
 		locations, err := selection.Objects.GetSelection(nil)

@@ -38,7 +38,7 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 			return hints, err
 		}
 	}
-	needsNewDeltas := query.isShallow() || query.HasHistoryLimit || w.objects == query.HeadObjects
+	needsNewDeltas := query.isShallow() || query.HasHistoryLimit || w.usesCommitPacks() && len(history.commits) <= MaxSegmentCommitCount
 	canGain := needsNewDeltas
 	if !canGain && len(history.commits) <= maxDeltaBaseCommits { // Among more commits, most stored deltas have their bases.
 		canGain, err = packgen.CanGainFromHints(ctx, objects, selection.ClientObjects)

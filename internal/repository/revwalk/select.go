@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Query describes the objects that a client needs.
@@ -23,13 +24,10 @@ type Query struct {
 	IsThin bool
 	// HasHistoryLimit requests the new deltas of a shallow fetch, even if the whole history is within the limit.
 	HasHistoryLimit bool
-	// HeadObjects, unless nil, supplies the objects of at most MaxHeadCommitCount missing commits. It has no commit graphs, so
-	// the Walker's snapshot still supplies the history. The call must be inside its Retry too.
-	HeadObjects *odb.Snapshot
+	// OpenCommitPacks, unless nil, returns a snapshot that searches packs first. It supplies the objects of a short range of
+	// commits, which those packs hold. That snapshot cannot move to other packs: after such an error, repeat the query without it.
+	OpenCommitPacks func(packs []*repostate.Pack) *odb.Snapshot
 }
-
-// MaxHeadCommitCount is the longest range for which new deltas cost less than finding the stored ones in several segments.
-const MaxHeadCommitCount = 16
 
 func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpdate.Shallow) > 0 }
 
@@ -89,10 +87,10 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	if err != nil {
 		return Selection{}, err
 	}
-	if query.HeadObjects != nil && len(history.clientCommits) > 0 && len(history.commits) <= MaxHeadCommitCount {
-		w.objects = query.HeadObjects
-		defer func() { w.objects = w.graph.objects }()
+	if w.objects, err = w.openRangeObjects(ctx, query, history); err != nil {
+		return Selection{}, err
 	}
+	defer func() { w.objects = w.graph.objects }()
 	objects, err := w.findContent(ctx, query, history)
 	if err != nil {
 		return Selection{}, err

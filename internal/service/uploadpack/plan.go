@@ -1,7 +1,6 @@
 package uploadpack
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -29,22 +28,23 @@ func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 		if extended := f.repo.OpenObjectsWithSourcePack(ctx, f.state); extended != nil {
 			objects, walker = extended, revwalk.NewWalker(extended)
 		}
-		if len(f.query.Haves) > 0 && f.query.IsThin {
-			f.query.HeadObjects = f.repo.OpenRecentTrees(ctx, f.state)
-			defer func() { f.query.HeadObjects = nil }() // It pins blocks.
-		}
 		return objects.Retry(ctx, func() error {
-			return cmp.Or(f.query.HeadObjects, objects).Retry(ctx, func() error {
-				plan, err = f.planOnSnapshot(ctx, objects, walker, candidateTags)
-				return err
-			})
+			query := f.query
+			if len(query.Haves) > 0 && query.IsThin && objects == f.objects && objects.GetReader().Packs.IsSegmented() {
+				query.OpenCommitPacks = func(packs []*repostate.Pack) *odb.Snapshot { return f.repo.OpenCommitPacks(ctx, f.state, packs) }
+				if plan, err = f.planOnSnapshot(ctx, objects, walker, query, candidateTags); !odb.NeedsOtherPack(err) {
+					return err
+				}
+			}
+			plan, err = f.planOnSnapshot(ctx, objects, walker, f.query, candidateTags)
+			return err
 		})
 	})
 	return plan, err
 }
 
-func (f *fetch) planOnSnapshot(ctx context.Context, objects *odb.Snapshot, walker *revwalk.Walker, candidateTags []repostate.Ref) (*packgen.Plan, error) {
-	selection, err := walker.SelectObjects(ctx, f.query)
+func (f *fetch) planOnSnapshot(ctx context.Context, objects *odb.Snapshot, walker *revwalk.Walker, query revwalk.Query, candidateTags []repostate.Ref) (*packgen.Plan, error) {
+	selection, err := walker.SelectObjects(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,13 @@ func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string)
 
 func (l *List) appendLivePacks(live []*repostate.Pack) {
 	l.Ordered = slices.Grow(l.Ordered, len(live))
-	l.groups = append(l.groups, l.appendGroup(live, false, false), l.appendGroup(live, true, false), l.appendGroup(live, false, true), l.appendGroup(live, true, true))
+	end := len(l.Ordered) + len(live)
+	for index := range 4 {
+		if len(l.Ordered) == end {
+			live = nil
+		}
+		l.groups = append(l.groups, l.appendGroup(live, index%2 == 1, index >= 2))
+	}
 	l.computeStarts()
 }
 
@@ -67,9 +73,6 @@ func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable boo
 		return len(l.Ordered)
 	}
 	group := packGroup{first: len(l.Ordered)}
-	if group.first == l.PreferredCount+len(live) {
-		return packGroup{first: group.first, firstFiltered: group.first, end: group.first}
-	}
 	group.firstFiltered = appendPacks(false)
 	group.end = appendPacks(true)
 	slices.SortStableFunc(l.Ordered[group.first:group.firstFiltered], compareUnfilteredPacks)

@@ -27,8 +27,31 @@ func NewPreferring(format object.Format, preferred, live []*repostate.Pack) *Lis
 	}
 	list.PreferredCount = len(list.Ordered)
 	list.groupPreferredPacks()
-	list.appendLivePacks(slices.DeleteFunc(slices.Clone(live), isListed))
+	list.appendLivePacks(list.appendNewPacks(slices.DeleteFunc(slices.Clone(live), isListed)))
 	return list
+}
+
+// appendNewPacks puts the trusted uploads and merged packs before the segments, if there are several. It returns the rest of live.
+func (l *List) appendNewPacks(live []*repostate.Pack) (rest []*repostate.Pack) {
+	if !l.HasLayers() {
+		return live
+	}
+	var uploads, merged []*repostate.Pack
+	for _, candidate := range live {
+		switch {
+		case candidate.Condemned || storedpack.IsOptimized(candidate.Summary):
+			rest = append(rest, candidate)
+		case IsFiltered(candidate):
+			uploads = append(uploads, candidate)
+		default:
+			merged = append(merged, candidate)
+		}
+	}
+	if len(rest) < 2 {
+		return live
+	}
+	l.groups = append(l.groups, l.appendGroup(uploads, false, false), l.appendGroup(merged, false, false))
+	return rest
 }
 
 // groupPreferredPacks keeps their order: each group is a run without filters, and then a run with filters.

@@ -79,7 +79,7 @@ func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packli
 			unknownIDs, unknownIndexes = append(unknownIDs, id), append(unknownIndexes, index)
 		}
 	}
-	located, err := c.locator.LocateAll(ctx, unknownIDs)
+	located, err := c.locator.locateAnyCopies(ctx, unknownIDs)
 	for index, at := range located {
 		locations[unknownIndexes[index]] = at
 	}

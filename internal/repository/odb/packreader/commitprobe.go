@@ -52,6 +52,9 @@ func (p *CommitProbe) tryLocate(id object.ID) packlist.Location {
 		return at.(packlist.Location)
 	}
 	var row storedpack.Row
+	if at, _ := p.commits.locator.locateRecent(p.access, &id, &row); at != packlist.NoLocation {
+		return at
+	}
 	at, _ := p.commits.locator.Locate(p.access, &id, &row) // It is NoLocation after an error.
 	return at
 }

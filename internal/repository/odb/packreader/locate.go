@@ -14,6 +14,9 @@ import (
 // ErrNotFound reports that no pack has an object.
 var ErrNotFound = errors.New("object not found")
 
+// maxProbedPackCount bounds searchMemory for a popular base, which every upload of a burst holds.
+const maxProbedPackCount = 48
+
 // Locator finds the locations of object IDs.
 type Locator struct {
 	// InterchangeableCount is a number of first packs, all trusted. Among them a search takes a copy that is
@@ -23,6 +26,9 @@ type Locator struct {
 	index      *Index
 	prefetcher *Prefetcher
 	derived    *DerivedCache
+	// isSegmented and getRecentPacks cache the results of packlist.List.
+	isSegmented    bool
+	getRecentPacks func() []int
 }
 
 // packSearch returns the location of an object in the pack at ordinal, or NoLocation.
@@ -82,7 +88,7 @@ func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search pac
 	if l.InterchangeableCount < 2 {
 		return found
 	}
-	probe := access.NewProbe()
+	probe, remainingCount := access.NewProbe(), maxProbedPackCount
 	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
 		if ordinal >= l.InterchangeableCount {
 			return false
@@ -90,7 +96,8 @@ func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search pac
 		if at, err := search(probe, ordinal); err == nil {
 			found = at
 		}
-		return found == packlist.NoLocation && ordinal+1 < l.InterchangeableCount
+		remainingCount--
+		return found == packlist.NoLocation && remainingCount > 0 && ordinal+1 < l.InterchangeableCount
 	})
 	return found
 }

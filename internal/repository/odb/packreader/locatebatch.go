@@ -40,8 +40,11 @@ func (l *Locator) VisitLocations(ctx context.Context, ids []object.ID, visit loc
 	return l.visitLocationsBelow(ctx, ids, slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids)), visit)
 }
 
-// VisitForReading is VisitLocations for a caller that will read the objects.
+// VisitForReading is VisitAnyCopies for a caller that will read the objects.
 func (l *Locator) VisitForReading(ctx context.Context, ids []object.ID, visit locationVisitor) error {
+	if l.isSegmented {
+		return l.VisitAnyCopies(ctx, ids, visit)
+	}
 	s := batchSearch{locator: l, ids: ids, limits: slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids)), loadsEntries: len(ids) <= maxEarlyEntryCount}
 	return s.runPasses(ctx, visit)
 }

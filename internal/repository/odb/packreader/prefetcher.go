@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/readahead"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // Prefetcher keeps the state of one request's read-ahead, and starts the loads that package readahead chooses.
@@ -64,6 +65,9 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 		return nil
 	}
 	stored.PrefersPrefix.Store(stored.HasTreeInPrefix(head))
+	if !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
+		return p.listRecentSpans(expected)
+	}
 	spans := readahead.ListFirstSpans(stored, expected)
 	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.PreferredCount == 0 {
 		for _, ordinal := range readahead.ListHeadUploads(p.index.Packs, head) {
@@ -73,6 +77,20 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 		}
 	}
 	return spans
+}
+
+// listRecentSpans returns the indexes of the packs that hold the newest history of a repository with several segments.
+func (p *Prefetcher) listRecentSpans(expected readahead.Scope) []blockcache.Span {
+	if expected < readahead.ScopeHistory || !readahead.IsQuiet(p.index.Packs) {
+		return nil
+	}
+	var recent []*storedpack.Pack
+	for _, ordinal := range p.index.Packs.ListRecentPacks() {
+		if stored, err := p.index.OpenPack(ordinal); err == nil {
+			recent = append(recent, stored)
+		}
+	}
+	return readahead.ListRecentSpans(recent)
 }
 
 // countLikelyPacks returns the number of first packs in which a lookup should go on while the pack at deferredOrdinal loads.

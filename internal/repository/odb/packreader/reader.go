@@ -5,6 +5,7 @@ package packreader
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -34,7 +35,7 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 	r := &Reader{Derived: derived, cache: cache}
 	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: make([]atomic.Pointer[storedpack.Pack], len(packs.Ordered))}
 	r.Prefetcher = Prefetcher{index: &r.Index, mainOrdinal: packs.FindMainPack()}
-	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher}
+	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher, isSegmented: packs.IsSegmented(), getRecentPacks: sync.OnceValue(packs.ListRecentPacks)}
 	r.Contents = ContentReader{index: &r.Index}
 	r.Contents.cache.initialize(packs.Ordered)
 	r.Commits = CommitReader{index: &r.Index, locator: &r.Locator, contents: &r.Contents, derived: derived}
@@ -92,12 +93,15 @@ func (r *Reader) ReadObject(access *blockcache.Access, id object.ID) (object.Typ
 	return row.Type, content, err
 }
 
-// LocatePrefetched is Locator.RequireLocation. It searches no lookup table for an ID of the last Prefetch.
+// LocatePrefetched is Locator.RequireLocation for any copy. It searches no lookup table for an ID of the last Prefetch.
 func (r *Reader) LocatePrefetched(access *blockcache.Access, id object.ID, row *storedpack.Row) (packlist.Location, error) {
 	if locations := r.prefetched.Load(); locations != nil {
 		if at, isFound := (*locations)[id]; isFound {
 			return at, r.ReadRow(access, at, row)
 		}
+	}
+	if at, err := r.Locator.locateRecent(access, &id, row); at != packlist.NoLocation || err != nil {
+		return at, err
 	}
 	return r.Locator.RequireLocation(access, id, row)
 }

@@ -35,6 +35,7 @@ const (
 	NoScope Scope = iota
 	ScopeTree
 	ScopeCommit
+	ScopeFormerTrees
 	ScopeHistory
 )
 
@@ -86,6 +87,17 @@ func ListFirstSpans(stored *storedpack.Pack, expected Scope) []blockcache.Span {
 		return append(spans, stored.GetPrefixLookupSpan())
 	}
 	return append(spans, removeLargeSpans(maxLookupBytes, stored.GetLookupSpan())...)
+}
+
+// ListRecentSpans returns the trailers of the first of packs, up to maxLookupBytes in all.
+func ListRecentSpans(packs []*storedpack.Pack) (spans []blockcache.Span) {
+	remainingBytes := int64(maxLookupBytes)
+	for _, stored := range packs {
+		if trailer := stored.GetTrailerSpan(); trailer.Length <= remainingBytes {
+			spans, remainingBytes = append(spans, trailer), remainingBytes-trailer.Length
+		}
+	}
+	return spans
 }
 
 // listIndexSpans returns the trailer or, if that is large, its most used parts.

@@ -15,8 +15,10 @@ const (
 	MaxSmallLayerBytes = 512 << 10
 	// maxLayerIndexBytes covers the lookup tables of 2 million objects.
 	maxLayerIndexBytes = 16 << 20
+	// maxFormerObjectBytes covers about 500 updates of the default branch.
+	maxFormerObjectBytes = 16 << 20
 	// maxLayerTreeBytes covers the trees of a million files.
-	maxLayerTreeBytes = 32 << 20
+	maxLayerTreeBytes = 96 << 20
 )
 
 // LayerPack is an opened pack of a repostate.Layer.
@@ -42,7 +44,12 @@ func (p LayerPack) getIndexSpan() blockcache.Span {
 // the lookup tables let it read them in one round trip. Other requests find them one directory level at a time.
 func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
 	var tables, trees, contents []blockcache.Span
+	remainingBytes := int64(maxFormerObjectBytes)
 	for _, layer := range packs {
+		if expected == ScopeFormerTrees { // The newest of those objects come first.
+			former := layer.GetPackSpan().Slice(0, min(layer.BlobOffset, remainingBytes))
+			spans, remainingBytes = append(spans, former), remainingBytes-former.Length
+		}
 		if current := layer.getCurrentSpan(); current.Length <= MaxSmallLayerBytes {
 			spans = append(spans, current, layer.GetTrailerSpan())
 			if expected == ScopeTree { // The base of a push is often a former value of the default branch.

@@ -1,0 +1,76 @@
+package packreader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// maxRecentSearchCount is the number of IDs above which some are probably old, so that the segments are read anyway.
+const maxRecentSearchCount = 2048
+
+// VisitAnyCopies is VisitLocations for a caller that needs only one trusted copy of each object, if there is one.
+// Most requests are for new objects, so it searches the largest segments only for the IDs that the other packs lack.
+func (l *Locator) VisitAnyCopies(ctx context.Context, ids []object.ID, visit locationVisitor) error {
+	if !l.isSegmented || len(ids) > maxRecentSearchCount {
+		return l.VisitLocations(ctx, ids, visit)
+	}
+	var oldIDs []object.ID
+	var oldIndexes []int
+	var row storedpack.Row
+	err := l.index.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
+		at, err := l.locateRecent(access, &ids[index], &row)
+		if at != packlist.NoLocation {
+			return visit(access, index, at, &row)
+		}
+		if err == nil {
+			oldIDs, oldIndexes = append(oldIDs, ids[index]), append(oldIndexes, index)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.VisitLocations(ctx, oldIDs, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+		return visit(access, oldIndexes[index], at, row)
+	})
+}
+
+// RequireAnyCopies is RequireAll with the locations of VisitAnyCopies.
+func (l *Locator) RequireAnyCopies(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
+	return requireLocations(ctx, ids, l.locateAnyCopies)
+}
+
+func (l *Locator) locateAnyCopies(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
+	locations := slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids))
+	return locations, l.VisitAnyCopies(ctx, ids, func(_ *blockcache.Access, index int, at packlist.Location, _ *storedpack.Row) error {
+		locations[index] = at
+		return nil
+	})
+}
+
+// locateRecent is Locate for any copy outside the largest segments. Their tables load together, unless a filter matches.
+func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
+	if !l.isSegmented {
+		return packlist.NoLocation, nil
+	}
+	for _, ordinal := range l.index.Packs.ListFilterMatches(storedpack.GetKey(id)) {
+		if at, err := l.LocateInPack(access, ordinal, id, row); at != packlist.NoLocation || err != nil {
+			return at, err
+		}
+	}
+	for _, ordinal := range l.getRecentPacks() {
+		at, err := l.LocateInPack(access, ordinal, id, row)
+		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+			return at, err
+		}
+		resultErr = cmp.Or(resultErr, err)
+	}
+	return packlist.NoLocation, resultErr
+}
