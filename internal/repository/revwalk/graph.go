@@ -165,6 +165,11 @@ func (g *commitGraph) setReader(ctx context.Context, reader *packreader.Reader) 
 func (g *commitGraph) loadChains(ctx context.Context, ids []object.ID) error {
 	chains, err := odb.RetryWithResult(ctx, g.objects, func(reader *packreader.Reader) ([][]odb.Commit, error) {
 		g.setReader(ctx, reader)
+		for _, id := range ids {
+			if at := g.nodes[id].location; at != packlist.NoLocation {
+				reader.Commits.SetLocation(id, at)
+			}
+		}
 		return reader.Commits.ReadChains(ctx, ids, packreader.ChainLimits{MaxAncestorCount: g.getAncestorLimit(len(ids)), Excluded: g.readLocations})
 	})
 	for index, chain := range chains {

@@ -92,6 +92,8 @@ func (h *indexedHistory) loadStopsWithBranches(ctx context.Context, locations []
 
 // loadStops reads the commits at locations and their parents, and returns the second parents.
 func (h *indexedHistory) loadStops(ctx context.Context, locations []packlist.Location) (mergedTips []*Commit, _ error) {
+	// The walk skips most parents of these commits, so a later batch should not search for them.
+	defer func(frontier []*Commit) { h.graph.frontier = frontier }(slices.Clip(h.graph.frontier))
 	members := packlist.NewBitmap(slices.DeleteFunc(locations, func(at packlist.Location) bool { return h.stops[at] != nil }))
 	locations = members.ToArray()
 	records, err := h.reader.Commits.ReadAll(ctx, locations, math.MaxInt)

@@ -62,6 +62,9 @@ func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, limits C
 	return results, nil
 }
 
+// SetLocation saves the search for the commit id, which a commit graph has shown at a location.
+func (c *CommitReader) SetLocation(id object.ID, at packlist.Location) { c.locations.Store(id, at) }
+
 // RequireAll is LocateAll with ErrNotFound for an absent commit.
 func (c *CommitReader) RequireAll(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
 	return requireLocations(ctx, ids, c.LocateAll)

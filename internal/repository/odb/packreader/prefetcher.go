@@ -65,7 +65,7 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 		return nil
 	}
 	stored.PrefersPrefix.Store(stored.HasTreeInPrefix(head))
-	if !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
+	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
 		return p.listRecentSpans(expected)
 	}
 	spans := readahead.ListFirstSpans(stored, expected)

@@ -123,15 +123,17 @@ func (s *Search) ListStops(at packlist.Location, maxCount int) (stops []packlist
 	return slices.Compact(stops[:min(len(stops), maxCount)])
 }
 
-// ListLikelyStops returns the stops that a walk of the whole history probably reaches: in each pack, the
-// end of its longest run's history and, while there are at most maxCount of them, all that change the path.
+// ListLikelyStops returns the stops that a walk of the whole history probably reaches: in each pack, both
+// ends of the histories of its first and its longest run and, while there are at most maxCount of them, all that change the path.
 func (s *Search) ListLikelyStops(maxCount int) (stops []packlist.Location) {
 	var changes []packlist.Location
 	for ordinal, result := range s.results {
 		start := s.packs.Starts[ordinal]
 		longest := slices.MaxFunc(result.runs, func(a, b commitRun) int { return cmp.Compare(a.end-a.first, b.end-b.first) })
 		unchanged := Search{packs: s.packs, results: map[int]packResult{ordinal: {runs: result.runs}}}
-		stops = append(stops, unchanged.ListStops(start+longest.first, 1)...)
+		for _, entry := range []packlist.Location{start + result.runs[0].first, start + longest.first} {
+			stops = append(append(stops, entry), unchanged.ListStops(entry, 1)...)
+		}
 		for _, changed := range result.postings[:min(len(result.postings), maxCount+1)] {
 			changes = append(changes, start+changed/2)
 		}
