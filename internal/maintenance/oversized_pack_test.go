@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 func TestSweepsOptimizePackThatExceedsTheSpool(t *testing.T) {
@@ -75,4 +79,37 @@ func TestSplitResumesAfterEveryStep(t *testing.T) {
 			},
 		}.runAtEveryPause)
 	}
+}
+
+func TestConcurrentJobsStoreEachSegmentOnce(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const commitCount = 64
+		content := make([]byte, 1<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		history := []maintenancetest.Commit{baseCommit}
+		for len(history) < commitCount {
+			history = append(history, maintenancetest.NewCommit(fmt.Sprint(string(content), len(history)), history[len(history)-1]))
+			c.Push(project, "main", history[len(history)-2], history[len(history)-1])
+		}
+		for range 2 {
+			require.NoError(t, c.Compact(t.Context(), project))
+		}
+		require.Len(t, c.Sync(project).Packs, 1)
+		require.False(t, odb.IsSegment(c.Sync(project).Packs[0]))
+		var jobs sync.WaitGroup
+		for index := range time.Duration(2) {
+			instance := c.startInstance()
+			delayStep := func(reponame.Name, string) { // Equal outputs with the same base would have the same key.
+				time.Sleep(time.Minute + index*time.Second)
+				instance.Sync(project)
+			}
+			jobs.Go(func() {
+				assert.NoError(t, newSmallMaintainer(t, instance).Optimize(t.Context(), project, maintenance.Observer{OnProgress: delayStep}))
+			})
+		}
+		jobs.Wait()
+		assert.Equal(t, 3*commitCount, job.SumObjectCounts(c.Sync(project).Packs))
+		assert.True(t, slices.ContainsFunc(c.Sync(project).Packs, odb.IsBlobSegment))
+		c.requireIntact(project)
+	})
 }

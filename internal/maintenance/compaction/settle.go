@@ -72,9 +72,15 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 func (s *Settlement) repackLivePacks(ctx context.Context) error {
 	wasLive := job.NewPackMatcher(s.GetState().Packs)
 	for range job.MaxStepAttempts {
-		packs, _ := job.SplitPacks(job.ListMergeablePacks(s.GetState()), wasLive)
+		state := s.GetState()
+		packs, _ := job.SplitPacks(job.ListMergeablePacks(state), wasLive)
 		if err := s.mergeGroups(ctx, packs); !errors.Is(err, job.ErrSuperseded) {
 			return err
+		}
+		if s.GetState().StagedSegmentCount > state.StagedSegmentCount { // Another split may be ahead, and would win each segment.
+			if err := s.compactor.waitForClaim(ctx, s.Repository.Name); err != nil {
+				return err
+			}
 		}
 	}
 	return fmt.Errorf("the repack was %w in each of %d attempts; run it again", job.ErrSuperseded, job.MaxStepAttempts)

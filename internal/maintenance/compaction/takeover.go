@@ -50,6 +50,18 @@ func (c *Compactor) tryClaimRepack(ctx context.Context, name reponame.Name) (boo
 	return true, nil
 }
 
+// waitForClaim returns when this instance has claimed the current period.
+func (c *Compactor) waitForClaim(ctx context.Context, name reponame.Name) error {
+	for {
+		if isClaimed, err := c.tryClaimRepack(ctx, name); isClaimed || err != nil {
+			return err
+		}
+		if !ctxtime.Sleep(ctx, TakeoverPeriod) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // startRenewingClaim claims each period before it begins, until the caller calls stop. A short repack writes nothing.
 func (c *Compactor) startRenewingClaim(ctx context.Context, name reponame.Name) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)

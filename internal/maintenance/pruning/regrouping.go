@@ -14,9 +14,11 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// AddSegment commits a segment with copies of ids, which state has.
-func (p *Pruner) AddSegment(ctx context.Context, state *repostate.State, ids []object.ID, regrouping repack.Regrouping) (*repostate.Pack, error) {
-	result, err := p.submitObjects(ctx, state, repostate.Operation{Condemn: &repostate.Condemn{}}, segmentContent{ids: ids, regrouping: regrouping})
+// AddSegment commits a segment with copies of ids, which state has. The job has added stagedCount segments since state.
+// It returns job.ErrSuperseded if another job has added one too.
+func (p *Pruner) AddSegment(ctx context.Context, state *repostate.State, stagedCount int, ids []object.ID, regrouping repack.Regrouping) (*repostate.Pack, error) {
+	condemn := &repostate.Condemn{SegmentNumber: state.StagedSegmentCount + uint64(stagedCount) + 1}
+	result, err := p.submitObjects(ctx, state, repostate.Operation{Condemn: condemn}, segmentContent{ids: ids, regrouping: regrouping})
 	return result.Pack, err
 }
 

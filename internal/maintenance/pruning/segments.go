@@ -85,7 +85,7 @@ func (p *Pruner) stageSegments(ctx context.Context, state *repostate.State, plan
 			return err
 		}
 		p.ReportProgress("writing a segment with %d of %d remaining objects", len(ids), remainingCount)
-		added, err := p.AddSegment(ctx, state, ids, repack.Regrouping{})
+		added, err := p.AddSegment(ctx, state, len(staged), ids, repack.Regrouping{})
 		if remainingCount -= len(ids); err == nil {
 			staged = append(staged, added)
 			state = addPacksToView(state, added)

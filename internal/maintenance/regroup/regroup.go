@@ -58,30 +58,21 @@ func hasHistory(pack *repostate.Pack) bool {
 func (p Plan) Execute(ctx context.Context, pruner *pruning.Pruner, queues *buildqueue.Queues, state *repostate.State) error {
 	pruner.ReportProgress("grouping the blobs of %d segments by path", len(p.sources)+len(p.replaced))
 	partitioner := partitioner{Plan: p, repository: pruner.Repository, state: state, queues: queues}
+	resumedCount := len(p.finished)
 	err := partitioner.visitSegments(ctx, func(ids []object.ID, regrouping repack.Regrouping) error {
-		if !job.AreLive(p.listOtherBlobSegments(pruner.GetState()), p.replaced) { // Another instance is regrouping.
-			return job.ErrSuperseded
-		}
 		pruner.ReportProgress("writing a segment with %d blobs", len(ids))
-		added, err := pruner.AddSegment(ctx, state, ids, regrouping)
+		added, err := pruner.AddSegment(ctx, state, len(p.finished)-resumedCount, ids, regrouping)
 		p.finished = append(p.finished, added)
 		return err
 	})
 	if err != nil {
 		return job.ClassifyReadError(ctx, pruner.Repository, state, state.Packs, err)
 	}
-	for _, input := range slices.Concat(p.listOtherBlobSegments(pruner.GetState()), p.sources) {
+	for _, input := range slices.Concat(p.replaced, p.sources) {
 		pruner.ReportProgress("removing the moved blobs from a segment with %d objects", input.ObjectCount)
 		if err := pruner.RemoveCopies(ctx, input, p.finished); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// listOtherBlobSegments returns the blob segments of state that are not in p.finished.
-func (p Plan) listOtherBlobSegments(state *repostate.State) []*repostate.Pack {
-	blobSegments, _ := job.SplitPacks(job.ListMergeablePacks(state), odb.IsBlobSegment)
-	_, others := job.SplitPacks(blobSegments, job.NewPackMatcher(p.finished))
-	return others
 }

@@ -37,18 +37,22 @@ func (c *catalog) writePack(output io.Writer, order []int32) error {
 // writeVerifiedPack indexes the output as if it had been pushed, so that every
 // object is rebuilt from the new bytes and hashed, and compares the IDs.
 func (c *catalog) writeVerifiedPack(ctx context.Context, order []int32) (*pack.IndexedPack, error) {
+	c.indexes, c.options.KeptIDs, c.options.Regrouping = nil, nil, Regrouping{} // The indexer needs their memory.
 	indexed, err := indexOutput(ctx, c.options, func(output io.Writer) error { return c.writePack(output, order) })
 	if err != nil {
 		return nil, err
 	}
-	if err := checkObjects(indexed.Entries, c.indexes); err != nil {
-		return nil, errors.Join(err, indexed.Spool.Close())
+	for position, index := range order {
+		if position >= len(indexed.Entries) || indexed.Entries[position].ID != c.nodes[index].ID {
+			err := fmt.Errorf("verify repacked objects: the entry of %s holds an object that is not among the inputs, or is repeated", c.nodes[index].ID)
+			return nil, errors.Join(err, indexed.Spool.Close())
+		}
 	}
 	return indexed, nil
 }
 
 // checkObjects returns an error unless entries, which are distinct, are exactly the keys of expected.
-func checkObjects[Value any](entries []pack.Entry, expected map[object.ID]Value) error {
+func checkObjects(entries []pack.Entry, expected map[object.ID]struct{}) error {
 	if len(entries) != len(expected) {
 		return fmt.Errorf("verify repacked objects: got %d, expected %d", len(entries), len(expected))
 	}
@@ -75,7 +79,7 @@ func indexOutput(ctx context.Context, options Options, write func(io.Writer) err
 	}()
 	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
 		Format: options.Format, Limits: pack.NoLimits, SkipCollisionDetection: true, SpoolDirectory: options.SpoolDirectory,
-		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit,
+		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit / 2,
 	})
 	reader.CloseWithError(err)
 	<-done

@@ -75,9 +75,14 @@ type Condemn struct {
 	PrunedThroughSlot uint64 `cbor:"2,keyasint,omitempty"`
 	// RetainedIDs holds unreachable objects whose children a purge drops. They count as ref values that this slot discards.
 	RetainedIDs []object.ID `cbor:"3,keyasint,omitempty"`
+	// SegmentNumber, unless 0, must follow State.StagedSegmentCount. So two jobs never both add copies of the same objects.
+	SegmentNumber uint64 `cbor:"4,keyasint,omitempty"`
 }
 
-func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
+func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
+	if c.SegmentNumber != 0 && c.SegmentNumber != state.StagedSegmentCount+1 {
+		return reject(Superseded, "another job has added segment %d", c.SegmentNumber)
+	}
 	if state.HasCondemnedPacks() {
 		return reject(Superseded, "pruning is already in progress")
 	}
@@ -85,6 +90,7 @@ func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
 }
 
 func (c *Condemn) apply(state *State, _ *Operation) {
+	state.StagedSegmentCount = max(state.StagedSegmentCount, c.SegmentNumber)
 	liveInputCount := state.setCondemned(newKeyMatcher(c.Inputs), true)
 	if liveInputCount > 0 {
 		state.ValidationFloor = state.Slot

@@ -90,6 +90,8 @@ type Metadata struct {
 	// Pruning has work to do while it is greater than PrunedThroughSlot.
 	LastDiscardSlot   uint64 `cbor:"17,keyasint,omitempty"`
 	PrunedThroughSlot uint64 `cbor:"18,keyasint,omitempty"`
+	// StagedSegmentCount counts the accepted Condemn operations that had a SegmentNumber.
+	StagedSegmentCount uint64 `cbor:"60,keyasint,omitempty"`
 
 	// Tombstones lists every ref deletion after slot DeltaHorizon, for delta checkpoints.
 	Tombstones   []Tombstone `cbor:"19,keyasint,omitempty"`

@@ -127,7 +127,7 @@ func (r localRepository) runGit(ctx context.Context, input string, output io.Wri
 }
 
 // mappingLimits bounds the part of the source's packs that git keeps resident.
-var mappingLimits = []string{"-c", "core.packedGitLimit=256m", "-c", "core.packedGitWindowSize=4m"}
+var mappingLimits = []string{"-c", "core.packedGitLimit=192m", "-c", "core.multiPackIndex=false", "-c", "core.packedGitWindowSize=4m"}
 
 func (r localRepository) pipeThroughGit(ctx context.Context, input io.Reader, output io.Writer, arguments ...string) (warnings string, err error) {
 	var diagnostics strings.Builder
