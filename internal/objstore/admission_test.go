@@ -18,7 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-// A modelled push is admitted by one instance, and reads in pushRoundCount rounds, all but the first on another instance.
+// A modeled push is admitted by one instance, and reads in pushRoundCount rounds, all but the first on another instance.
 const pushRoundCount, readsPerRound = 5, 4
 
 // pushModel runs pushes in virtual time on instances that share a store.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/connpool"
+	"github.com/veltrane/packlog/internal/process/rawsocket"
 )
 
 const dialTimeout = 2 * time.Second
@@ -39,5 +40,5 @@ func (p *Pool) Release(connection *Connection, keepAlive bool) {
 
 // IsReusable implements connpool.Connection.
 func (c *Connection) IsReusable() bool {
-	return c.reader.Buffered() == 0 && connpool.IsSocketIdle(c.socket.(*net.TCPConn))
+	return c.reader.Buffered() == 0 && rawsocket.NewStream(c.socket.(*net.TCPConn)).IsIdle()
 }

@@ -25,6 +25,12 @@ const processOutputPrefix = "parse failed of process output"
 
 var errInvalidProcessOutput = errors.New("the output of credential_process is not one JSON object with the documented fields; it is omitted because it may hold secrets")
 
+var canceledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 func loadAWSConfig(ctx context.Context, options Options, sourceTimeout time.Duration) (aws.Config, error) {
 	httpClient := awshttp.NewBuildableClient().WithReadTimeout(sourceTimeout).WithDialerOptions(func(dialer *net.Dialer) { dialer.Timeout = sourceTimeout })
 	loadConfig := func(ctx context.Context) (aws.Config, error) {
@@ -51,6 +57,11 @@ func (c *client) getRenewalTimeout() time.Duration {
 // in the background. It marks a failed renewal as transient, as in an outage of STS.
 func (c *client) retrieveCredentials(ctx context.Context, renewalTimeout time.Duration) (aws.Credentials, error) {
 	waitContext, isRenewal := ctx, c.hadCredentials.Load()
+	if cache, isCached := c.credentials.(*aws.CredentialsCache); isCached && isRenewal {
+		if credentials, err := cache.Retrieve(canceledContext); err == nil { // Valid credentials need no timer.
+			return credentials, nil
+		}
+	}
 	if isRenewal {
 		var cancel context.CancelFunc
 		waitContext, cancel = context.WithTimeout(ctx, renewalTimeout)

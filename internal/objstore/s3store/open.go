@@ -9,7 +9,6 @@ import (
 	"fmt"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -106,7 +105,6 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent:        []string{userAgent},
 		encryptionHeader: encryptionHeader,
 		credentials:      awsConfig.Credentials,
-		signer:           v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport:        priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
 		stallTimeout:     defaultStallTimeout,
 		clock:            cmp.Or(options.Clock, new(objstore.Clock)),

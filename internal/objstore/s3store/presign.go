@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
@@ -47,7 +48,8 @@ func (s *URLSigner) SignURL(ctx context.Context, key string, lifetime time.Durat
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
 	target.RawQuery = url.Values{"X-Amz-Expires": {strconv.Itoa(int(lifetime.Seconds()))}}.Encode()
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: make(http.Header)}
-	signed, _, err := c.signer.PresignHTTP(ctx, credentials, request, "UNSIGNED-PAYLOAD", "s3", c.region, now)
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	signed, _, err := signer.PresignHTTP(ctx, credentials, request, "UNSIGNED-PAYLOAD", "s3", c.region, now)
 	return signed, err
 }
 

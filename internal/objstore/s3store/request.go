@@ -10,11 +10,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -35,7 +35,7 @@ type client struct {
 	userAgent        []string
 	encryptionHeader http.Header
 	credentials      aws.CredentialsProvider
-	signer           *v4.Signer
+	signer           requestSigner
 	transport        http.RoundTripper
 	stallTimeout     time.Duration
 	clock            *objstore.Clock
@@ -176,12 +176,13 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 		target.Path = "/"
 	}
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
-	target.RawQuery = r.query.Encode()
+	target.RawQuery = strings.ReplaceAll(r.query.Encode(), "+", "%20")
 	header := r.header.Clone()
 	if header == nil {
 		header = make(http.Header)
 	}
-	httpRequest := (&http.Request{Method: r.method, URL: &target, Header: header}).WithContext(ctx)
+	host := strings.TrimSuffix(target.Host, ":"+getDefaultPort(&target))
+	httpRequest := (&http.Request{Method: r.method, URL: &target, Host: host, Header: header}).WithContext(ctx)
 	bodyHash, err := attachBody(httpRequest, r.body)
 	if err != nil {
 		return nil, fmt.Errorf("read the request body: %w", err)
@@ -192,7 +193,8 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	}
 	header["X-Amz-Content-Sha256"] = []string{bodyHash}
 	header["User-Agent"] = c.userAgent
-	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, c.clock.ReadTime())
+	c.signer.signRequest(httpRequest, credentials, c.region, bodyHash, c.clock.ReadTime())
+	return httpRequest, nil
 }
 
 // attachBody returns the SHA-256 of body, which the store verifies: a slot that

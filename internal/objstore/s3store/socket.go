@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/rawsocket"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 // batchingSocket wakes the reader of a large body for each batch of bytes, and not for each segment. See journal/server-cpu.md.
 type batchingSocket struct {
 	*net.TCPConn
+	// raw carries the requests, and the small responses of priority High, which no long computation follows.
+	raw            rawsocket.Stream
+	isHighPriority bool
 	// unreadBodySize is 0 or less if it is unknown.
 	unreadBodySize int64
 	batchSize      int64
@@ -26,6 +31,9 @@ type batchingSocket struct {
 
 func (s *batchingSocket) Read(buffer []byte) (int, error) {
 	s.setBatchSize(min(max(s.unreadBodySize/batchUnit-1, 0)*batchUnit, maxBatchSize))
+	if s.isHighPriority && s.batchSize == 0 {
+		return s.raw.Read(buffer)
+	}
 	length, err := s.TCPConn.Read(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		s.setBatchSize(0)
@@ -33,6 +41,8 @@ func (s *batchingSocket) Read(buffer []byte) (int, error) {
 	}
 	return length, err
 }
+
+func (s *batchingSocket) Write(data []byte) (int, error) { return s.raw.Write(data) }
 
 // setBatchSize fails only for a closed socket, which the next read reports.
 func (s *batchingSocket) setBatchSize(size int64) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/connpool"
+	"github.com/veltrane/packlog/internal/process/rawsocket"
 )
 
 // maxIdleConnections covers the manifest reads of a combiner under sustained load.
@@ -103,15 +104,22 @@ func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
 	if proxyURL, err := standard.Proxy(&http.Request{URL: bucketURL}); proxyURL != nil || err != nil {
 		return standard
 	}
-	direct, defaultPort := &directTransport{standard: standard}, "80"
+	direct := &directTransport{standard: standard}
 	if bucketURL.Scheme == "https" {
-		direct.tlsConfig, defaultPort = tlsConfig.Clone(), "443"
+		direct.tlsConfig = tlsConfig.Clone()
 		direct.tlsConfig.ServerName = bucketURL.Hostname()
 		direct.tlsConfig.DynamicRecordSizingDisabled = true // The first records of a connection would have the size of one TCP segment.
 	}
-	direct.address = net.JoinHostPort(bucketURL.Hostname(), cmp.Or(bucketURL.Port(), defaultPort))
+	direct.address = net.JoinHostPort(bucketURL.Hostname(), cmp.Or(bucketURL.Port(), getDefaultPort(bucketURL)))
 	direct.connections = connpool.NewDialer(direct.dialConnection)
 	return direct
+}
+
+func getDefaultPort(target *url.URL) string {
+	if target.Scheme == "https" {
+		return "443"
+	}
+	return "80"
 }
 
 // RoundTrip implements http.RoundTripper. Only the request's context limits its duration.
@@ -124,6 +132,7 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
+	used.socket.isHighPriority = admission.GetPriority(ctx) == admission.High
 	interrupted := make(chan struct{})
 	stopWatching := context.AfterFunc(ctx, func() {
 		used.interruptExchange()
@@ -172,6 +181,7 @@ func (t *directTransport) dialConnection() (*connection, error) {
 		return nil, err
 	}
 	socket := &batchingSocket{TCPConn: dialed.(*net.TCPConn)}
+	socket.raw = rawsocket.NewStream(socket.TCPConn)
 	var stream net.Conn = socket
 	if t.tlsConfig != nil {
 		encrypted := tls.Client(socket, t.tlsConfig)
@@ -237,7 +247,7 @@ func (c *connection) exchangeMessages(request *http.Request) (*http.Response, er
 
 // IsReusable implements connpool.Connection.
 func (c *connection) IsReusable() bool {
-	return c.reader.Buffered() == 0 && connpool.IsSocketIdle(c.socket)
+	return c.reader.Buffered() == 0 && c.socket.raw.IsIdle()
 }
 
 // Close implements connpool.Connection. It interrupts a read or write in progress.

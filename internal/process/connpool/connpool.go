@@ -3,10 +3,8 @@
 package connpool
 
 import (
-	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -78,17 +76,4 @@ func (p *Pool[C]) closeExpired() {
 	} else {
 		p.expiryTimer.Reset(time.Until(p.idle[0].expiresAt))
 	}
-}
-
-// IsSocketIdle reports whether socket is open and has no unread input. It does not block.
-func IsSocketIdle(socket syscall.Conn) bool {
-	rawSocket, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	var peekErr error
-	err = rawSocket.Control(func(descriptor uintptr) {
-		_, _, peekErr = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-	})
-	return err == nil && errors.Is(peekErr, syscall.EAGAIN)
 }

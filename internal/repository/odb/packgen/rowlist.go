@@ -13,7 +13,7 @@ import (
 // A rowList above maxCopiedRowBytes shares the cache's blocks, unless they are minCopyGain times as large as a copy.
 const (
 	maxCopiedRowBytes = 256 << 10
-	minCopyGain       = 2
+	minCopyGain       = 4
 )
 
 // rowList holds stored rows, so that their IDs stay known after their packs are deleted.
