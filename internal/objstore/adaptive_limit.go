@@ -19,6 +19,8 @@ const yieldFactor = 3.0 / 4
 type throttleBudget struct {
 	burst, perAnswer float64
 	refillInterval   time.Duration
+	// alwaysYields treats each throttled attempt as one of a higher class, which may run on another instance.
+	alwaysYields bool
 }
 
 // adaptiveLimit enforces a throttleBudget. It delays nothing until the balance is spent. From then on it is active: an attempt
@@ -93,7 +95,7 @@ func (l *adaptiveLimit) recordResult(err error, isHigherClass bool) {
 	case !isThrottled:
 		l.answeredAt = time.Now()
 		l.setBalanceLocked(l.balance + l.budget.perAnswer)
-	case l.isActive.Load() && isHigherClass: // The last permit prevents starvation.
+	case l.isActive.Load() && (isHigherClass || l.budget.alwaysYields && l.balance >= 2): // The last permit prevents starvation.
 		l.setBalanceLocked(max(l.balance*yieldFactor, min(l.balance, 1)))
 	case l.isActive.Load() || l.balance >= 1:
 		l.setBalanceLocked(max(l.balance-1, 0))

@@ -14,6 +14,8 @@ const (
 	minAdmissionBurst = 4
 	// For newRequestPeriod after its arrival, a request in the backlog may still use the tokens of new requests.
 	newRequestPeriod = time.Second
+	// An admission from the backlog costs a token per request, up to maxAdmissionCost, since the pushes that follow go to other instances.
+	maxAdmissionCost = 4
 	// backlogPollInterval separates the admissions from the backlog.
 	backlogPollInterval = 50 * time.Millisecond
 )
@@ -22,9 +24,8 @@ const (
 // the rate of new requests joins a backlog, which has its own rate, so a past overload does not delay later requests.
 // All requests that wait for one repository are one admission, and can share their reads. The zero value is ready to use.
 type admissionQueue struct {
-	mutex sync.Mutex
-	rate  admissionRate
-	// An admission costs one token.
+	mutex                           sync.Mutex
+	rate                            admissionRate
 	newRequestTokens, backlogTokens float64
 	refilledAt                      time.Time
 	// backlog holds each *waitingRepository of backlogByName, in order of arrival.
@@ -111,8 +112,9 @@ func (q *admissionQueue) removeRepositoryLocked(waiting *waitingRepository) {
 func (q *admissionQueue) admitBacklog() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for q.refillTokensLocked(); q.backlog.Len() > 0 && q.backlogTokens >= 1; q.backlogTokens-- {
+	for q.refillTokensLocked(); q.backlog.Len() > 0 && q.backlogTokens >= 1; {
 		oldest, _ := q.backlog.Front().Value.(*waitingRepository)
+		q.backlogTokens -= min(float64(oldest.requestCount), maxAdmissionCost)
 		q.removeRepositoryLocked(oldest)
 	}
 	for q.backlog.Len() > 0 {

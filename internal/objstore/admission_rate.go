@@ -19,7 +19,7 @@ const (
 	minBacklogShare = 1.0 / 8
 	// The backlog's rate grows in each uncongested interval, and decays at the start of each congestion.
 	backlogGrowthFactor, backlogDecayFactor = 9.0 / 8, 2.0 / 3
-	// The limit on new requests ends after releaseIntervalCount uncongested intervals in which none has waited.
+	// The limit on new requests ends after releaseIntervalCount intervals in which none has waited, once the share is below its target.
 	releaseIntervalCount = 3
 	// A congestion that the backlog may have caused limits new requests only after backlogPauseIntervalCount intervals.
 	backlogPauseIntervalCount = 4
@@ -107,7 +107,7 @@ func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
 // updateIntegralRate is slow, because admitted requests go on reading for seconds.
 func (a *admissionRate) updateIntegralRate() {
 	switch factor := a.getProportionalFactor(); {
-	case !a.isLimited(), min(a.uncongestedCount, a.undeferredCount) >= releaseIntervalCount:
+	case !a.isLimited(), a.undeferredCount >= releaseIntervalCount && factor > 1:
 		a.integralRate = 0
 	case a.hasDeferred && a.uncongestedCount > 1:
 		a.integralRate *= 2
