@@ -6,7 +6,17 @@ import "bytes"
 type Edit struct{ OldStart, OldCount, NewStart, NewCount int }
 
 // ListEdits returns the difference that "git diff" finds by default: by Myers' algorithm, with the indent heuristic.
-func ListEdits(before, after []byte) []Edit {
+func ListEdits(before, after []byte) []Edit { return listEdits(before, after, alignByIndentation) }
+
+// CountChangedLines returns the sums of ListEdits. Those do not depend on the alignment of the edits.
+func CountChangedLines(before, after []byte) (addedCount, deletedCount int) {
+	for _, edit := range listEdits(before, after, func(_, _ *text) {}) {
+		addedCount, deletedCount = addedCount+edit.NewCount, deletedCount+edit.OldCount
+	}
+	return addedCount, deletedCount
+}
+
+func listEdits(before, after []byte, alignChanges func(changed, other *text)) []Edit {
 	if bytes.Equal(before, after) {
 		return nil
 	} else if len(before) == 0 || len(after) == 0 {
@@ -15,8 +25,8 @@ func ListEdits(before, after []byte) []Edit {
 	c, _ := newComparison(before, after)
 	c.resetSteps()
 	c.markByMyers(c.before, c.after, hunk{span{0, c.before.getLineCount()}, span{0, c.after.getLineCount()}})
-	alignByIndentation(c.before, c.after)
-	alignByIndentation(c.after, c.before)
+	alignChanges(c.before, c.after)
+	alignChanges(c.after, c.before)
 	c.collectHunks()
 	edits := make([]Edit, len(c.hunks))
 	for index, change := range c.hunks {

@@ -59,14 +59,32 @@ type text struct {
 	isChanged []bool
 }
 
-func splitText(content []byte, symbolByLine map[string]rune) *text {
-	lineCount := bytes.Count(content, []byte{'\n'}) + 1
+// symbolTable numbers the distinct lines of a comparison.
+type symbolTable struct {
+	symbolByLine map[string]rune
+	// firstIndexes holds, for each symbol, the index of its first line.
+	firstIndexes []int32
+}
+
+func (s *symbolTable) getOrAddSymbol(line []byte, index int) rune {
+	symbol, isKnown := s.symbolByLine[string(line)]
+	if !isKnown {
+		symbol, s.firstIndexes = rune(len(s.firstIndexes)), append(s.firstIndexes, int32(index))
+		s.symbolByLine[unsafe.String(&line[0], len(line))] = symbol // line does not change during the comparison.
+	}
+	return symbol
+}
+
+// splitText first compares each line with its likely counterpart in similar, which is faster than the map.
+func (s *symbolTable) splitText(content []byte, similar *text) *text {
+	lineCount, likelyIndex, similarSymbolCount := bytes.Count(content, []byte{'\n'})+1, 0, len(s.firstIndexes)
 	t := &text{content: content, offsets: make([]int32, 1, lineCount+1), symbols: make([]rune, 0, lineCount)}
 	for line := range bytes.Lines(content) {
-		symbol, isKnown := symbolByLine[string(line)]
-		if !isKnown {
-			symbol = rune(len(symbolByLine))
-			symbolByLine[unsafe.String(&line[0], len(line))] = symbol // content does not change during the comparison.
+		var symbol rune
+		if likelyIndex < similar.getLineCount() && bytes.Equal(line, similar.getContent(span{likelyIndex, likelyIndex + 1})) {
+			symbol, likelyIndex = similar.symbols[likelyIndex], likelyIndex+1
+		} else if symbol = s.getOrAddSymbol(line, len(t.symbols)); int(symbol) < similarSymbolCount {
+			likelyIndex = int(s.firstIndexes[symbol]) + 1
 		}
 		t.offsets = append(t.offsets, t.offsets[len(t.symbols)]+int32(len(line)))
 		t.symbols = append(t.symbols, symbol)
@@ -99,9 +117,11 @@ type comparison struct {
 }
 
 func newComparison(before, after []byte) (_ *comparison, symbolCount int) {
-	symbolByLine := make(map[string]rune, min(bytes.Count(before, []byte{'\n'}), len(before)/16))
-	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
-	return c, len(symbolByLine)
+	capacity := min(bytes.Count(before, []byte{'\n'}), len(before)/16)
+	symbols := symbolTable{make(map[string]rune, capacity), make([]int32, 0, capacity)}
+	c := &comparison{before: symbols.splitText(before, &text{})}
+	c.after = symbols.splitText(after, c.before)
+	return c, len(symbols.firstIndexes)
 }
 
 func compareTexts(before, after []byte) *comparison {

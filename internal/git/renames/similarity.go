@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -26,13 +25,6 @@ const (
 	prefetchBatchSize = 64
 )
 
-// fingerprint describes a content by its spans, each of which ends with a newline or at maxSpanLength.
-type fingerprint struct {
-	size int64
-	// spanLengths is the total length of the spans with each hash.
-	spanLengths map[uint32]uint32
-}
-
 // computeScore returns the share of the larger content that is in both, in units of 1/maxScore.
 func computeScore(sourceSize, destinationSize, sharedBytes int64) int {
 	maxSize := max(sourceSize, destinationSize)
@@ -47,6 +39,7 @@ type similarityScorer struct {
 	objects Objects
 	// classifyText is that of the Changes.
 	classifyText func(context.Context, *File, bool) (bool, error)
+	hasher       spanHasher
 }
 
 // visitFingerprints calls visit for each of files, in order.
@@ -90,55 +83,13 @@ func (s *similarityScorer) readFingerprint(ctx context.Context, file *File) (fin
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fingerprint{}, err
 	}
-	hasher := &spanHasher{fingerprint: fingerprint{spanLengths: map[uint32]uint32{}}, isText: bytes.IndexByte(prefix, 0) < 0}
+	isText := bytes.IndexByte(prefix, 0) < 0
 	if s.classifyText != nil {
-		if hasher.isText, err = s.classifyText(ctx, file, hasher.isText); err != nil {
+		if isText, err = s.classifyText(ctx, file, isText); err != nil {
 			return fingerprint{}, err
 		}
 	}
-	if _, err := reader.WriteTo(hasher); err != nil {
-		return fingerprint{}, err
-	}
-	if hasher.hasPendingReturn {
-		hasher.addByte('\r')
-	}
-	if hasher.spanLength > 0 {
-		hasher.endSpan()
-	}
-	return hasher.fingerprint, nil
-}
-
-// spanHasher computes a fingerprint. In text it omits the carriage return of each CRLF.
-type spanHasher struct {
-	fingerprint
-	isText, hasPendingReturn bool
-	spanHash                 uint64
-	spanLength               uint32
-}
-
-func (h *spanHasher) Write(data []byte) (int, error) {
-	for _, value := range data {
-		if h.hasPendingReturn && value != '\n' {
-			h.addByte('\r')
-		}
-		if h.hasPendingReturn = h.isText && value == '\r'; !h.hasPendingReturn {
-			h.addByte(value)
-		}
-	}
-	h.size += int64(len(data))
-	return len(data), nil
-}
-
-func (h *spanHasher) addByte(value byte) {
-	h.spanHash, h.spanLength = bits.RotateLeft64(h.spanHash, 7)+uint64(value)<<32, h.spanLength+1
-	if value == '\n' || h.spanLength == maxSpanLength {
-		h.endSpan()
-	}
-}
-
-func (h *spanHasher) endSpan() {
-	h.spanLengths[(uint32(h.spanHash>>32)+uint32(h.spanHash)*0x61)%spanHashModulus] += h.spanLength
-	h.spanHash, h.spanLength = 0, 0
+	return s.hasher.computeFingerprint(reader, isText)
 }
 
 // scorePairs returns the score of each of pairs.
@@ -153,11 +104,7 @@ func (s *similarityScorer) scorePairs(ctx context.Context, pairs []Rename) (scor
 			source = content
 			return nil
 		}
-		var sharedBytes int64
-		for hash, length := range content.spanLengths {
-			sharedBytes += int64(min(length, source.spanLengths[hash]))
-		}
-		scores = append(scores, computeScore(source.size, content.size, sharedBytes))
+		scores = append(scores, computeScore(source.size, content.size, s.hasher.countSharedBytes(source, content)))
 		return nil
 	})
 	return scores, err
@@ -222,13 +169,13 @@ type spanIndex struct {
 }
 
 type spanEntry struct {
-	hash, length uint32
-	sourceIndex  int32
+	spanGroup
+	sourceIndex int32
 }
 
 func (x *spanIndex) addSource(source fingerprint) {
-	for hash, length := range source.spanLengths {
-		x.entries = append(x.entries, spanEntry{hash, length, int32(len(x.sizes))})
+	for _, span := range source.spans {
+		x.entries = append(x.entries, spanEntry{span, int32(len(x.sizes))})
 	}
 	x.sizes = append(x.sizes, source.size)
 }
@@ -249,9 +196,9 @@ func (x *spanIndex) removeSources() { x.sizes, x.entries = x.sizes[:0], x.entrie
 // countSharedBytes returns one count for each source.
 func (x *spanIndex) countSharedBytes(destination fingerprint) []int64 {
 	sharedBytes := make([]int64, len(x.sizes))
-	for hash, length := range destination.spanLengths {
-		for _, entry := range x.entries[x.offsets[hash]:x.offsets[hash+1]] {
-			sharedBytes[entry.sourceIndex] += int64(min(length, entry.length))
+	for _, span := range destination.spans {
+		for _, entry := range x.entries[x.offsets[span.hash]:x.offsets[span.hash+1]] {
+			sharedBytes[entry.sourceIndex] += int64(min(span.length, entry.length))
 		}
 	}
 	return sharedBytes

@@ -127,7 +127,7 @@ func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, pare
 		return Entry{}, err
 	}
 	changes = slices.DeleteFunc(changes, func(change revwalk.Change) bool { return change.NewMode != 0 && change.Path != current.file.Path })
-	paired, err := b.pairRenames(ctx, changes)
+	paired, err := b.pairRenames(ctx, wrapChanges(changes))
 	for _, change := range paired {
 		if change.OldPath != "" {
 			return Entry{Path: change.OldPath, Mode: change.OldMode, ID: change.OldID}, nil

@@ -28,7 +28,18 @@ type Change struct {
 }
 
 // ListChanges returns up to count changes whose paths are greater than after, sorted.
-func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) ([]Change, error) {
+func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) (changes []Change, err error) {
+	if comparison.DetectsRenames {
+		changes, err = r.pairRenamesOnce(ctx, comparison)
+	} else {
+		changes, err = r.compareTrees(ctx, comparison, after, count)
+	}
+	changes = slices.DeleteFunc(changes, func(change Change) bool { return change.Path <= after })
+	return changes[:min(count, len(changes))], err
+}
+
+// compareTrees pairs no renames, and may return more changes than ListChanges.
+func (r *Reader) compareTrees(ctx context.Context, comparison Comparison, after string, count int) ([]Change, error) {
 	pattern := newPathPattern(comparison.Path)
 	oldEntry, oldErr := r.findPath(ctx, comparison.OldTree, pattern.root)
 	newEntry, newErr := r.findPath(ctx, comparison.NewTree, pattern.root)
@@ -56,13 +67,7 @@ func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after s
 			Path: newEntry.Path, OldMode: oldFile.Mode, OldID: oldFile.ID, NewMode: newFile.Mode, NewID: newFile.ID,
 		})
 	}
-	changes = slices.DeleteFunc(changes, func(change revwalk.Change) bool { return !pattern.matchPath(change.Path) })
-	listed := wrapChanges(changes)
-	if comparison.DetectsRenames && slices.ContainsFunc(changes, func(change revwalk.Change) bool { return change.OldMode == 0 }) {
-		listed, err = r.pairRenamesOnce(ctx, comparison, changes)
-	}
-	listed = slices.DeleteFunc(listed, func(change Change) bool { return change.Path <= after })
-	return listed[:min(count, len(listed))], err
+	return wrapChanges(slices.DeleteFunc(changes, func(change revwalk.Change) bool { return !pattern.matchPath(change.Path) })), nil
 }
 
 func splitByType(entry Entry) (file Entry, tree object.ID) {
@@ -101,12 +106,8 @@ func (r *Reader) CountChangedLines(ctx context.Context, changes []Change) ([]Lin
 		if err := cmp.Or(oldErr, newErr, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if counts[index].IsText = isOldText && isNewText; !counts[index].IsText {
-			continue
-		}
-		for _, edit := range linediff.ListEdits(before, after) {
-			counts[index].AddedCount += edit.NewCount
-			counts[index].DeletedCount += edit.OldCount
+		if counts[index].IsText = isOldText && isNewText; counts[index].IsText {
+			counts[index].AddedCount, counts[index].DeletedCount = linediff.CountChangedLines(before, after)
 		}
 	}
 	return counts, nil

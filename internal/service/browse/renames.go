@@ -11,12 +11,14 @@ import (
 	"github.com/veltrane/packlog/internal/git/renames"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
-	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
 // pairRenamesOnce caches the result of pairRenames for the later pages of comparison. The caller may modify it.
-func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison, changes []revwalk.Change) ([]Change, error) {
+func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison) ([]Change, error) {
+	if comparison.NewTree.IsZero() || comparison.NewTree == r.GetFormat().HashObject(object.TypeTree, nil) { // It need not be stored.
+		return r.compareTrees(ctx, comparison, "", 0)
+	}
 	return odb.RetryWithResult(ctx, r.objects, func(reader *packreader.Reader) ([]Change, error) {
 		locations, err := reader.Locator.RequireAll(ctx, []object.ID{comparison.NewTree})
 		if err != nil {
@@ -27,7 +29,10 @@ func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison, cha
 		if isCached {
 			return slices.Clone(paired), nil
 		}
-		if paired, err = r.pairRenames(ctx, changes); err != nil {
+		if paired, err = r.compareTrees(ctx, comparison, "", 0); err != nil {
+			return nil, err
+		}
+		if paired, err = r.pairRenames(ctx, paired); err != nil {
 			return nil, err
 		}
 		byteCount := len(comparison.Path) + cap(paired)*int(unsafe.Sizeof(Change{}))
@@ -39,8 +44,8 @@ func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison, cha
 	})
 }
 
-// pairRenames replaces a deleted and an added file by one change where "git diff --find-renames" does.
-func (r *Reader) pairRenames(ctx context.Context, changes []revwalk.Change) ([]Change, error) {
+// pairRenames replaces a deleted and an added file by one change where "git diff --find-renames" does. It modifies changes.
+func (r *Reader) pairRenames(ctx context.Context, changes []Change) ([]Change, error) {
 	var candidates renames.Changes
 	directories, indexes := directoryTable{"": renames.NewRoot()}, map[*renames.File]int{}
 	for index, change := range changes {
@@ -60,13 +65,12 @@ func (r *Reader) pairRenames(ctx context.Context, changes []revwalk.Change) ([]C
 	if err != nil {
 		return nil, err
 	}
-	paired := wrapChanges(changes)
 	for _, rename := range detected.Files {
-		source, destination := &paired[indexes[rename.Source]], &paired[indexes[rename.Destination]]
+		source, destination := &changes[indexes[rename.Source]], &changes[indexes[rename.Destination]]
 		destination.OldPath, destination.OldMode, destination.OldID = source.Path, source.OldMode, source.OldID
 		*source = Change{}
 	}
-	return slices.DeleteFunc(paired, func(change Change) bool { return change == Change{} }), nil
+	return slices.DeleteFunc(changes, func(change Change) bool { return change == Change{} }), nil
 }
 
 // directoryTable holds the directories by their paths, which end in a slash unless they are empty.
