@@ -27,4 +27,5 @@ CPU seconds on golang/go, on a warm instance and a loaded machine, one run each.
 | Blame of 12 random files, together | 0.14 | 5.86 |
 | Renames and line counts over 100 commits | 0.25 | 0.29 |
 | The same over 3,000 commits, 4,967 files | 2.17 | 1.59 |
+| The same with a table for fingerprints, no tree comparison for later pages, and no alignment of edits; three runs | 1.73-1.83 | 1.37-1.64 |
 | 3,000 commits with `exclude`, with their messages; git printed only IDs | 0.10 | 0.02 |

@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os/signal"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
 func parseLogLine(t *testing.T, line string) (record map[string]any) {
@@ -33,6 +38,32 @@ func TestLogLineHasPhasesStoreRequestsAndTheReasonOfARefusal(t *testing.T) {
 	push := parseLogLine(t, server.WaitForLogLine(`"operation":"push"`))
 	assert.Equal(t, []any{"refs/heads/refused"}, push["refs"])
 	assert.Contains(t, push["reason"], ".gitmodules")
+}
+
+func TestLogLineCountsTheBytesOfASignedURL(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, _ := pushNewRepository(t, cluster)
+	server := cluster.StartServer(t, "--packfile-uri-min-size=1")
+	var packSizes []string
+	waitUntil(t, "a clone uses the store", func() bool {
+		clone := CloneRepository(t, FormatRemote(server.URL, cluster.Token, name), "--config=fetch.uriProtocols=http")
+		packSizes = strings.Fields(clone.TryRun("", "sh", "-c", `for pack in .git/objects/pack/*.pack; do wc -c <"$pack"; done | sort -n`).Stdout)
+		return len(packSizes) == 2
+	})
+	assert.Equal(t, packSizes[1], fmt.Sprint(parseLogLine(t, server.WaitForLogLine(`"offloaded_bytes":`))["offloaded_bytes"]))
+}
+
+func TestLogLineCountsStoreRetries(t *testing.T) {
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 1})
+	name, _ := pushNewRepository(t, cluster)
+	server := cluster.StartServer(t)
+	cluster.SetFaults(t, faultproxy.Faults{UnavailableRate: 0.3})
+	for index := range 50 {
+		sendHTTPRequest(t, "POST", server.URL+"/api/v1/repositories/"+name+"/commits", cluster.Token, fmt.Sprintf(`{"ref": "b%d", "old": "", "message": "m"}`, index))
+	}
+	assert.Positive(t, parseLogLine(t, server.WaitForLogLine(`"store_retries":`))["store_retries"])
 }
 
 func TestHangupDrainsAndASecondOneDoesNotKill(t *testing.T) {

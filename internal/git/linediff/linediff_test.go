@@ -94,8 +94,8 @@ func TestBoundedSearchFindsTheAnchorsOfAFullSearch(t *testing.T) {
 			after = append(after, before[start:min(start+random.IntN(7), len(before))]...)
 		}
 		newComparison := func() *comparison {
-			symbolByLine := map[string]rune{}
-			return &comparison{before: splitText(toLines(string(before)), symbolByLine), after: splitText(toLines(string(after)), symbolByLine)}
+			compared, _ := newComparison(toLines(string(before)), toLines(string(after)))
+			return compared
 		}
 		actual, expected := newComparison(), newComparison()
 		newMatcher(actual, symbolCount).markChanges()

@@ -41,11 +41,14 @@ func (p *Plan) Execute(ctx context.Context) error {
 	if reset.Substitutes, err = p.addEarlierSubstitutes(ctx, logs.Open(p.name), substitutes); err != nil {
 		return err
 	}
+	if err := p.prepareDelivery(ctx); err != nil {
+		return err
+	}
 	if err := p.appendReset(ctx, logs, reset); err != nil {
 		return err
 	}
 	// The checkpoints hold the lost history, which a restore of a deleted repository would read.
-	return p.deleteCheckpoints(ctx, p.stored.checkpointKeys)
+	return errors.Join(p.deleteCheckpoints(ctx, p.stored.checkpointKeys), p.putDueMarker(ctx, 0))
 }
 
 // fillGaps creates each absent slot, so that no instance takes it for the end of the

@@ -21,9 +21,11 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
@@ -277,5 +279,50 @@ func TestReceiptOfASlotThatAReplicaLostCoversNoNewSlot(t *testing.T) {
 		f.pushBranches(f.startCommand(), 1)
 		f.runSweeps(f.startServer(), 1)
 		require.Equal(t, []uint64{1, 2}, f.listDeliveredSlots())
+	})
+}
+
+func TestRepairOfAnIdleRepositoryIsDelivered(t *testing.T) {
+	for _, hasReceiptOfLostSlot := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasReceiptOfLostSlot), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				server := f.startServer()
+				f.pushBranches(server, 3)
+				f.requireIdle(server)
+				head := server.Sync(project).Slot
+				if hasReceiptOfLostSlot {
+					require.NoError(t, f.store.Put(t.Context(), keys.GetReceiptKey(project, head+1, head+1), objstore.NewBody(nil)))
+				}
+				require.NoError(t, f.store.Put(t.Context(), keys.GetSlotKey(project, 2), objstore.NewBody([]byte("damaged"))))
+				logs := repolog.NewClient(f.store, repolog.Options{})
+				defer logs.Close()
+				_, err := repair.NewPlan(t.Context(), f.store, logs, project, nil)
+				var lost *repair.LostHistoryError
+				require.ErrorAs(t, err, &lost)
+				require.NoError(t, lost.Plan.Execute(t.Context()))
+
+				f.runSweeps(server, 1)
+				require.Equal(t, []uint64{1, 2, 3, lost.Plan.ResetSlot}, f.listDeliveredSlots())
+				require.Equal(t, "reset", f.deliveries[3].Events[0].Kind)
+				f.requireIdle(server)
+			})
+		})
+	}
+}
+
+func TestReceiverThatNeverAnswersDelaysNoPush(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		server, durations := f.startServer(), map[int]time.Duration{}
+		slots := f.pushBranches(server, 1)
+		for _, status := range []int{http.StatusNoContent, statusNever} {
+			f.setStatus(status)
+			startedAt := time.Now()
+			slots = append(slots, f.pushBranches(server, 20)...)
+			durations[status] = time.Since(startedAt)
+		}
+		require.Equal(t, durations[http.StatusNoContent], durations[statusNever], "virtual time")
+		f.setStatus(http.StatusNoContent)
+		time.Sleep(time.Minute)
+		require.Equal(t, slots, f.listDeliveredSlots())
 	})
 }
