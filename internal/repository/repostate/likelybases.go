@@ -5,13 +5,70 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // likelyBasesPerRanking is the number of branches that each ranking of selectLikelyBases keeps.
 const likelyBasesPerRanking = 64
 
 // ListLikelyBases returns, in name order, a bounded number of branches on which new work is likely to build. It needs no block.
-func (s *State) ListLikelyBases() []Ref { return selectLikelyBases(s.Refs.yieldBaseCandidates) }
+// The caller must not modify the result.
+func (s *State) ListLikelyBases() []Ref {
+	m := &s.Refs
+	if m.baseMemo == nil {
+		return selectLikelyBases(m.yieldBaseCandidates)
+	}
+	candidates := m.yieldBaseCandidates
+	if memo := m.baseMemo.Load(); memo != nil && memo.slot == m.slot {
+		return memo.refs
+	} else if memo != nil {
+		candidates = m.iterateCandidatesSince(memo)
+	}
+	refs := slices.Clip(selectLikelyBases(candidates))
+	m.baseMemo.Store(&baseMemo{slot: m.slot, refs: refs})
+	return refs
+}
+
+// baseMemo is the result of ListLikelyBases after slot. With it, a later call costs only the changes since.
+type baseMemo struct {
+	slot uint64
+	refs []Ref
+}
+
+// inheritBaseMemo gives m, a copy of an earlier state's map, its own pointer to that state's memo.
+func (m *RefMap) inheritBaseMemo() {
+	inherited := m.baseMemo
+	if m.baseMemo = new(atomic.Pointer[baseMemo]); inherited != nil {
+		m.baseMemo.Store(inherited.Load())
+	}
+}
+
+// invalidateBaseMemo drops a memo that has deletedName, since it lacks the branch that ranks next.
+func (m *RefMap) invalidateBaseMemo(deletedName string) {
+	if memo := m.baseMemo.Load(); memo != nil {
+		if _, found := slices.BinarySearchFunc(memo.refs, Ref{Name: deletedName}, compareNames); found {
+			m.baseMemo.Store(nil)
+		}
+	}
+}
+
+// iterateCandidatesSince yields the refs that were set after memo, and its unchanged ones.
+func (m *RefMap) iterateCandidatesSince(memo *baseMemo) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		for _, ref := range memo.refs {
+			if current, _ := m.partitions[m.searchPartition(ref.Name)].changes.Get(ref.Name); current.Slot <= memo.slot && !yield(ref) {
+				return
+			}
+		}
+		for index := range m.partitions {
+			for ref := range m.partitions[index].changes.iterateChunksAfter(memo.slot) {
+				if ref.Slot > memo.slot && !ref.ID.IsZero() && !yield(*ref) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // yieldBaseCandidates yields the changed refs, and the unchanged ones of the table's excerpt.
 func (m *RefMap) yieldBaseCandidates(yield func(Ref) bool) {

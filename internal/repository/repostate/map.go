@@ -66,6 +66,17 @@ func (m Map[T]) From(firstKey string) iter.Seq[T] {
 	}
 }
 
+// iterateChunksAfter yields the entries of each chunk that was modified after slot.
+func (m Map[T]) iterateChunksAfter(slot uint64) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for index := 0; m.slot > slot && index < len(m.chunks); index++ {
+			if chunk := m.chunks[index]; chunk.slot > slot && slices.ContainsFunc(chunk.entries, func(entry *T) bool { return !yield(entry) }) {
+				return
+			}
+		}
+	}
+}
+
 // WithPrefix yields, in key order, the entries whose key starts with prefix.
 func (m Map[T]) WithPrefix(prefix string) iter.Seq[T] {
 	return func(yield func(T) bool) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 )
 
 // Estimates of the heap bytes of a changed ref and of a block's description.
@@ -24,6 +25,8 @@ type RefMap struct {
 	slot uint64
 	// misses is set in the states that derive from a call of State.ReadRefs.
 	misses *missRecorder
+	// baseMemo belongs to the state of slot. It is nil until a ref changes.
+	baseMemo *atomic.Pointer[baseMemo]
 }
 
 // refPartition is the refs from the first name of its block up to that of the next.
@@ -145,6 +148,9 @@ func (m *RefMap) remove(slot uint64, name string) {
 // override sets ref, or deletes it if its ID is zero, and leaves the length to the caller.
 func (m *RefMap) override(slot uint64, ref Ref) {
 	partition := m.ownPartition(slot, ref.Name)
+	if ref.ID.IsZero() && m.baseMemo != nil {
+		m.invalidateBaseMemo(ref.Name)
+	}
 	if stored := partition.getStoredRefs(); stored != nil && ref.ID.IsZero() {
 		if _, isStored := stored.searchName(ref.Name); !isStored {
 			partition.changes.remove(slot, ref.Name)
@@ -158,6 +164,7 @@ func (m *RefMap) override(slot uint64, ref Ref) {
 func (m *RefMap) ownPartition(slot uint64, name string) *refPartition {
 	if m.slot != slot {
 		m.partitions, m.slot = slices.Clone(m.partitions), slot
+		m.inheritBaseMemo()
 	}
 	if len(m.partitions) == 0 {
 		m.partitions = make([]refPartition, 1)

@@ -73,6 +73,16 @@ func TestLazyStateAgreesWithAReplayedOne(t *testing.T) {
 				reader.readRefs(func(refs RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
 				require.True(t, checkpoint.MatchesState(replayed))
 			},
+			"likely bases": func(t *rapid.T) {
+				for _, state := range []*State{replayed, reader.state} {
+					scanned := slices.DeleteFunc(selectLikelyBases(state.Refs.yieldBaseCandidates), func(ref Ref) bool { return ref.Name == state.Head })
+					for _, ref := range state.ListLikelyBases() {
+						require.Equal(t, newID(model[ref.Name[len(branchPrefix):]]), ref.ID)
+						scanned = slices.DeleteFunc(scanned, func(other Ref) bool { return other.Name == ref.Name })
+					}
+					require.True(t, len(scanned) == 0 || state.Refs.table != nil, "the memo lacks %v", scanned)
+				}
+			},
 			"read": func(t *rapid.T) {
 				name, maxCount := branchGenerator.Draw(t, "name"), rapid.IntRange(1, 600).Draw(t, "count")
 				var ref Ref
@@ -138,5 +148,14 @@ func BenchmarkBusyRefs(b *testing.B) {
 	for b.Loop() {
 		state = applyOperation(state, newPush(updates[state.Slot%slotCount]...))
 		state.MustViewRefs().All()(func(Ref) bool { return true })
+	}
+}
+
+// BenchmarkListLikelyBases lists after each slot of one push, among 100,000 changed refs.
+func BenchmarkListLikelyBases(b *testing.B) {
+	state := newStateWithBranches(100_000)
+	for b.Loop() {
+		state = applyOperation(state, newPush(newUpdate(fmt.Sprint("agent/", state.Slot, "/work"), 0, 1)))
+		state.ListLikelyBases()
 	}
 }
