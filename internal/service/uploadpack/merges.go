@@ -2,30 +2,44 @@ package uploadpack
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
-// awaitMerges moves to a state in which few unmerged uploads hold members of wants.
-func (s *source) awaitMerges(ctx context.Context, wants []object.ID) error {
-	if !s.repo.ShouldAwaitMerges(s.state, wants) {
+// awaitMerges moves to a state in which few unmerged uploads hold members of wants. A lazy
+// fetch would wait in vain: each new upload has copies of the blobs that are its delta bases.
+func (f *fetch) awaitMerges(ctx context.Context, wants []object.ID) error {
+	if !f.repo.ShouldAwaitMerges(f.state, wants) || f.isLazy(wants) {
 		return nil
 	}
-	if err := s.repo.AwaitMerges(ctx, s.state, wants); err != nil {
+	if err := f.repo.AwaitMerges(ctx, f.state, wants); err != nil {
 		return err
 	}
-	s.cursor.State = s.repo.Log.NewCursor().State
-	return s.refreshState(ctx)
+	f.cursor.State = f.repo.Log.NewCursor().State
+	return f.refreshState(ctx)
 }
 
 // skipReplacedPacks is awaitMerges for a state that need not be fresh. The packs
 // of an old state of a busy repository have probably been merged since.
-func (s *source) skipReplacedPacks(ctx context.Context, wants []object.ID) error {
-	if len(wants) >= repository.MinAwaitedPackCount && s.repo.Log.Activity.IsBusy() || s.repo.ShouldAwaitMerges(s.state, wants) {
-		if err := s.refreshState(ctx); err != nil {
+func (f *fetch) skipReplacedPacks(ctx context.Context, wants []object.ID) error {
+	if len(wants) >= repository.MinAwaitedPackCount && f.repo.Log.Activity.IsBusy() || f.repo.ShouldAwaitMerges(f.state, wants) {
+		if err := f.refreshState(ctx); err != nil {
 			return err
 		}
 	}
-	return s.awaitMerges(ctx, wants)
+	return f.awaitMerges(ctx, wants)
+}
+
+// isLazy reports whether wants are probably the missing objects of a partial clone. It reads no object.
+func (f *fetch) isLazy(wants []object.ID) bool {
+	if !f.request.hasFilter {
+		return false
+	}
+	isBranch := map[object.ID]bool{f.state.GetHeadID(): true}
+	for _, branch := range f.state.ListLikelyBases() {
+		isBranch[branch.ID] = true
+	}
+	return !slices.ContainsFunc(wants, func(id object.ID) bool { return isBranch[id] })
 }
