@@ -32,7 +32,9 @@ type branchOwner struct {
 	// current pushes to the newest branch. It is nil before the first push and after a failed one.
 	current     *agent
 	branchCount int
-	digest      refDigest
+	// remainingPushCount is 0 once current is finished.
+	remainingPushCount int
+	digest             refDigest
 }
 
 func formatOwnerName(index int) string { return fmt.Sprintf("agent-%d", index) }
@@ -91,7 +93,7 @@ func (t *busiestTraffic) pushAndFetch(ctx context.Context, results *recorder, ne
 	owner := <-t.idleOwners
 	err := t.pushCommit(ctx, results, owner, pushClient, next)
 	results.recordOperation(busiestPushOperation, next.scheduledAt, err)
-	pusher, version := owner.current, owner.current.next.Version
+	pusher, version, isFinished := owner.current, owner.current.next.Version, owner.remainingPushCount == 0
 	if pusher.next.Pack = nil; err != nil {
 		owner.current = nil
 	}
@@ -99,7 +101,7 @@ func (t *busiestTraffic) pushAndFetch(ctx context.Context, results *recorder, ne
 	if err != nil {
 		return
 	}
-	if version.Generation == t.PushesPerBranch {
+	if isFinished {
 		t.main.offerBranch(finishedBranch{name: pusher.branch, base: pusher.base, tip: version})
 	}
 	measurePushFetch(results, next.scheduledAt, func() error {
@@ -108,12 +110,16 @@ func (t *busiestTraffic) pushAndFetch(ctx context.Context, results *recorder, ne
 }
 
 func (t *busiestTraffic) pushCommit(ctx context.Context, results *recorder, owner *branchOwner, client *gitclient.Client, next arrival) error {
-	if owner.current == nil || owner.current.next.Generation == t.PushesPerBranch {
+	if owner.current == nil || owner.remainingPushCount == 0 {
+		if owner.remainingPushCount = t.PushesPerBranch; owner.branchCount == 0 { // Otherwise all agents finish their branches together.
+			owner.remainingPushCount -= next.random.IntN(t.PushesPerBranch)
+		}
 		owner.branchCount++
 		owner.current = t.busiest.newAgent(fmt.Sprintf("%s/%d", owner.name, owner.branchCount), t.main.getTip().Version)
 		owner.current.token = owner.token
 	}
 	pusher := owner.current
+	owner.remainingPushCount--
 	if err := pusher.preparePush(); err != nil {
 		return err
 	}
