@@ -136,7 +136,8 @@ func (s *schedule) pushFromShallowClone() {
 	client := gittest.Git{Directory: s.t.TempDir(), Env: s.history.Env}
 	client.Run(s.t, "", "clone", "--bare", "--template=", "--depth=3", s.getURL(), ".")
 	base := pickElement(s.random, strings.Fields(client.Run(s.t, "", "rev-list", "HEAD"))...)
-	s.advanceDefaultBranch()
+	s.history.addCommits(s.history.getDefaultBranch(), pickElement(s.random, base, "HEAD"), 2)
+	s.pushRefs()
 	branch := fmt.Sprint("refs/heads/topic", s.random.IntN(4))
 	client.Run(s.t, s.history.formatCommitHeader(branch, base)+s.history.formatChange(nil), "fast-import", "--quiet", "--force")
 	for _, url := range []string{s.history.Directory, s.getURL()} {

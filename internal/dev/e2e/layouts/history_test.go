@@ -69,6 +69,14 @@ func (h *history) listCommits() []string {
 	return h.listFields("rev-list", "--date-order", "--branches")
 }
 
+func (h *history) findReachableObjects() map[string]bool {
+	isReachable := map[string]bool{}
+	for _, id := range h.listFields("rev-list", "--all", "--objects", "--no-object-names") {
+		isReachable[id] = true
+	}
+	return isReachable
+}
+
 // pickCommit prefers the first of commits.
 func (h *history) pickCommit(commits []string) string {
 	return commits[h.random.IntN(min(len(commits), pickElement(h.random, 4, 30, len(commits))))]

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
@@ -150,22 +152,43 @@ func (s *schedule) purgeRepository() {
 		require.NoError(s.t, err)
 	}
 	require.Empty(s.t, result.Holders)
-	isReachable := map[string]bool{}
-	for _, id := range s.history.listFields("rev-list", "--all", "--objects", "--no-object-names") {
-		isReachable[id] = true
+	isReachable := s.history.findReachableObjects()
+	s.requireAbsentFromBucket(func(id string) bool { return !isReachable[id] })
+}
+
+// purgeSomeObjects purges two unreachable objects of any type. A former name would be a holder.
+func (s *schedule) purgeSomeObjects() {
+	s.stopBackgroundJobs()
+	job := s.newNode(s.store, false)
+	defer job.Close()
+	isReachable := s.history.findReachableObjects()
+	ids := s.history.ListIDs(s.t, "", "cat-file", "--batch-all-objects", "--batch-check")
+	if ids = slices.DeleteFunc(ids, func(id object.ID) bool { return isReachable[id.String()] }); len(ids) == 0 || len(s.formerNames) > 0 {
+		return
 	}
+	request := purge.Request{ObjectIDs: []object.ID{pickElement(s.random, ids...), pickElement(s.random, ids...)}, KeepsOtherObjects: true}
+	result, err := job.Maintainer.PurgeStore(s.t.Context(), s.name, request, maintenance.Observer{})
+	require.NoError(s.t, err)
+	require.Empty(s.t, result.Holders)
+	s.requireAbsentFromBucket(func(id string) bool {
+		return id == request.ObjectIDs[0].String() || id == request.ObjectIDs[1].String()
+	})
+}
+
+// requireAbsentFromBucket searches the entries of every pack, and the bytes of every key for the secrets.
+func (s *schedule) requireAbsentFromBucket(isPurged func(id string) bool) {
 	for _, key := range maintenancetest.ListKeys(s.t, s.store, "") {
 		content, err := s.store.Get(s.t.Context(), key, objstore.Range{})
 		require.NoError(s.t, err)
 		for id, secret := range s.secrets {
-			require.True(s.t, isReachable[id] || !bytes.Contains(content, secret), "%s holds the purged blob %s", key, id)
+			require.False(s.t, isPurged(id) && bytes.Contains(content, secret), "%s holds the purged blob %s", key, id)
 		}
 		if bytes.HasPrefix(content, []byte("PACK")) {
 			indexed, err := pack.Index(s.t.Context(), bytes.NewReader(content), pack.IndexOptions{Format: s.history.Format})
 			require.NoError(s.t, err, key)
 			require.NoError(s.t, indexed.Spool.Close())
 			for _, entry := range indexed.Entries {
-				require.True(s.t, isReachable[entry.ID.String()], "%s holds the purged object %s", key, entry.ID)
+				require.False(s.t, isPurged(entry.ID.String()), "%s holds the purged object %s", key, entry.ID)
 			}
 		}
 	}

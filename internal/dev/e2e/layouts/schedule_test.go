@@ -69,6 +69,7 @@ var steps = []struct {
 	{"restore a backup", 1, (*schedule).restoreBackup},
 	{"repair a lost slot", 1, (*schedule).repairLostSlot},
 	{"purge", 1, (*schedule).purgeRepository},
+	{"purge some objects", 2, (*schedule).purgeSomeObjects},
 	{"restart an instance", 1, func(s *schedule) { s.restartInstance(s.random.IntN(len(s.instances))) }},
 	{"clone", 4, (*schedule).cloneRepository},
 	{"clone from the store", 2, (*schedule).cloneFromStore},
@@ -116,7 +117,7 @@ func startSchedule(t *testing.T, seed uint64) *schedule {
 }
 
 func (s *schedule) pushInitialHistory() {
-	s.history.addCommits("main", "", pickElement(s.random, 5, 150, 400))
+	s.history.addCommits("main", "", pickElement(s.random, 5, 150, 400, 1500))
 	if s.random.IntN(4) == 0 {
 		s.history.addLargeFile()
 	}
