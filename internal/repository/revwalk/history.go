@@ -106,11 +106,9 @@ func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, simpl
 	if err != nil {
 		return order, err
 	}
-	var arrivalNumbers commitTable[int] // They start at 1.
-	queue := &commitQueue{commits: []*Commit{tip}, compare: func(a, b *Commit) int {
-		return cmp.Or(compareByTime(a, b), arrivalNumbers.get(b)-arrivalNumbers.get(a))
-	}}
-	for arrivalCount, hasListedRoot := 0, false; queue.Len() > 0 && len(order.entries) < count; {
+	queue := newLogQueue()
+	queue.pushCommit(tip)
+	for hasListedRoot := false; queue.Len() > 0 && len(order.entries) < count; {
 		commit := queue.popCommit()
 		// Until a root is listed, each listed commit descends from a queued one. So the only queued one reaches none of them.
 		isRestart := queue.Len() == 0 && !hasListedRoot
@@ -125,18 +123,41 @@ func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, simpl
 		}
 		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: isRestart, isHidden: isHidden})
 		hasListedRoot = hasListedRoot || len(commit.parents) == 0
-		for _, parent := range parents {
-			if arrivalNumbers.get(parent) != 0 {
-				continue
-			}
-			if err := w.graph.readNode(ctx, parent); err != nil {
-				return order, err
-			}
-			arrivalCount++
-			arrivalNumbers.set(parent, arrivalCount)
-			queue.pushCommit(parent)
+		if err := queue.pushUnseenCommits(ctx, &w.graph, parents); err != nil {
+			return order, err
 		}
 	}
 	order.isComplete = queue.Len() == 0
 	return order, nil
+}
+
+// logQueue orders commits as git log does: the newest first, and among equal times the first to arrive.
+type logQueue struct {
+	commitQueue
+	// arrivalNumbers start at 1.
+	arrivalNumbers commitTable[int]
+	arrivalCount   int
+}
+
+func newLogQueue() *logQueue {
+	q := &logQueue{}
+	q.compare = func(a, b *Commit) int {
+		return cmp.Or(compareByTime(a, b), q.arrivalNumbers.get(b)-q.arrivalNumbers.get(a))
+	}
+	return q
+}
+
+func (q *logQueue) pushUnseenCommits(ctx context.Context, graph *commitGraph, commits []*Commit) error {
+	for _, commit := range commits {
+		if q.arrivalNumbers.get(commit) != 0 {
+			continue
+		}
+		if err := graph.readNode(ctx, commit); err != nil {
+			return err
+		}
+		q.arrivalCount++
+		q.arrivalNumbers.set(commit, q.arrivalCount)
+		q.pushCommit(commit)
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package revwalk
 
 import (
 	"context"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -36,16 +35,15 @@ func (w *Walker) newHistorySimplifier(filter PathFilter) *historySimplifier {
 // historySimplifier applies a PathFilter. The zero value keeps every commit and parent.
 type historySimplifier struct {
 	PathFilter
-	// members, if not nil, holds the only commits that a walk visits: those that excluded does not reach.
+	// members, if not nil, holds the only commits that are compared before a walk visits them.
 	members      map[*Commit]bool
-	excluded     object.ID
 	equalParents map[*Commit]int
 	index        indexedHistory
 }
 
 // skipHiddenCommits returns commit or, if that is hidden, a first-parent ancestor that the walk would reach without listing any commit.
 func (s *historySimplifier) skipHiddenCommits(ctx context.Context, commit *Commit) (*Commit, error) {
-	if s.Path == "" || s.members != nil {
+	if s.Path == "" {
 		return commit, nil
 	}
 	entry, err := s.index.lookUpCommit(ctx, commit)
@@ -53,23 +51,11 @@ func (s *historySimplifier) skipHiddenCommits(ctx context.Context, commit *Commi
 }
 
 func (s *historySimplifier) selectParents(ctx context.Context, w *Walker, commit *Commit) (parents []*Commit, isHidden bool, err error) {
-	if parents, isHidden, err = s.simplifyParents(ctx, w, commit); s.members != nil {
-		parents = slices.DeleteFunc(slices.Clone(parents), s.isOutsideRange)
-	}
-	return parents, isHidden, err
-}
-
-func (s *historySimplifier) simplifyParents(ctx context.Context, w *Walker, commit *Commit) (parents []*Commit, isHidden bool, err error) {
 	if s.Path == "" {
 		return commit.parents, false, nil
 	}
 	if err := s.compareChain(ctx, w, commit); err != nil {
 		return nil, false, err
-	}
-	if len(commit.parents) > 1 && slices.ContainsFunc(commit.parents, s.isOutsideRange) {
-		if err := s.compareBoundaryMerge(ctx, w, commit); err != nil {
-			return nil, false, err
-		}
 	}
 	index := s.equalParents[commit]
 	if index < 0 || len(commit.parents) == 0 {
@@ -82,8 +68,8 @@ func (s *historySimplifier) simplifyParents(ctx context.Context, w *Walker, comm
 func (s *historySimplifier) compareChain(ctx context.Context, w *Walker, commit *Commit) error {
 	var chain []*Commit
 	var rootTrees [][]object.ID
-	for range maxComparedChainLength {
-		if _, isCompared := s.equalParents[commit]; isCompared || s.isOutsideRange(commit) {
+	for step := range maxComparedChainLength {
+		if _, isCompared := s.equalParents[commit]; isCompared || step > 0 && s.members != nil && !s.members[commit] {
 			break
 		}
 		entry, err := s.index.lookUpCommit(ctx, commit)

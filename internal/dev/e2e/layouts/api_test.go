@@ -48,6 +48,7 @@ func (s *schedule) compareAPIReads() {
 		s.compareListing("tree?recursive=true&revision="+to, "ls-tree", "-r", "--name-only", to)
 		if !s.history.hasClockSkew {
 			s.compareListing("commits?revision="+to+"&exclude="+from, "rev-list", to, "^"+from)
+			s.compareListing("commits?revision="+to+"&exclude="+from+"&path="+path, "rev-list", from+".."+to, "--", path)
 		}
 	}
 }
