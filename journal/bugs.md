@@ -390,7 +390,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A short revocation ended a permanent one that the store had lost](bug-short-revocation-ends-lost-permanent-one.md)
 - [A busy repository starved large pushes to its namespace](bug-sibling-push-starvation.md)
 - [One slow clone and one large push blocked a repository's fetches](bug-slow-clone-blocks-repository.md)
-- [A slow combiner is sometimes replaced later than its test allows (open)](bug-slow-combiner-exceeds-limit.md)
+- [A slow combiner is sometimes replaced later than its test allows](bug-slow-combiner-exceeds-limit.md)
 - [A slow `credential_process` failed requests](bug-slow-credential-process-fails-requests.md)
 - [Slow downloads of raw files exceeded the memory limit](bug-slow-download-memory.md)
 - [Slow fetches of a large file made a push fail](bug-slow-fetches-fill-spool.md)

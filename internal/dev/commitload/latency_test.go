@@ -85,7 +85,12 @@ func TestBurstOnEachProfile(t *testing.T) {
 			listingServiceTime: 5 * time.Millisecond, keyServiceTime: 45 * time.Microsecond, listingDelay: listingDelay,
 		}
 	}
+	rotational := newMinIOModel(300*time.Microsecond, 0)
+	rotational.slotLockTime, rotational.keyServiceTime, rotational.logListingServiceTime = 5*time.Millisecond, 250*time.Microsecond, 1500*time.Microsecond
 	checkCases(t, []testCase{
+		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 15, seedCount: 4}},
+		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 16.4, seedCount: 4}},
+		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 16, seedCount: 4}},
 		{"aws", short, newBurst(storeModel{profile: objstore.AWSProfile}), limits{commitP99: 4.5, reads: 27, seedCount: 4}},
 		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 14, writes: 1.5, seedCount: 4}},
 		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 20, writes: 1.5, seedCount: 8}},

@@ -61,6 +61,8 @@ type storeModel struct {
 	listingServiceTime time.Duration
 	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
 	keyServiceTime time.Duration
+	// logListingServiceTime is the time that a listing of the log takes in the same queue.
+	logListingServiceTime time.Duration
 	// uploadReadServiceTime is the time for which a read of an upload keeps the instance's other such reads
 	// waiting, as when clones leave it little bandwidth or CPU time.
 	uploadReadServiceTime time.Duration
@@ -227,6 +229,9 @@ func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, re
 		s.occupyQueue(ctx, instanceIndex, s.uploadReadServiceTime)
 	}
 	if !isUploadRequest(request, objstore.KindList) {
+		if request.Kind == objstore.KindList {
+			s.occupyQueue(ctx, listingQueue, s.logListingServiceTime)
+		}
 		return send(ctx)
 	}
 	s.occupyQueue(ctx, listingQueue, s.listingServiceTime)

@@ -10,7 +10,8 @@ import (
 type challenger struct {
 	slot uint64
 	// origin is the role to resume after a lost race.
-	origin follower
+	origin    follower
+	hasListed bool
 }
 
 func (c *challenger) chooseSuccessor(s *step) role {
@@ -28,13 +29,21 @@ func (c *challenger) chooseSuccessor(s *step) role {
 }
 
 // hasLostToLateBatch reports whether the combiner that timed out has won the slot, without this instance's upload. Combining at
-// once then overlaps the next race with a listing. In a crowd or on a slow store, too many instances would list.
+// once then overlaps the next race with a listing.
 func (c *challenger) hasLostToLateBatch(s *step) bool {
-	return s.Log.Slot == c.slot && s.Log.isBatch() && c.origin.lastBatch.Slot > 0 && s.Log.Mark.TimeoutExtension == 0 &&
-		s.Backlog.StoredCount > 0 && !s.isWithin(s.tuning.PickupTimeout, s.Backlog.Since) && s.Log.Mark.SlotInterval == 0 && !s.isCrowded()
+	return s.Log.Slot == c.slot && s.Log.isBatch() && c.mayList(s) && s.Backlog.StoredCount > 0 && !s.isWithin(s.tuning.PickupTimeout, s.Backlog.Since)
+}
+
+// mayList is false in a crowd and on a slow store, where too many challengers would list.
+func (c *challenger) mayList(s *step) bool {
+	return c.origin.lastBatch.Slot > 0 && s.Log.Mark.TimeoutExtension == 0 && s.Log.Mark.SlotInterval == 0 && !s.isCrowded() && !s.ListingsAreSerial
 }
 
 func (c *challenger) chooseAction(s *step) *Action {
+	if !c.hasListed && c.mayList(s) && s.Log.DecidedCount < s.tuning.MinPacedUploadCount { // The winner's first batch then follows the takeover at once.
+		c.hasListed = true
+		return &Action{Kind: Rank, Ranges: []ExpiryRange{{Expiry: c.slot + WindowLength - s.tuning.RecentSlotCount, IncludesLater: true}}}
+	}
 	if !s.canWrite() {
 		return s.prober.chooseProbe(s)
 	}

@@ -9,11 +9,16 @@ type contender struct {
 	lostRaceCount int
 	// ranking is the last one, until a direct write uses it up.
 	ranking *Ranking
+	// claimedSlot is that of the last write that claims the combiner's role, or 0.
+	claimedSlot uint64
 }
 
 func (c *contender) chooseSuccessor(s *step) role {
 	if s.expectsCombiner() {
 		return &follower{}
+	}
+	if s.Log.Slot == c.claimedSlot && s.Log.IsOwn && s.Log.Mark.IsTakeover {
+		return newCombiner(s, s.tuning.MinDuplicatedRate, s.tuning.MaxConcurrentListings)
 	}
 	if s.isRankingOverdue() {
 		return &challenger{slot: s.Log.Slot + 1}
@@ -50,6 +55,11 @@ func (c *contender) chooseAction(s *step) *Action {
 		return s.chooseCatchUp()
 	case s.Log.isBehind() && c.lostRaceCount == 0:
 		return s.prober.chooseProbe(s)
+	case c.claimsRole(s) && s.canWrite():
+		c.claimedSlot = s.Log.Slot + 1
+		return &Action{Kind: Write, Slot: c.claimedSlot, Mark: Mark{IsCombining: true, IsTakeover: true, LastShardedSlot: s.getLastShardedSlot()}}
+	case c.claimsRole(s):
+		return s.prober.chooseProbe(s)
 	case c.ranking == nil && !isRanking && !isWriting && (isContended || s.suspectsContention()):
 		return s.newRankAction(isContended)
 	case s.canWrite() && (!isContended || c.ranking != nil):
@@ -60,6 +70,12 @@ func (c *contender) chooseAction(s *step) *Action {
 	default:
 		return nil
 	}
+}
+
+// claimsRole reports whether the next slot elects the combiner. With serial listings, the
+// rankings of all contenders would delay its first batches. See journal/minio-bursts.md.
+func (c *contender) claimsRole(s *step) bool {
+	return s.ListingsAreSerial && s.Backlog.HasPush && !s.Log.IsOwn && s.Log.Slot > 0 && c.lostRaceCount < s.tuning.MaxLostRaceCount
 }
 
 func (c *contender) handleResult(action *Action, result Result) {

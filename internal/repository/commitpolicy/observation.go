@@ -11,6 +11,8 @@ type Observation struct {
 	Queue   Queue
 	// ProbesDelayWrites is true on a store where a write waits until no read of its key is in progress.
 	ProbesDelayWrites bool
+	// ListingsAreSerial is true on a store that reads one listed key at a time, over all listings.
+	ListingsAreSerial bool
 	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.
 	// It is 0 on a store where the losers of a race delay nobody.
 	Jitter float64

@@ -29,7 +29,7 @@ const (
 	Probe Kind = "probe"
 	// CatchUp reads the log up to its head, however far that is.
 	CatchUp Kind = "catch-up"
-	// Rank lists the first Action.MaxCount uploads of one range, and adds them to the queue.
+	// Rank lists one page of one range, with at most Action.MaxCount uploads, and adds them to the queue.
 	Rank Kind = "rank"
 	// List lists Action.Ranges in parallel, and adds each page to the queue.
 	List Kind = "list"

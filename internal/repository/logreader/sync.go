@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -20,6 +21,8 @@ type syncer struct {
 	applier  *recordApplier
 	fetcher  *slotFetcher
 	reads    singleflight.Group
+	// listingDone is closed at the end of the first catchUpByListing in flight, and nil if there is none.
+	listingDone atomic.Pointer[chan struct{}]
 }
 
 // syncToHead is one round. It passes a damaged slot by a checkpoint, a Reset or the tail.
@@ -55,7 +58,7 @@ func (s *syncer) catchUp(ctx context.Context) error {
 		current, _ := s.applied.watchPosition()
 		plan := s.activity.planProbes(current)
 		if attempt >= len(plan) {
-			return s.syncByListing(ctx, false)
+			return s.catchUpByListing(ctx, current)
 		}
 		awaitConfirmation := s.startLastSlotCheck(current)
 		s.checks.RenewEvidence(s.getMaxReaderEvidenceAge(current))
@@ -68,6 +71,23 @@ func (s *syncer) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// catchUpByListing is syncByListing. If the store serializes listings and no push waits,
+// it first waits for the one in flight, after which probes usually suffice.
+func (s *syncer) catchUpByListing(ctx context.Context, current Position) error {
+	if !s.store.Bucket.GetProfile().SerializesListings {
+		return s.syncByListing(ctx, false)
+	}
+	done := make(chan struct{})
+	if s.listingDone.CompareAndSwap(nil, &done) {
+		defer close(done)
+		defer s.listingDone.Store(nil)
+	} else if inFlight := s.listingDone.Load(); inFlight != nil && !s.activity.isUrgent(current) {
+		<-*inFlight
+		return s.catchUp(ctx)
+	}
+	return s.syncByListing(ctx, false)
 }
 
 // startLastSlotCheck reads the last slot beside a probe for a ref listing: an absent next slot does not show that the store has kept

@@ -59,7 +59,7 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled()
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue,
-		ProbesDelayWrites: d.store.GetProfile().LocksKeys, Jitter: d.getJitter(state.Slot),
+		ProbesDelayWrites: d.store.GetProfile().LocksKeys, ListingsAreSerial: d.store.GetProfile().SerializesListings, Jitter: d.getJitter(state.Slot),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(),
