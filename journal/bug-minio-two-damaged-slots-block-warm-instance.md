@@ -4,11 +4,13 @@
 
 **Cause.** The instance reads the next slot to prove that a checkpoint continues its history, and discards its state if that slot is damaged too. It took MinIO's server errors for an outage, and kept the state.
 
-**Partial fix.** Server errors for that slot through the whole retry period, while slot 1 is readable, count as damage. Later requests load the checkpoint and succeed.
+**Partial fix.** Server errors for that slot through seven attempts, while slot 1 is readable, count as damage. Later requests load the checkpoint and succeed.
 
-**What remains.** The requests until then get 503, the first after about 60 s (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
+**What remains.** The requests until then get 503, the first after 2.6 s in virtual time (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
 
-**Not tried.** Repeating those requests on the new log. Giving up after seven errors would shorten the wait, but fail requests during a transient fault of two keys.
+**Not tried.** Repeating those requests on the new log.
+
+**Replaced.** Waiting for the whole retry period, which took 60 s. It spared the requests in flight during a transient fault of exactly those two keys, but discarding a cache needs no proof of damage.
 
 **Test.** `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated`.
 

@@ -111,10 +111,11 @@ type ListingCheck struct {
 func (c *ReadChecks) StartListingCheck(freshAt time.Time, expectsProof bool) ListingCheck {
 	known := c.evidence.getWindow()[0]
 	c.evidence.suspectAfterGap(known, freshAt)
+	epoch := c.log.startEpoch()
 	if !expectsProof {
 		c.evidence.startSuspectCheck()
 	}
-	return ListingCheck{evidence: c.evidence, known: known, epoch: c.log.getEpoch()}
+	return ListingCheck{evidence: c.evidence, known: known, epoch: epoch}
 }
 
 // ConfirmListing returns nil only if listing continues the applied slots. provenSlot is one that the hash chain of a listed slot covers, or 0.
@@ -136,6 +137,12 @@ func (c ListingCheck) ConfirmListing(ctx context.Context, listing logstore.Listi
 		}
 	}
 	return nil
+}
+
+// StartSkipCheck precedes a skip by a checkpoint, which names no predecessor and so may be of another history.
+// It reads the known slot, unless a request of this sync has shown that. The returned function waits for the read.
+func (c ListingCheck) StartSkipCheck() (awaitRead func(context.Context) error) {
+	return c.evidence.startReads([]*slotEvidence{c.known}, func(*slotEvidence) Epoch { return c.epoch }).awaitAll
 }
 
 // observeETag reports whether etag is empty, or equals the first one that was listed for the slot of evidence.

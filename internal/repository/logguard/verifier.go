@@ -135,12 +135,12 @@ func (v *slotVerifier) isCoveredByCheckpoint(ctx context.Context, damagedSlot ui
 // sharesHistory reports whether checkpoint is of an applied slot, or of one that follows the applied slots.
 func (v *slotVerifier) sharesHistory(ctx context.Context, checkpoint *repostate.Checkpoint) (bool, error) {
 	if state := v.log.state.Load(); state.Slot < checkpoint.Metadata.Slot {
-		next, err := v.log.store.ReadPossiblyDamagedRecord(ctx, state.Slot+1)
+		next, err := v.log.store.TryReadRecord(ctx, state.Slot+1)
 		return err == nil && next.FollowsState(state), logstore.ReportGap(err)
 	}
 	if anchor, isCached := v.log.history.FindAnchor(checkpoint.Metadata.Slot); isCached {
 		return anchor == checkpoint.Metadata.GetPosition(), nil
 	}
-	record, err := v.log.store.ReadPossiblyDamagedRecord(ctx, checkpoint.Metadata.Slot)
+	record, err := v.log.store.TryReadRecord(ctx, checkpoint.Metadata.Slot)
 	return err == nil && record.Stamp == checkpoint.Metadata.Stamp, logstore.ReportGap(err)
 }

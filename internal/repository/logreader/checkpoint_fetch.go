@@ -8,11 +8,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-func (f *slotFetcher) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
-	awaitConfirmation := func(context.Context) error { return nil }
-	if names[0].BaseSlot != 0 { // A delta keeps the refs of the state that it is applied to.
-		awaitConfirmation = f.checks.StartLastSlotCheck()
-	}
+// fetchCheckpoints applies names once awaitConfirmation has shown that the log still has the applied state.
+func (f *slotFetcher) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint, awaitConfirmation func(context.Context) error) error {
 	checkpoints, err := f.history.Checkpoints.ReadCheckpoints(ctx, names)
 	if err := cmp.Or(awaitConfirmation(ctx), err); err != nil {
 		return err
@@ -33,7 +30,7 @@ func (f *slotFetcher) skipToNewestCheckpoint(ctx context.Context) bool {
 	listing, err := f.checks.ListLog(ctx)
 	appliedSlot := f.applied.getState().Slot
 	names := slices.DeleteFunc(listing.ChooseCheckpoints(0, listing.Head), func(name keys.Checkpoint) bool { return name.Slot <= appliedSlot })
-	return err == nil && len(names) > 0 && f.fetchCheckpoints(ctx, names) == nil
+	return err == nil && len(names) > 0 && f.fetchCheckpoints(ctx, names, f.checks.StartLastSlotCheck()) == nil
 }
 
 // startCheckpointSkip runs skipToNewestCheckpoint in the background, unless it is in progress. The

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/logstore"
 )
 
@@ -30,6 +31,7 @@ type listingSync struct {
 	// known is the position at the start.
 	known  Position
 	copies copyReads
+	check  logguard.ListingCheck
 	// isUrgent means that a push waits for the sync.
 	isUrgent bool
 	isListed atomic.Bool
@@ -46,7 +48,7 @@ func (s *syncer) syncByListing(ctx context.Context, needsTail bool) error {
 
 func (s *listingSync) readToHead(ctx context.Context) error {
 	known := s.known
-	check := s.checks.StartListingCheck(known.FreshAt, s.copies.isTailSufficient && s.hasDigestETags.Load())
+	s.check = s.checks.StartListingCheck(known.FreshAt, s.copies.isTailSufficient && s.hasDigestETags.Load())
 	s.startEarlyProbes()
 	awaitProbe := s.startHeadProbe()
 	for listingCount := 1; ; listingCount++ {
@@ -58,7 +60,7 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 			return err
 		}
 		endRequest()
-		if err := check.ConfirmListing(ctx, listing, s.findChainedSlot(listing)); err != nil {
+		if err := s.check.ConfirmListing(ctx, listing, s.findChainedSlot(listing)); err != nil {
 			return err
 		}
 		if listingCount == maxListingCount {
@@ -156,7 +158,10 @@ func (s *listingSync) findProvenSlot(ctx context.Context, tail *logstore.Tail, l
 // closeGapBefore advances the state to firstSlot, the first of tailSlotCount published slots, by the latest checkpoint.
 // Without that, it reads the slots of a short gap, which also name the recent pushes.
 func (s *listingSync) closeGapBefore(ctx context.Context, firstSlot uint64, tailSlotCount int) error {
-	if s.applied.getState().Slot < firstSlot {
+	if s.applied.getState().Slot < firstSlot && s.copies.awaitLatest() != nil {
+		if err := s.check.StartSkipCheck()(ctx); err != nil {
+			return err
+		}
 		s.publishLatest()
 	}
 	appliedSlot := s.applied.getState().Slot
@@ -174,7 +179,11 @@ func (s *listingSync) readListedObjects(ctx context.Context, listing logstore.Li
 	var group errgroup.Group
 	if names := listing.ChooseCheckpoints(replayStart, listing.Head); len(names) > 0 && !prefersReplay {
 		replayStart = names[len(names)-1].Slot
-		group.Go(func() error { return s.fetcher.fetchCheckpoints(ctx, names) })
+		awaitCheck := s.check.StartSkipCheck()
+		if s.known.State.Slot == 0 && names[0].BaseSlot != 0 { // A delta keeps the refs of the latest checkpoint.
+			awaitCheck = s.checks.StartLastSlotCheck()
+		}
+		group.Go(func() error { return s.fetcher.fetchCheckpoints(ctx, names, awaitCheck) })
 	}
 	group.Go(func() error { return s.fetcher.fetchExistingSlots(ctx, replayStart+1, listing.Head) })
 	err := group.Wait()

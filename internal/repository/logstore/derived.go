@@ -58,3 +58,12 @@ func (s *Store) ReadPossiblyDamagedRecord(ctx context.Context, slot uint64) (*re
 	}
 	return repostate.DecodeRecord(frame, slot)
 }
+
+// TryReadRecord is ReadPossiblyDamagedRecord for a caller that can do without the record. It gives up after about a second.
+func (s *Store) TryReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+	frame, err := s.TryReadDerivedObject(ctx, keys.GetSlotKey(s.Name, slot), objstore.Range{})
+	if err != nil {
+		return nil, s.WrapSlotError(slot, err)
+	}
+	return repostate.DecodeRecord(frame, slot)
+}

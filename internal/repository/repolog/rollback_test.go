@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 )
 
 func TestLogFailsOnceTheStoreHasLostItsSlot(t *testing.T) {
@@ -139,4 +140,26 @@ func TestRollbackIsDetectedAfterATailReadThatSpansTheOutage(t *testing.T) {
 		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
 	})
+}
+
+// A suspect slot is read only after the first gap, so the second sync leaves the check to the skip by a checkpoint.
+func TestPausedAuthorCommitsNoUploadThatReliesOnALostSlot(t *testing.T) {
+	for lostCount := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 3)
+			author, _ := openRecordedLog(t, interceptOnce(memory, objstore.KindPut, func(send func() error) error {
+				time.Sleep(time.Second)
+				deleteNewestSlots(t, memory, lostCount)
+				createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 201, 214)
+				time.Sleep(time.Minute)
+				return send()
+			}))
+			syncLog(t, author)
+			time.Sleep(time.Minute)
+			syncLog(t, author)
+			_, err := submitPush(t.Context(), author, newBranchUpdate(101, object.ID{}, newID(101)))
+			require.Equal(t, lostCount > 0, author.IsOutdated(), "the push returned: %v", err)
+			require.Equal(t, 1-lostCount, countDecisions(t, memory)["refs/heads/101"])
+		})
+	}
 }

@@ -80,8 +80,10 @@ func openLogBeforeUnreadableSlots(t *testing.T) *Log {
 func TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		warm := openLogBeforeUnreadableSlots(t)
+		startedAt := time.Now()
 		_, err := submitPush(t.Context(), warm, newBranchUpdate(newID(101), object.ID{}, newID(-101)))
 		require.True(t, warm.IsOutdated(), "the push returned: %v", err)
+		require.Less(t, time.Since(startedAt), 10*time.Second, "virtual time")
 		require.Equal(t, 50, syncLog(t, warm.client.Open(testRepository)).Refs.Len())
 	})
 }
