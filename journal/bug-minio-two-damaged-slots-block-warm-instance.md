@@ -6,7 +6,7 @@
 
 **Partial fix.** Server errors for that slot through seven attempts, while slot 1 is readable, count as damage. Later requests load the checkpoint and succeed.
 
-**What remains.** The requests until then get 503, the first after 2.6 s in virtual time (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
+**What remains.** The requests until then get 503, the first after 2.6 to 14 s (100 runs in virtual time) (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
 
 **Not tried.** Repeating those requests on the new log.
 

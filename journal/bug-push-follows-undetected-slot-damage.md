@@ -4,11 +4,12 @@
 
 **Cause.** A push read only the first 128 bytes of the two slots before it, and a cold reader needs all of every slot after the newest checkpoint.
 
-**Fix.** Beside its upload, a push compares each of those slots with the instance's cached copy, unless that was read within 12 round trips, or 48 while a combiner is active. If one differs, or gets two server errors,
+**Fix.** Beside its upload, a push compares each of those slots with its hash, unless that was read within 12 round trips, or 48 while a combiner is active. If one differs, or gets two server errors,
 the instance logs a warning and stores a checkpoint before it answers. The slot itself is left for `repair`.
 
-**What remains.** Damage within those 12 or 48 round trips, and damage of a slot that the cache of 256 KiB lacks. Reading such a slot would make each push after a fork download all its refs.
-`TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance` and `TestPushBesideACombinerCoversAnUncachedSlot` are expected to fail.
+**What remains.** Damage within those 12 or 48 round trips, and damage of a slot above 1 MiB, or of an uncached one beside a combiner on a log with 1,024 live packs. Reading such a slot would make each push after a fork download all its refs.
+`TestPushCoversADamagedSlotAboveOneMebibyte` and `TestPushBesideACombinerCoversASlotThatWasJustDamaged` are expected to fail.
+No check closes the first case: the store can damage a slot between the last read and `ok`. Once cached bytes were compared, which left out every slot beyond the cache of 256 KiB.
 
 **Failed.** Covering an uncached slot with a checkpoint, unread, at the first push after a pause. [Every instance then rewrote the ref table](bug-small-pushes-each-rewrite-ref-table.md), so it was reverted.
 

@@ -106,7 +106,7 @@ var mutations = []struct {
 			r.frozen.RenameTargetSlot = r.target.state.Slot
 		}`}}},
 	{"invariant 10 capabilities come from cached state", []patch{{"service/uploadpack/v2.go",
-		"state, err := s.syncExisting(ctx)", `state, err := s.repo.Log.NewCursor().State, error(nil)
+		"state, err := s.repo.SyncWithinBudget(ctx, &s.reservation, s.repo.SyncExisting)", `state, err := s.repo.Log.NewCursor().State, error(nil)
 		if !state.Exists() {
 			state, err = s.syncExisting(ctx)
 		}`}}},

@@ -1,11 +1,12 @@
 package logguard
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -16,14 +17,17 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// A cold reader needs every slot after the newest checkpoint. So a push compares those slots with their cached
-// frames, and a checkpoint covers a damaged one before the push is answered. See journal/bug-push-follows-undetected-slot-damage.md.
+// A cold reader needs every slot after the newest checkpoint. So a push compares those slots with their
+// hashes, and a checkpoint covers a damaged one before the push is answered. See journal/bug-push-follows-undetected-slot-damage.md.
 
 // maxComparisonAttemptCount keeps a slot that the store cannot read from delaying a push for the retry period.
 const maxComparisonAttemptCount = 2
 
 // maxBurstVerificationAge replaces logruntime.MaxProbeAge while a combiner is active. Checkpoints usually cover its own slots before that age.
 const maxBurstVerificationAge = 4 * logruntime.MaxProbeAge
+
+// maxComparedSize keeps each push after a fork from downloading all its refs.
+const maxComparedSize = 1 << 20
 
 // damageTracker finds the damaged slots that a cold reader would need.
 type damageTracker struct {
@@ -32,35 +36,41 @@ type damageTracker struct {
 	calls singleflight.Group
 
 	mutex sync.Mutex
-	// lastDamagedSlot is the newest applied slot that failed a comparison with its cached frame, or 0.
+	// lastDamagedSlot is the newest applied slot that failed a comparison, or 0.
 	lastDamagedSlot uint64
+	// verifiedAt holds when each of the last logstore.MaxReplayLength slots was applied or compared. It lacks those above maxComparedSize once they were read.
+	verifiedAt map[uint64]time.Time
 }
 
-// getUnverifiedFrame returns the cached frame of slot, or nil if the store has shown all of it within logruntime.MaxProbeAge.
-func (d *damageTracker) getUnverifiedFrame(slot uint64) []byte {
-	if d.log.runtime.GetAge(d.log.store.Frames.GetVerificationTime(slot)) <= logruntime.MaxProbeAge {
-		return nil
-	}
-	return d.log.store.Frames.GetFrame(slot)
+// addSlot takes each slot whose record is applied.
+func (d *damageTracker) addSlot(slot uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.verifiedAt[slot] = time.Now()
+	maps.DeleteFunc(d.verifiedAt, func(other uint64, _ time.Time) bool { return other+logstore.MaxReplayLength <= slot })
 }
 
-// recordComparison takes the result of a comparison of slot with its cached frame.
+// needsComparison reports whether the store last showed all of slot over maxAge ago.
+func (d *damageTracker) needsComparison(slot uint64, maxAge logruntime.RoundTrips) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	verifiedAt, isKnown := d.verifiedAt[slot]
+	return isKnown && d.isAfterCheckpoint(slot) && d.log.runtime.GetAge(verifiedAt) > maxAge
+}
+
+// recordComparison takes the result of a comparison of slot.
 func (d *damageTracker) recordComparison(ctx context.Context, slot uint64, isIntact bool, readErr error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if !isIntact {
 		if logger := d.log.runtime.Logger.With("repository", d.log.store.Name, "slot", slot); d.log.getProfile().MayReportCorruption(readErr) {
 			logger.WarnContext(ctx, "the store failed the reads of a slot; if that recurs for this slot, run 'packlog verify'", "error", readErr)
 		} else {
 			logger.WarnContext(ctx, "a slot is damaged or missing; run 'packlog verify'")
 		}
-		d.markDamaged(slot)
+		d.lastDamagedSlot = max(d.lastDamagedSlot, slot)
 	}
-	d.log.store.Frames.MarkVerified(slot)
-}
-
-func (d *damageTracker) markDamaged(slot uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.lastDamagedSlot = max(d.lastDamagedSlot, slot)
+	d.verifiedAt[slot] = time.Now()
 }
 
 // isAfterCheckpoint reports whether a cold reader probably needs slot.
@@ -69,7 +79,7 @@ func (d *damageTracker) isAfterCheckpoint(slot uint64) bool {
 }
 
 // startSlotComparison reads the unverified slots after the newest checkpoint, except the
-// last ones, which verifySlot reads for every push. The result is closed when those reads have ended.
+// last cached ones, which verifySlot reads for every push. The result is closed when those reads have ended.
 func (d *damageTracker) startSlotComparison(hasCombiner bool) <-chan struct{} {
 	lastSlot := d.log.state.Load().Slot
 	var slots []uint64
@@ -77,8 +87,14 @@ func (d *damageTracker) startSlotComparison(hasCombiner bool) <-chan struct{} {
 	if hasCombiner {
 		maxAge = maxBurstVerificationAge
 	}
-	for slot := max(lastSlot, MaxDetachedSlotCount) - MaxDetachedSlotCount; d.isAfterCheckpoint(slot) && slot+logstore.MaxReplayLength > lastSlot; slot-- {
-		if d.log.store.Frames.GetFrame(slot) != nil && d.log.runtime.GetAge(d.log.store.Frames.GetVerificationTime(slot)) > maxAge {
+	// A busy combiner's slots exceed the cache, and every instance would read them again.
+	skipsUncached := hasCombiner && logstore.HasLargeCheckpoint(d.log.state.Load())
+	for slot := lastSlot; slot > 0 && slot+logstore.MaxReplayLength > lastSlot; slot-- {
+		isSkipped := skipsUncached
+		if d.log.store.Frames.GetFrame(slot) != nil {
+			isSkipped = slot+MaxDetachedSlotCount > lastSlot
+		}
+		if !isSkipped && d.needsComparison(slot, maxAge) {
 			slots = append(slots, slot)
 		}
 	}
@@ -102,23 +118,26 @@ func (d *damageTracker) startSlotComparison(hasCombiner bool) <-chan struct{} {
 
 // compareSlot counts a slot as damaged without proof, because that costs only a checkpoint.
 func (d *damageTracker) compareSlot(ctx context.Context, slot uint64) {
-	frame, attemptCount := d.getUnverifiedFrame(slot), 0
-	if frame == nil {
+	anchor, isKnown := d.log.history.FindAnchor(slot)
+	if !isKnown || !d.needsComparison(slot, logruntime.MaxProbeAge) {
 		return
 	}
+	attemptCount := 0
 	stored, err := d.log.store.Bucket.Get(objstore.WithRetryCondition(ctx, func(error) bool {
 		attemptCount++
 		return attemptCount < maxComparisonAttemptCount
-	}), keys.GetSlotKey(d.log.store.Name, slot), objstore.Range{})
-	isIntact := bytes.Equal(stored, frame)
-	if err == nil && !isIntact {
-		if _, err := repostate.DecodeRecord(stored, slot); err == nil { // A checkpoint would hide that valid record.
-			d.log.isOutdated.Store(true)
-			return
-		}
+	}), keys.GetSlotKey(d.log.store.Name, slot), objstore.Range{Length: maxComparedSize + 1})
+	if len(stored) > maxComparedSize && d.log.store.Frames.GetFrame(slot) == nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.verifiedAt, slot)
+		return
 	}
-	if err == nil || errors.Is(err, objstore.ErrNotFound) || d.log.getProfile().MayReportCorruption(err) {
-		d.recordComparison(ctx, slot, isIntact, err)
+	record, decodeErr := repostate.DecodeRecord(stored, slot)
+	if decodeErr == nil && record.GetPosition() != anchor { // A checkpoint would hide that valid record.
+		d.log.isOutdated.Store(true)
+	} else if err == nil || errors.Is(err, objstore.ErrNotFound) || d.log.getProfile().MayReportCorruption(err) {
+		d.recordComparison(ctx, slot, decodeErr == nil, err)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/logruntime"
@@ -36,9 +37,9 @@ type Guard struct {
 func New(runtime *logruntime.Runtime, interruptions *Interruptions, bucket objstore.Store, name reponame.Name) *Guard {
 	log := &guardedLog{runtime: runtime, interruptions: interruptions, slotWrites: newWriteLock(), initialInterruptionCount: interruptions.count.Load()}
 	log.state.Store(&repostate.State{})
-	damage := &damageTracker{log: log}
+	damage := &damageTracker{log: log, verifiedAt: map[uint64]time.Time{}}
 	evidence := &evidenceTracker{log: log, verifier: &slotVerifier{log: log, damage: damage}}
-	reads := &ReadChecks{log: log, evidence: evidence}
+	reads := &ReadChecks{log: log, evidence: evidence, damage: damage}
 	log.store = logstore.New(runtime, reads.wrapBucket(bucket), name)
 	log.history = logstore.NewHistory(log.store, func(ctx context.Context) error { return reads.StartLastSlotCheck()(ctx) })
 	return &Guard{Store: log.store, History: log.history, Reads: reads, log: log, evidence: evidence, damage: damage}

@@ -15,6 +15,7 @@ import (
 type ReadChecks struct {
 	log      *guardedLog
 	evidence *evidenceTracker
+	damage   *damageTracker
 }
 
 // wrapBucket returns a store that sends no request and passes no reply once the log has failed.
@@ -49,6 +50,9 @@ func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromChec
 	c.log.state.Store(state)
 	if logstore.IsCheckpointDue(state) {
 		c.log.expectedCheckpointSlot.Store(state.Slot)
+	}
+	if !isFromCheckpoint {
+		c.damage.addSlot(state.Slot)
 	}
 	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, receivedAt: time.Now()})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -35,8 +36,8 @@ type slotVerifier struct {
 // an absent one that it knows only from such a checkpoint: the log continues after that.
 func (v *slotVerifier) verifySlot(ctx context.Context, applied appliedSlot, isFromCheckpoint bool) error {
 	var frame []byte
-	if v.damage.isAfterCheckpoint(applied.slot) {
-		frame = v.damage.getUnverifiedFrame(applied.slot)
+	if v.damage.needsComparison(applied.slot, logruntime.MaxProbeAge) {
+		frame = v.log.store.Frames.GetFrame(applied.slot)
 	}
 	prefix, err := v.tryReadSlotPrefix(ctx, applied.slot, max(repostate.RecordPrefixSize, len(frame)+1)) // The extra byte detects appended data.
 	isStored := repostate.HasStamp(prefix, applied.slot, applied.stamp)

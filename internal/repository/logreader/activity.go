@@ -47,7 +47,7 @@ func (a *Activity) ExpectPush() {
 	a.applied.withPosition(func(current *Position) { current.pushAt = time.Now() })
 }
 
-// ExpectRefListing makes the next sync of a quiet log confirm the last slot, because no later step of a fetch or API read does.
+// ExpectRefListing makes the next sync confirm the last slot, because no later step of a fetch or API read does.
 func (a *Activity) ExpectRefListing() {
 	a.applied.withPosition(func(current *Position) { current.refListingAt = time.Now() })
 }

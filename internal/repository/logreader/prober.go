@@ -57,8 +57,12 @@ func (p *Prober) StartLookAhead() {
 	if current.Head > current.State.Slot { // The round in flight ends at that head.
 		r.runtime.StartTask(func(ctx context.Context) { _ = r.fetcher.fetchSlot(ctx, current.Head+1) })
 		r.rounds.joinAnyRound()
-	} else {
-		r.rounds.startBackgroundSync()
+	} else if current.State.Slot > 0 && r.rounds.isSyncDue() { // Only a listing shows that a log is empty.
+		r.runtime.StartTask(func(ctx context.Context) { // Beside a combiner, the upload's author will follow the log anyway.
+			if reachedHead, err := r.fetcher.probeSlots(ctx, 1, 0, nil); !reachedHead && err == nil && !r.activity.HasActiveCombiner() {
+				r.rounds.startBackgroundSync()
+			}
+		})
 	}
 }
 

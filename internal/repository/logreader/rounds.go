@@ -83,12 +83,16 @@ func (s *roundScheduler) joinRoundAfter(roundCount uint64, canWait bool) *syncRo
 	return s.next
 }
 
-// startBackgroundSync starts a round, unless one has started within backgroundSyncInterval.
-func (s *roundScheduler) startBackgroundSync() {
+// isSyncDue reports whether no round has started within backgroundSyncInterval.
+func (s *roundScheduler) isSyncDue() bool {
 	s.mutex.Lock()
-	lastStartAt := s.lastStartAt
-	s.mutex.Unlock()
-	if s.runtime.GetAge(lastStartAt) > backgroundSyncInterval {
+	defer s.mutex.Unlock()
+	return s.runtime.GetAge(s.lastStartAt) > backgroundSyncInterval
+}
+
+// startBackgroundSync starts a round if one is due.
+func (s *roundScheduler) startBackgroundSync() {
+	if s.isSyncDue() {
 		s.scheduleRound()
 	}
 }

@@ -3,7 +3,6 @@ package logstore
 import (
 	"slices"
 	"sync"
-	"time"
 )
 
 // FrameCache holds the stored bytes of the newest slots that a Reader has seen in the log. It is safe for concurrent use.
@@ -11,10 +10,8 @@ type FrameCache struct {
 	mutex  sync.Mutex
 	frames map[uint64][]byte
 	// slots holds the keys of frames in ascending order.
-	slots []uint64
-	// verifiedAt holds, for each of frames, when it was added or last compared with the store.
-	verifiedAt map[uint64]time.Time
-	byteCount  int
+	slots     []uint64
+	byteCount int
 }
 
 // AddFrame evicts the oldest slots beyond the size of a tail.
@@ -22,10 +19,10 @@ func (c *FrameCache) AddFrame(slot uint64, frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.frames == nil {
-		c.frames, c.verifiedAt = map[uint64][]byte{}, map[uint64]time.Time{}
+		c.frames = map[uint64][]byte{}
 	}
 	c.byteCount += len(frame) - len(c.frames[slot])
-	c.frames[slot], c.verifiedAt[slot] = frame, time.Now()
+	c.frames[slot] = frame
 	if index, isCached := slices.BinarySearch(c.slots, slot); !isCached {
 		c.slots = slices.Insert(c.slots, index, slot)
 	}
@@ -34,7 +31,6 @@ func (c *FrameCache) AddFrame(slot uint64, frame []byte) {
 		c.slots = c.slots[1:]
 		c.byteCount -= len(c.frames[oldest])
 		delete(c.frames, oldest)
-		delete(c.verifiedAt, oldest)
 	}
 }
 
@@ -43,22 +39,6 @@ func (c *FrameCache) GetFrame(slot uint64) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.frames[slot]
-}
-
-// GetVerificationTime returns when slot was added or last passed to markVerified.
-func (c *FrameCache) GetVerificationTime(slot uint64) time.Time {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.verifiedAt[slot]
-}
-
-// MarkVerified records a comparison of slot with the store.
-func (c *FrameCache) MarkVerified(slot uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.frames[slot] != nil {
-		c.verifiedAt[slot] = time.Now()
-	}
 }
 
 // ListFramesBefore returns the frames that directly precede slot, newest first.

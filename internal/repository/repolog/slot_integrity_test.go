@@ -129,13 +129,11 @@ func startCombiner(t *testing.T, store objstore.Store, follower *Log) {
 }
 
 func TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, warm := newHistoryWithDamagedLargeSlot(t)
 		createBranches(t, warm, 101, 101)
-		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+		syncLog(t, openLog(t, memory, Options{}))
 	})
-	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
 }
 
 func TestSmallPushesAfterALargeSlotStoreNoCheckpoint(t *testing.T) {
@@ -165,17 +163,6 @@ func TestPushBesideACombinerCoversADamagedSlot(t *testing.T) {
 	})
 }
 
-func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		memory, follower := newHistoryWithDamagedLargeSlot(t)
-		startCombiner(t, memory, follower)
-		createBranches(t, follower, 101, 101)
-		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
-	})
-	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
-}
-
 func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 5*logstore.CheckpointInterval+1)
@@ -198,4 +185,43 @@ func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
 		createBranches(t, warm, 101, 101)
 		require.Less(t, time.Since(startedAt), 5*time.Second, "the push waited for a read of slot 3")
 	})
+}
+
+func TestPushCoversADamagedSlotAboveOneMebibyte(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistory(t, 1)
+		updates := make([]repostate.RefUpdate, maxDeltaRefCount)
+		for index := range updates {
+			updates[index] = newBranchUpdate(strings.Repeat(newID(index).String(), 4), object.ID{}, newID(-index))
+		}
+		_, err := submitPush(t.Context(), warm, updates...)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		clearSlotSuffix(t, memory, 2, repostate.RecordPrefixSize)
+		createBranches(t, warm, 101, 101)
+		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+	})
+	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
+}
+
+// pushBesideACombinerAfterDamage returns the error of a cold reader, if the damaged slot was last read slotAge before the push.
+func pushBesideACombinerAfterDamage(t *testing.T, slotAge time.Duration) (err error) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		memory, follower := newHistoryWithDamagedLargeSlot(t)
+		time.Sleep(slotAge - time.Second)
+		startCombiner(t, memory, follower)
+		createBranches(t, follower, 101, 101)
+		_, err = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+	})
+	return err
+}
+
+func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
+	require.NoError(t, pushBesideACombinerAfterDamage(t, 3*time.Second))
+}
+
+func TestPushBesideACombinerCoversASlotThatWasJustDamaged(t *testing.T) {
+	knownbug.ExpectFailure(t, pushBesideACombinerAfterDamage(t, time.Second), "slot 2 .*damaged")
 }

@@ -18,7 +18,7 @@ const maxRefPrefixCount = 65536
 // advertiseV2 writes the capabilities of protocol v2. It needs fresh state,
 // because no later response can correct the object format that they state.
 func (s *session) advertiseV2(ctx context.Context) error {
-	state, err := s.syncExisting(ctx)
+	state, err := s.repo.SyncWithinBudget(ctx, &s.reservation, s.repo.SyncExisting)
 	if err != nil {
 		return err
 	}
