@@ -9,9 +9,7 @@
   request awaits its load is not evicted. The two loads now peak at 163 and 151 MiB (one run).
 - **What was undone.** Reserving four times the stored size for a queued load gave 137 and 126 MiB. But the first loads of a burst are
   admitted before their size is known, so it bounds no peak. It also shrinks the concurrency of a queue in which a fetch gets 503 after 50 s.
-- **Still open.** A load reserves 4 MiB whatever its size, and a long request is not charged for its Git LFS entries.
-  Such a charge was not tried: event streams would then block other loads, or have to be refused.
-  `TestLoadReservesMemoryForAllLFSEntries` and `TestRunningRequestIsChargedForLFSEntries` are expected to fail.
+- **Still open.** A load reserves 4 MiB whatever its size: `TestLoadReservesMemoryForAllLFSEntries` is expected to fail. After the load, [its entries are charged](bug-refs-of-slow-clients-memory.md).
 - **Test.** `TestStatesWithManyLFSObjectsAreEvictedAfterTheirRequests`, `TestListWaitsForMemoryAndThenEndsItsPage`,
   `TestRepositoryIsNotEvictedBetweenItsAdmissionAndItsLoad`.
 - **Cost.** One more LIST and round trip for each uncached name of a page, beyond about 24 per GiB of the limit. Large states load

@@ -53,7 +53,7 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 	}
 	state, err := sync(ctx)
 	if err == nil && isLargeState(state) {
-		r.evictExcessStates()
+		r.ChargeLoadedRefs()
 	}
 	if err == nil && state.Refs.Len() > maxUnreservedRefCount {
 		err = memory.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, state.Refs.EstimateSize()), admission.None)
@@ -61,9 +61,10 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 	return state, err
 }
 
-// EvictExcessStates is called after many refs were loaded. Otherwise the states that a
-// burst of listings loads would stay until the Manager's periodic trim, however many they are.
-func (r *Repository) EvictExcessStates() { r.evictExcessStates() }
+// estimateTableSize returns the heap bytes of the loaded refs and the Git LFS entries of state.
+func estimateTableSize(state *repostate.State) int64 {
+	return state.Refs.EstimateSize() + int64(state.LargeObjects.Len()*bytesPerLargeObject)
+}
 
 // NewRequestSpool returns an empty temporary file for what a request must not keep in memory.
 func (r *Repository) NewRequestSpool(ctx context.Context) *pack.Spool {

@@ -86,9 +86,9 @@ func (r *Repository) readFreshState(ctx context.Context) (*repostate.State, erro
 
 func (r *Repository) estimateSize() int64 {
 	state := r.Log.NewCursor().State
-	size := state.Refs.EstimateSize() + r.Log.EstimateAuxiliarySize()
+	size := estimateTableSize(state) + r.Log.EstimateAuxiliarySize()
 	if known := r.knownCommits.Load(); known != nil {
 		size += int64(cap(known.ids) * bytesPerID)
 	}
-	return size + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.RecentPushes.CountPushes())*bytesPerPack)
+	return size + int64(bytesPerRepository+(len(state.Packs)+r.Log.RecentPushes.CountPushes())*bytesPerPack)
 }

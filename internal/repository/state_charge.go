@@ -10,10 +10,14 @@ import (
 const (
 	// stateLoadMemory covers a checkpoint that holds its refs itself, and the slots that are read beside it.
 	stateLoadMemory = 4 << 20
-	// maxCountedRefBytes covers such refs. The requests that load the blocks of a larger table reserve those.
-	maxCountedRefBytes = 2 << 20
-	// streamedRefsRatio times a repository's share of admission.States is where AdmitStream refuses.
-	streamedRefsRatio = 3
+	// initialHeldBytes covers such refs until the size of the state is known.
+	initialHeldBytes = 2 << 20
+	// A state counts with at most 1/maxHeldShare of admission.Refs, so a few huge ones that are always in use block no load.
+	maxHeldShare = 16
+	// maxStreamedFraction of admission.Refs is where AdmitStream refuses, so streams alone block no load.
+	maxStreamedFraction = 9.0 / 16
+	// A streamed state is admitted again when it has grown by streamedGrowthFactor.
+	streamedGrowthFactor = 5.0 / 4
 	// maxUnadmittedLoadSize is about what the connection of a request holds anyway.
 	maxUnadmittedLoadSize = 64 << 10
 	stateChargeInterval   = time.Second
@@ -24,6 +28,8 @@ const (
 type stateCharge struct {
 	// waitPermit lets one request wait for the leases on behalf of all.
 	waitPermit chan struct{}
+	// capacity is that of admission.Refs.
+	capacity int64
 
 	// Repository.chargeMutex guards the other fields.
 	requestCount     int
@@ -31,6 +37,8 @@ type stateCharge struct {
 	timer            *time.Timer
 	isLoadAdmitted   bool
 	wasCold          bool
+	// heldBytes is the charged size of the state, and streamedBytes its value at the last admission of a stream.
+	heldBytes, streamedBytes int64
 }
 
 // AdmitWrite counts a running request until release is called, which evicts other states if it has loaded a large one.
@@ -70,9 +78,10 @@ func (r *Repository) openCharge(ctx context.Context) *stateCharge {
 		}
 		charge := &stateCharge{
 			waitPermit: make(chan struct{}, 1), lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: r.isCold(),
+			capacity: admission.GetUsage(ctx, admission.Refs).Capacity,
 		}
 		r.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { r.updateCharge(charge) })
-		r.chargeRefsLocked(charge)
+		r.chargeStateLocked(charge)
 	}
 	r.charge.requestCount++
 	return r.charge
@@ -84,7 +93,7 @@ func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
 	}
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
-	if !charge.isLoadAdmitted && charge.refsLease.TryResize(maxCountedRefBytes) {
+	if !charge.isLoadAdmitted && charge.refsLease.TryResize(initialHeldBytes) {
 		if charge.lease.TryResize(stateLoadMemory) {
 			charge.markLoadAdmitted()
 		} else {
@@ -109,7 +118,7 @@ func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge
 		return nil
 	}
 	ctx = admission.WithPriority(ctx, admission.High)
-	refsLease, err := admission.Reserve(ctx, admission.Refs, maxCountedRefBytes)
+	refsLease, err := admission.Reserve(ctx, admission.Refs, initialHeldBytes)
 	if err != nil {
 		return err
 	}
@@ -145,18 +154,29 @@ func (r *Repository) updateCharge(charge *stateCharge) {
 	}
 	charge.timer.Reset(stateChargeInterval)
 	if !r.Log.Reader.IsLoading() {
-		r.chargeRefsLocked(charge)
+		r.chargeStateLocked(charge)
 		charge.lease.ForceResize(0)
 	}
 }
 
-// chargeRefsLocked counts as AdmitStream does, so neither streams nor a few huge repositories block the loads.
-func (r *Repository) chargeRefsLocked(charge *stateCharge) {
-	byteCount := int64(0)
-	if state := r.Log.NewCursor().State; state.Refs.Len() > maxUnreservedRefCount {
-		byteCount = min(state.Refs.EstimateSize(), maxCountedRefBytes)
+// chargeStateLocked charges the refs and Git LFS entries that the running requests keep in memory.
+func (r *Repository) chargeStateLocked(charge *stateCharge) {
+	charge.heldBytes = 0
+	if state := r.Log.NewCursor().State; isLargeState(state) {
+		charge.heldBytes = min(estimateTableSize(state), charge.capacity/maxHeldShare)
 	}
-	charge.refsLease.ForceResize(byteCount)
+	charge.refsLease.ForceResize(charge.heldBytes)
+}
+
+// ChargeLoadedRefs is called after many refs were loaded. Otherwise the states that a
+// burst of listings loads would stay uncounted until the next timer, however many they are.
+func (r *Repository) ChargeLoadedRefs() {
+	r.chargeMutex.Lock()
+	if r.charge != nil {
+		r.chargeStateLocked(r.charge)
+	}
+	r.chargeMutex.Unlock()
+	r.evictExcessStates()
 }
 
 func (r *Repository) countRequests() int {
@@ -168,22 +188,25 @@ func (r *Repository) countRequests() int {
 	return r.charge.requestCount
 }
 
-// AdmitStream refuses an admitted request without an end, if it would keep too many large states in memory.
-func (m *Manager) AdmitStream(ctx context.Context, streamed *Repository) error {
-	if streamed.countRequests() != 1 || streamed.Log.NewCursor().State.Refs.Len() <= maxUnreservedRefCount {
+// AdmitStream refuses an admitted request without an end, if it would keep too many large states
+// in memory. The request calls it again after each wait, because the state may have grown.
+func (r *Repository) AdmitStream(ctx context.Context) error {
+	r.chargeMutex.Lock()
+	defer r.chargeMutex.Unlock()
+	charge := r.charge
+	if charge == nil {
 		return nil
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	byteCount := int64(0)
-	for _, cached := range m.entries {
-		if cached.repository.countRequests() > 0 {
-			byteCount += min(cached.repository.Log.NewCursor().State.Refs.EstimateSize(), maxCountedRefBytes)
-		}
+	if charge.streamedBytes == 0 {
+		r.chargeStateLocked(charge)
 	}
-	if byteCount/streamedRefsRatio > admission.GetMaxAmount(ctx, admission.States) {
+	if float64(charge.heldBytes) <= float64(charge.streamedBytes)*streamedGrowthFactor {
+		return nil
+	}
+	if float64(admission.GetUsage(ctx, admission.Refs).Held) > float64(charge.capacity)*maxStreamedFraction {
 		return admission.NewOverloadError("the memory for the refs of streamed repositories is in use")
 	}
+	charge.streamedBytes = charge.heldBytes
 	return nil
 }
 

@@ -23,7 +23,7 @@ const (
 	Requests Resource = "request"
 	// States is the bytes of the states that are being loaded.
 	States Resource = "state"
-	// Refs is the bytes of the large ref tables that running requests keep in memory.
+	// Refs is the bytes of the large tables of refs and Git LFS entries that running requests keep in memory.
 	Refs Resource = "refs"
 	// Overflow is the bytes of the writes that are being received although Requests has no room for them.
 	Overflow Resource = "overflow"
@@ -158,4 +158,12 @@ func GetMaxAmount(ctx context.Context, resource Resource) int64 {
 		return math.MaxInt64
 	}
 	return getMaxShare(pool.GetUsage().Capacity-pool.reserved, repositoryShareRatio)
+}
+
+// GetUsage returns the zero Usage if resource has no limit.
+func GetUsage(ctx context.Context, resource Resource) Usage {
+	if pool := getClass(ctx).getPool(resource); pool != nil {
+		return pool.GetUsage()
+	}
+	return Usage{}
 }

@@ -78,7 +78,7 @@ func streamEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Repositories.AdmitStream(c.ctx, c.repo); err != nil {
+	if err := c.repo.AdmitStream(c.ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -147,12 +147,15 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 }
 
 // awaitNextState returns the state for the next page: state itself if that hasMore events, and otherwise
-// that of the repository's next poll. It returns nil after an error, or if the server is stopping.
+// that of the repository's next poll. It returns nil after an error, if the server is stopping, or if the state has outgrown the memory.
 func (s *eventStream) awaitNextState(ctx context.Context, state *repostate.State, hasMore bool) (*repostate.State, error) {
 	// Opening it again keeps the repository in memory, shared with other requests.
 	previous := s.repo
 	if s.repo = s.Repositories.Open(previous.Name); s.repo != previous {
 		return s.readFeedState(ctx)
+	}
+	if isAdmitted := s.repo.AdmitStream(ctx) == nil; !isAdmitted {
+		return nil, nil
 	}
 	if hasMore {
 		select {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -132,8 +131,7 @@ func TestColdReadWaitsWhileRefsInUseExceedTheirShare(t *testing.T) {
 	})
 }
 
-func TestHugeRepositoryInUseTakesLittleOfTheShareForRefs(t *testing.T) {
-	var violation error
+func TestRepositoryInUseIsChargedUpToItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		instance, request := maintenancetest.StartInstance(t, objstore.NewMemory()), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
 		for index := range 13_000 {
@@ -142,32 +140,54 @@ func TestHugeRepositoryInUseTakesLittleOfTheShareForRefs(t *testing.T) {
 		_, err := instance.Node.Ingester.Push(t.Context(), instance.Open("acme/huge"), request)
 		require.NoError(t, err)
 		time.Sleep(time.Minute) // The checkpoints are written in the background.
-		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
-			admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: 1 << 30},
-		}})
-
-		release, err := instance.Open("acme/huge").AdmitRead(budget.NewContext(t.Context(), "acme/huge", admission.High))
-		require.NoError(t, err)
-		defer release()
-
-		chargedBytes := budget.GetPools()[admission.Refs].GetUsage().Held
-		assert.EqualValues(t, 2<<20, chargedBytes)
-		if uncharged := instance.Sync("acme/huge").Refs.EstimateSize() - chargedBytes; uncharged > 0 {
-			violation = fmt.Errorf("the request holds %d uncharged bytes of refs", uncharged)
+		for capacity, expectedBytes := range map[int64]int64{1 << 30: instance.Sync("acme/huge").Refs.EstimateSize(), 32 << 20: 2 << 20} {
+			ctx := newContextWithHeldRefs(t, capacity, 0)
+			release, err := instance.Open("acme/huge").AdmitRead(ctx)
+			require.NoError(t, err)
+			assert.Equal(t, expectedBytes, admission.GetUsage(ctx, admission.Refs).Held)
+			release()
 		}
 	})
-	t.Run("all of its refs are charged", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "uncharged bytes of refs") })
+}
+
+// newContextWithHeldRefs returns a context in whose admission.Refs another namespace holds heldBytes.
+func newContextWithHeldRefs(t *testing.T, capacity, heldBytes int64) context.Context {
+	budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+		admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: capacity},
+	}})
+	admission.OpenEmptyLease(budget.NewContext(t.Context(), "other/app", admission.High), admission.Refs).ForceResize(heldBytes)
+	return budget.NewContext(t.Context(), "acme/app", admission.High)
+}
+
+func TestEventStreamEndsWhenItsRefsOutgrowTheMemory(t *testing.T) {
+	for heldBytes, expectsEnd := range map[int64]bool{32 << 20: false, 36 << 20: true} {
+		synctest.Test(t, func(t *testing.T) {
+			instance, request := startColdInstance(t), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
+			for index := range 2000 {
+				request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/new-", index), New: baseCommit.ID})
+			}
+			time.AfterFunc(time.Second, func() {
+				_, err := instance.Node.Ingester.Push(t.Context(), instance.Open("acme/small"), request)
+				assert.NoError(t, err)
+			})
+			ctx, cancel := context.WithTimeout(newContextWithHeldRefs(t, 64<<20, heldBytes), time.Minute)
+			defer cancel()
+			status := getResponseStatus(ctx, newAnonymousServer(t, instance.Node), http.MethodGet, "/api/v1/repositories/acme/small/events/stream", "")
+			assert.Equal(t, http.StatusOK, status)
+			assert.Equal(t, expectsEnd, ctx.Err() == nil)
+		})
+	}
 }
 
 func TestEventStreamIsRefusedWithoutMemoryForItsRefs(t *testing.T) {
 	for _, test := range []struct {
 		name           string
-		capacity       int64
+		heldBytes      int64
 		expectedStatus int
-	}{{"large", 1 << 20, http.StatusOK}, {"small", 1, http.StatusOK}, {"large", 1, http.StatusServiceUnavailable}} {
+	}{{"large", 35 << 20, http.StatusOK}, {"small", 36 << 20, http.StatusOK}, {"large", 36 << 20, http.StatusServiceUnavailable}} {
 		synctest.Test(t, func(t *testing.T) {
 			server := newAnonymousServer(t, startColdInstance(t).Node)
-			ctx, _ := admissiontest.NewContext(t, admission.States, test.capacity)
+			ctx := newContextWithHeldRefs(t, 64<<20, test.heldBytes)
 			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 			defer cancel()
 			assert.Equal(t, test.expectedStatus, getResponseStatus(ctx, server, http.MethodGet, "/api/v1/repositories/acme/"+test.name+"/events/stream", ""))

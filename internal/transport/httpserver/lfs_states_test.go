@@ -99,7 +99,6 @@ func TestLoadReservesMemoryForAllLFSEntries(t *testing.T) {
 }
 
 func TestRunningRequestIsChargedForLFSEntries(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		manager := startManager(t, createLFSRepositories(t, 2000, "acme/a"), 0)
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
@@ -107,11 +106,8 @@ func TestRunningRequestIsChargedForLFSEntries(t *testing.T) {
 		}})
 		defer loadAdmittedState(budget.NewContext(t.Context(), "acme/a", admission.High), t, manager.Open("acme/a"))()
 		time.Sleep(5 * time.Second)
-		if budget.GetPools()[admission.Refs].GetUsage().Held == 0 {
-			violation = fmt.Errorf("the request holds %d uncharged bytes", manager.GetByteCount())
-		}
+		assert.Greater(t, budget.GetPools()[admission.Refs].GetUsage().Held, manager.GetByteCount()/2)
 	})
-	knownbug.ExpectFailure(t, violation, "uncharged bytes")
 }
 
 func TestListWaitsForMemoryAndThenEndsItsPage(t *testing.T) {
