@@ -14,14 +14,12 @@ import (
 // yieldFactor scales the balance of an active limit for each throttled attempt of a higher class.
 const yieldFactor = 3.0 / 4
 
-const minYieldingBalance = 8
-
 // throttleBudget bounds the throttled attempts, and so the retries, of one class of requests:
 // at most burst + perAnswer × answered attempts + one per refillInterval, and those in flight when burst ran out.
 type throttleBudget struct {
 	burst, perAnswer float64
 	refillInterval   time.Duration
-	// yieldsToAll treats each throttled attempt above minYieldingBalance as one of a higher class, which may run on another instance.
+	// yieldsToAll treats each throttled attempt at a balance above burst as one of a higher class, which may run on another instance.
 	yieldsToAll bool
 }
 
@@ -97,7 +95,7 @@ func (l *adaptiveLimit) recordResult(err error, isHigherClass bool) {
 	case !isThrottled:
 		l.answeredAt = time.Now()
 		l.setBalanceLocked(l.balance + l.budget.perAnswer)
-	case l.isActive.Load() && (isHigherClass || l.budget.yieldsToAll && l.balance > minYieldingBalance): // The last permit prevents starvation.
+	case l.isActive.Load() && (isHigherClass || l.budget.yieldsToAll && l.balance > l.budget.burst): // The last permit prevents starvation.
 		l.setBalanceLocked(max(l.balance*yieldFactor, min(l.balance, 1)))
 	case l.isActive.Load() || l.balance >= 1:
 		l.setBalanceLocked(max(l.balance-1, 0))

@@ -35,7 +35,7 @@ const (
 var throttleBudgets = [classCount]throttleBudget{
 	highClass:  {burst: 16, perAnswer: 3.0 / 2, refillInterval: 125 * time.Millisecond},
 	lowClass:   {burst: 4, perAnswer: 1.0 / 20, refillInterval: 333 * time.Millisecond},
-	sweepClass: {burst: 2, perAnswer: 1.0 / 96, refillInterval: 5 * time.Second, yieldsToAll: true},
+	sweepClass: {burst: 2, perAnswer: 1.0 / 96, refillInterval: 3 * time.Second, yieldsToAll: true},
 }
 
 // prefixSegmentCount selects one top-level directory of one repository.
