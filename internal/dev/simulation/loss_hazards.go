@@ -55,7 +55,6 @@ func (p *lossPhase) loseMergeUnderCollector(ctx context.Context, operator *clien
 	}
 	var firstSlot uint64
 	p.runLocked(func() { firstSlot = p.bucket.findHead() + 1 })
-	var isLost bool
 	repaired := make(chan struct{})
 	hook := func(call objstore.Request) {
 		if call.Kind != objstore.KindDelete || !strings.HasSuffix(call.Key, ".pack") {
@@ -63,8 +62,8 @@ func (p *lossPhase) loseMergeUnderCollector(ctx context.Context, operator *clien
 		}
 		var wasLost, isFirst bool
 		p.runLocked(func() {
-			wasLost, isFirst = isLost, !isLost && p.bucket.loseMerges(firstSlot)
-			isLost = wasLost || isFirst
+			wasLost, isFirst = p.isMergeLost, !p.isMergeLost && p.bucket.loseMerges(firstSlot)
+			p.isMergeLost = wasLost || isFirst
 		})
 		if isFirst {
 			p.requireSuccess(ctx, "the repair of a merge", func() error { return p.repairLog(ctx, p.newClient(damagedName)) })

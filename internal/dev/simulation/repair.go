@@ -31,7 +31,9 @@ type lossPhase struct {
 	// lostUploadRef is the acknowledged ref whose slot and upload are lost. isLossReported means that a repair has said so.
 	lostUploadRef  string
 	isLossReported bool
-	lossCount      atomic.Int32
+	// isMergeLost means that the slot and the upload of a merge of packs are lost.
+	isMergeLost bool
+	lossCount   atomic.Int32
 }
 
 // loseSlotsAndRepair requires that no push is lost, and that all instances agree after the repair without a restart.
@@ -144,7 +146,7 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 			plan = conflict.Plan
 		} else if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost {
 			p.recorder.incrementCount("repair: lost history")
-			if plan = lost.Plan; p.lostUploadRef == "" {
+			if plan = lost.Plan; p.lostUploadRef == "" && !p.isMergeLost {
 				return err // Every upload is stored, so the slots must be rebuilt.
 			}
 		} else if err != nil {
