@@ -128,3 +128,16 @@ The model had first shown 370, because it gave both copies of a slot write the s
 | No confirmation of predecessors, as with the profile `aws` | -6 | The protection against lost slots |
 | The tail is always read whole | 0 | |
 | No tail beside a slot until the proposer has seen a shared one | +3 | |
+
+### With affinity
+
+The balancer sends a burst to one instance, and adds others within 0.3 s. That instance wrote its own pushes back to back, and listed only beside every third slot, so the others lost up to five races.
+One real run had a p99 of 403 ms. The model starts with one instance, and adds one every 90 ms, up to four.
+
+| Option | Mean p99, ms | Worst run |
+|---|---:|---:|
+| Before | 314 | 435 |
+| A new combiner counts its own uploads in the arrival rate | 315 | 435 |
+| That, and followers with three or more uploads repeat their probes too | 314 | 435 |
+| **A sole writer with three or more uploads lists beside every slot** | 300 | 349 |
+| That, and from six on it becomes a combiner. Dropped: it would also store a tail with every slot of a sole writer. | 291 | 358 |

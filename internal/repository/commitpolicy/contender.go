@@ -11,6 +11,8 @@ type contender struct {
 	ranking *Ranking
 	// claimedSlot is that of the last write that claims the combiner's role, or 0.
 	claimedSlot uint64
+	// rankedSlot is the slot that was next at the start of the last ranking.
+	rankedSlot uint64
 }
 
 func (c *contender) chooseSuccessor(s *step) role {
@@ -60,7 +62,9 @@ func (c *contender) chooseAction(s *step) *Action {
 		return &Action{Kind: Write, Slot: c.claimedSlot, Mark: Mark{IsCombining: true, IsTakeover: true, LastShardedSlot: s.getLastShardedSlot()}}
 	case c.claimsRole(s):
 		return s.prober.chooseProbe(s)
-	case c.ranking == nil && !isRanking && !isWriting && (isContended || s.suspectsContention()):
+	case c.ranking == nil && !isRanking && !isWriting && (isContended || s.suspectsContention()),
+		s.Log.IsOwn && s.isCrowded() && s.canWrite() && c.rankedSlot <= s.Log.Slot: // A balancer may have begun to use further instances.
+		c.rankedSlot = s.Log.Slot + 1
 		return s.newRankAction(isContended)
 	case s.canWrite() && (!isContended || c.ranking != nil):
 		c.ranking = nil

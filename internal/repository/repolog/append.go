@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -17,6 +17,10 @@ import (
 	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// On a store where each write polls for its key's lock, a duplicated write has lockingCopyCount
+// requests if the previous slot took slowSlotReadCount read latencies. See journal/minio-bursts.md.
+const lockingCopyCount, slowSlotReadCount = 4, 1.5
 
 // appender creates the slots that a logwriter.Writer proposes.
 type appender struct {
@@ -60,24 +64,21 @@ func (a *appender) waitForReservedSlot(ctx context.Context, state *repostate.Sta
 func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.Record, isDuplicated bool) (isWon bool, err error) {
 	encoded := record.Seal()
 	a.tail.publishProposal(record, encoded)
-	if a.store.Bucket.GetProfile().LocksKeys && state.WriterID != record.WriterID { // Others race for this slot too.
-		ctx, isDuplicated = objstore.DisableHedging(ctx), false
-	}
-	var duplicate errgroup.Group
-	var isDuplicateWon bool
-	if isDuplicated {
-		if state.WriterID == record.WriterID {
-			a.checks.DuplicateAttachmentCheck()
-		}
-		duplicate.Go(func() (err error) {
-			isDuplicateWon, err = a.createSlot(ctx, record, encoded)
-			return err
-		})
-	}
-	isWon, err = a.createSlot(ctx, record, encoded)
-	err = errors.Join(err, duplicate.Wait())
+	locksKeys, isOwnPredecessor := a.store.Bucket.GetProfile().LocksKeys, state.WriterID == record.WriterID
+	copyCount := 1
 	switch {
-	case isWon || isDuplicateWon:
+	case locksKeys && !isOwnPredecessor: // Others race for this slot too.
+		ctx = objstore.DisableHedging(ctx)
+	case locksKeys && isDuplicated && a.followsSlowSlot():
+		copyCount = lockingCopyCount
+	case isDuplicated:
+		copyCount = 2
+	}
+	if isDuplicated && isOwnPredecessor {
+		a.checks.DuplicateAttachmentCheck()
+	}
+	switch isWon, err := a.createSlotWithCopies(ctx, record, encoded, copyCount); {
+	case isWon:
 		return true, nil
 	case err == nil:
 		a.prober.ObserveHead(record.Slot, time.Time{})
@@ -86,6 +87,23 @@ func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, rec
 		_, syncErr := a.reader.ReadState(ctx, Fresh)
 		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, a.store.Name, err), syncErr)
 	}
+}
+
+func (a *appender) followsSlowSlot() bool {
+	current, _ := a.reader.WatchPosition()
+	return float64(time.Since(current.WrittenAt)) > slowSlotReadCount*float64(a.runtime.GetLatency().Read)
+}
+
+// createSlotWithCopies runs createSlot copyCount times at once, and waits for all of them.
+func (a *appender) createSlotWithCopies(ctx context.Context, record *repostate.Record, encoded []byte, copyCount int) (isWon bool, _ error) {
+	wins, errs := make([]bool, copyCount), make([]error, copyCount)
+	var copies sync.WaitGroup
+	for index := 1; index < copyCount; index++ {
+		copies.Go(func() { wins[index], errs[index] = a.createSlot(ctx, record, encoded) })
+	}
+	wins[0], errs[0] = a.createSlot(ctx, record, encoded)
+	copies.Wait()
+	return slices.Contains(wins, true), errors.Join(errs...)
 }
 
 // createSlot is the commit point. It applies record if the store creates its slot. It returns false and nil if the slot exists.
