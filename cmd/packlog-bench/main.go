@@ -32,6 +32,7 @@ type commandLine struct {
 	BurstFaults     bench.BurstFaults     `cmd:"" help:"The burst during collection, with failing instances and a failing store."`
 	Steady          bench.Steady          `cmd:"" help:"10 pushes per second to one repository."`
 	Sustained       bench.Sustained       `cmd:"" help:"1,000 agents push to one repository for 5 minutes."`
+	NewBranches     bench.NewBranches     `cmd:"" help:"300 pushes create branches beside 50,000 others."`
 	Busy            bench.Busy            `cmd:"" help:"200 pushes per second to 30 repositories with Zipf popularity."`
 	Watchers        bench.Watchers        `cmd:"" help:"30 pushes per second among 3,000 event streams, and among 2,000 ref listings per second."`
 	Sweeps          bench.Sweeps          `cmd:"" help:"30 pushes per second while 35,000 other repositories are due for collection."`
