@@ -109,6 +109,7 @@ func (h *indexedHistory) loadStops(ctx context.Context, locations []packlist.Loc
 		stop := h.graph.getOrAddNode(ids[index])
 		h.graph.setCommit(stop, records[index])
 		stop.location, h.stops[at] = at, stop
+		h.reader.Commits.SetLocation(stop.ID, at)
 		h.graph.tryReadNode(ctx, stop) // This sets the locations of the parents.
 		parents, mergedTips = append(parents, stop.parents...), append(mergedTips, stop.parents[min(1, len(stop.parents)):]...)
 	}

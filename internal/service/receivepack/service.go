@@ -39,6 +39,7 @@ func NewService(ingester *ingest.Service, advertisements *advertise.Cache) *Serv
 func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client, writablePatterns []string) (*advertise.Response, error) {
 	var memory admission.Reservation
 	defer memory.Release()
+	advertise.PrefetchWritableRefs(repo, writablePatterns)
 	state, err := repo.SyncWithinBudget(ctx, &memory, repo.SyncForPush)
 	if err != nil {
 		return nil, err

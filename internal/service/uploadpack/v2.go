@@ -98,6 +98,7 @@ func (s *session) listRefs(ctx context.Context, command commandV2) error {
 	if len(query.Prefixes) >= maxRefPrefixCount {
 		query.Prefixes = nil
 	}
+	advertise.PrefetchRefs(s.repo, query.Prefixes)
 	var state *repostate.State
 	err := s.followRenames(func() (err error) {
 		state, err = s.syncExisting(ctx)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -32,8 +31,6 @@ type CommitReader struct {
 	locator  *Locator
 	contents *ContentReader
 	derived  *DerivedCache
-	// locations maps the IDs of commits that were read to the location of one of their copies.
-	locations sync.Map
 }
 
 // ReadChains returns for each of ids that commit, and then its first-parent
@@ -54,16 +51,18 @@ func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, limits C
 	results := make([][]Commit, len(ids))
 	for index, chain := range chains {
 		results[index], commits = commits[:len(chain)], commits[len(chain):]
-		c.locations.Store(ids[index], chain[0])
+		c.locator.commitLocations.Store(ids[index], chain[0])
 		for childIndex, at := range chain[1:] {
-			c.locations.Store(results[index][childIndex].Parents[0], at)
+			c.locator.commitLocations.Store(results[index][childIndex].Parents[0], at)
 		}
 	}
 	return results, nil
 }
 
 // SetLocation saves the search for the commit id, which a commit graph has shown at a location.
-func (c *CommitReader) SetLocation(id object.ID, at packlist.Location) { c.locations.Store(id, at) }
+func (c *CommitReader) SetLocation(id object.ID, at packlist.Location) {
+	c.locator.commitLocations.Store(id, at)
+}
 
 // RequireAll is LocateAll with ErrNotFound for an absent commit.
 func (c *CommitReader) RequireAll(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
@@ -76,7 +75,7 @@ func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packli
 	var unknownIDs []object.ID
 	var unknownIndexes []int
 	for index, id := range ids {
-		if at, isKnown := c.locations.Load(id); isKnown {
+		if at, isKnown := c.locator.commitLocations.Load(id); isKnown {
 			locations[index] = at.(packlist.Location)
 		} else {
 			unknownIDs, unknownIndexes = append(unknownIDs, id), append(unknownIndexes, index)

@@ -42,13 +42,13 @@ func (p *CommitProbe) TryRead(id object.ID, at packlist.Location) (commit Commit
 		p.parentLocations = append(p.parentLocations, packs.JoinLocation(ordinal, parent, parent < packs.Ordered[ordinal].ObjectCount))
 	}
 	if ordinal > 0 { // A later search would have to read the tables of the packs before it.
-		p.commits.locations.Store(id, at)
+		p.commits.locator.commitLocations.Store(id, at)
 	}
 	return commit, p.parentLocations, err == nil
 }
 
 func (p *CommitProbe) tryLocate(id object.ID) packlist.Location {
-	if at, isKnown := p.commits.locations.Load(id); isKnown {
+	if at, isKnown := p.commits.locator.commitLocations.Load(id); isKnown {
 		return at.(packlist.Location)
 	}
 	var row storedpack.Row

@@ -114,7 +114,7 @@ func (f *chainFollower) confirmLinks(ctx context.Context) error {
 			return err
 		}
 		if chain := &f.chains[link.chainIndex]; row.HasID(&link.expectedID) {
-			f.commits.locations.Store(link.expectedID, at)
+			f.commits.locator.commitLocations.Store(link.expectedID, at)
 		} else {
 			*chain = (*chain)[:min(len(*chain), link.memberIndex)]
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -26,6 +27,8 @@ type Locator struct {
 	index      *Index
 	prefetcher *Prefetcher
 	derived    *DerivedCache
+	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
+	commitLocations sync.Map
 	// isSegmented and getRecentPacks cache the results of packlist.List.
 	isSegmented    bool
 	getRecentPacks func() []int

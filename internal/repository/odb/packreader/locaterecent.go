@@ -60,6 +60,12 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 	if !l.isSegmented {
 		return packlist.NoLocation, nil
 	}
+	if known, isKnown := l.commitLocations.Load(*id); isKnown && !l.index.Packs.IsCondemned(known.(packlist.Location)) {
+		if err := l.index.ReadRow(access, known.(packlist.Location), row); err != nil {
+			return packlist.NoLocation, err
+		}
+		return known.(packlist.Location), nil
+	}
 	for _, ordinal := range l.index.Packs.ListFilterMatches(storedpack.GetKey(id)) {
 		if at, err := l.LocateInPack(access, ordinal, id, row); at != packlist.NoLocation || err != nil {
 			return at, err

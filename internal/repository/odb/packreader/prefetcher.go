@@ -65,10 +65,10 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 		return nil
 	}
 	stored.PrefersPrefix.Store(stored.HasTreeInPrefix(head))
-	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
-		return p.listRecentSpans(expected)
-	}
 	spans := readahead.ListFirstSpans(stored, expected)
+	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
+		spans = p.listRecentSpans(expected)
+	}
 	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.PreferredCount == 0 {
 		for _, ordinal := range readahead.ListHeadUploads(p.index.Packs, head) {
 			if upload, err := p.index.OpenPack(ordinal); err == nil {
