@@ -129,7 +129,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-by-reset](repair-by-reset.md) | A repair appends, so instances keep running |
 | [store-profiles](store-profiles.md) | One profile names a store's defects |
 | [store-guard](store-guard.md) | Probe again when the store changes |
-| [log-erasure](log-erasure.md) | A design for erasing a purged log, and why it is not built |
+| [log-erasure](log-erasure.md) | Erasing actors and ref names from a purged log | Every slot is overwritten with a reset |
 | [search-and-blame](search-and-blame.md) | Search without an index; blame as git computes it |
 | [webhooks](webhooks.md) | The log is the queue, and receipts are a growing set |
 | [recovery](recovery.md) | One offline command makes a copy of the bucket whole |

@@ -5,17 +5,27 @@
 A purge removes every object, but the slots keep actors, ref names and push options, which may be personal data. Slots are never deleted, because a paused
 instance that still holds the state at slot N would create slot N+1 again, and acknowledge a push that nobody else sees.
 
-## Design, not built
+## Options
 
-| Option | Slot numbers stay claimed | Obstacle |
+| Option | Slot numbers stay claimed | Result |
 |---|---|---|
 | Delete the slots | No | Loses acknowledged pushes, as above |
-| Overwrite each slot with a placeholder, after a reset that supersedes it | Yes | See below |
-| Encrypt those fields with a key per repository, and delete the key | Yes | One more read before every cold request, and it covers no existing slot |
+| Encrypt those fields with a key per repository, and delete the key | Yes | Not built: one more read before every cold request, and it covers no existing slot |
+| Overwrite each slot with a placeholder, after a reset that supersedes it | Yes | Not built: the reset and every later checkpoint would list each slot, and about 40 readers of old slots would meet placeholders |
+| **Append a reset to a deleted repository, and overwrite each earlier slot with such a reset** | Yes | Every slot stays a valid record that follows any state, so readers need no new case |
 
-The second option fits the format: readers already stop at a placeholder and continue from the reset, which holds the whole state of the deleted repository. Its steps are
-the reset, the deletion of checkpoints and the tail, and then one unconditional PUT per slot, oldest last. It is not built, because three things still assume that a stored slot never changes:
+## Why it is safe
 
-- An instance that was paused after its write of a slot reads the slot again to learn whether it won. It would find other bytes, and must then report an unknown outcome, not a lost race.
-- Forks in other namespaces replay the source's log to the slot of their pin.
-- Incremental backups compare only the last captured slot, so they would keep the old bytes until `create --recopy`.
+- **No slot can be created again.** An overwrite never makes a key absent.
+- **No state is wrong.** The first step is put-if-absent after a state without a repository, pins or sources, so it is ordered with every restore, fork and creation.
+  A reader of any mixture of old and erased slots must pass that slot before it is fresh or can write.
+- **Nothing live is collected.** The erasure in slot K has the floor K and no packs. Every pack of a later repository has a base of at least the last erasure.
+- **No late write applies.** Each erasure counts as a creation and a deletion in its slot, which violates every earlier precondition.
+- **No accepted push is reported as rejected.** An erased slot keeps its upload IDs, so their paused authors report an unknown outcome.
+
+`erasure_test.go` pauses and kills the erasure before each of its requests, and creates the name again meanwhile.
+
+## Wrong guesses
+
+- With a new stamp in each slot, every instance that had the repository cached reported a lost slot, and failed one request.
+- At first every upload that waited across an erased slot got an unknown outcome. A first push assumes slot 1, so no push could create the name again.

@@ -21,6 +21,7 @@ type namespacePurgeCommand struct {
 	adminFlags
 	progressFlags
 	Concurrency int  `default:"64" positive:"" help:"Repositories that are purged at once."`
+	EraseLogs   bool `help:"Also remove the actors, ref names, push options and commit IDs from the logs."`
 	Yes         bool `help:"Confirm the purge, which cannot be undone."`
 }
 
@@ -44,7 +45,7 @@ func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error 
 	}
 	defer bucket.Close()
 	purger := offboard.Purger{
-		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor,
+		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor, ErasesLogs: c.EraseLogs,
 		Concurrency: c.Concurrency, OnProgress: func(name reponame.Name, message string) { c.printProgress(output, name, message) },
 	}
 	names, err := purger.ListNames(ctx)

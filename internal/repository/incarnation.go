@@ -104,6 +104,8 @@ func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.
 	lastIndex := len(s.incarnations) - 1
 	exists := lastIndex >= 0 && s.incarnations[lastIndex].DeletedSlot == 0
 	switch {
+	case operation.IsErasure():
+		*s = incarnationScan{slot: s.slot, sequence: operation.Reset.State.Metadata.Sequence + 1}
 	case !exists && (operation.Create != nil || operation.Push != nil):
 		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence}
 		if create := operation.Create; create != nil && create.RestoredPinID != 0 {

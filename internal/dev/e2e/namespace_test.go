@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 func TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged(t *testing.T) {
@@ -48,5 +49,18 @@ func TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged(t *testing.T) {
 			require.True(t, strings.HasPrefix(key, root+"globex-other/") || strings.HasSuffix(key, ".manifest"), key)
 		}
 	}
+
+	operator.RunPacklog("namespace", "purge", "globex", "--yes", "--erase-logs")
+	for _, key := range maintenancetest.ListKeys(t, store, "") {
+		if strings.Contains(key, "/globex/") {
+			content, _ := store.Get(t.Context(), key, objstore.Range{})
+			require.NotContains(t, string(content), "refs/heads/", key)
+			require.NotContains(t, key, "uploads/")
+		}
+	}
+	require.NotContains(t, operator.RunPacklog("log", "globex/shared", "--all"), "refs/heads/")
+	client.call(http.StatusCreated, "POST ", jsonObject{"name": "globex/shared"})
+	client.commitFile("globex/shared", "main", "", "file", "new tenant")
+	operator.RunPacklog("verify", "--prefix", "globex")
 	require.Equal(t, "globex-other/app", CloneRepository(t, cluster.GetRemote("globex-other/app")).ReadFile("file"))
 }

@@ -61,7 +61,7 @@ func (c *garbageRemover) deletePrefixOfLoggedCreation(ctx context.Context, prefi
 }
 
 func mayCreateRepository(decision repostate.Decision) bool {
-	return decision.Verdict.IsAccepted() && (decision.Operation.Create != nil || decision.Operation.Push != nil)
+	return decision.Verdict.IsAccepted() && (decision.Operation.Create != nil || decision.Operation.Push != nil || decision.Operation.IsErasure())
 }
 
 // isLFSPrefixGarbage needs no fence: the Delete that ended the LFS prefix's repository

@@ -118,7 +118,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		} else if err != nil {
 			return false, err
 		}
-		if c.state.CountContradictions(record) > 0 {
+		if !lastReset.ErasesSlot(record.Slot) && c.state.CountContradictions(record) > 0 {
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
 		if !record.FollowsState(c.state) && !lastReset.InterruptsChainAt(record.Slot) {

@@ -210,7 +210,7 @@ func (w *Writer) DeliverVerdicts(previous *repostate.State, record *repostate.Re
 	}
 	var expired []*announcement
 	for _, announced := range w.announcements {
-		if record.GetReset() != nil && !state.NeedsDecision(announced.proposal.UploadWindow) { // A rebuilt slot may have decided it.
+		if record.GetReset().MayHideVerdict(state, announced.proposal.UploadWindow) {
 			w.resolveLocked(announced, Result{}, fmt.Errorf("%w: the log of %s was repaired during the request", ErrOutcomeUnknown, w.name))
 		} else if announced.proposal.UploadWindow.Expiry <= record.Slot {
 			expired = append(expired, announced)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Reset replaces the state of a log whose stored slots no longer yield it. Only a repair writes one, alone in
+// Reset replaces the state of a log whose stored slots no longer yield it. Only a repair or an erasure writes one, alone in
 // its slot. It holds the whole state, so a reader can apply it to any earlier one. See journal/repair-by-reset.md.
 type Reset struct {
 	// State is a full checkpoint of the repaired history at the preceding slot.
@@ -15,6 +15,8 @@ type Reset struct {
 	Substitutes []Substitute `cbor:"2,keyasint,omitempty"`
 	// PackCopies holds a new key for each live pack that a collector with the lost state may delete.
 	PackCopies []PackCopy `cbor:"3,keyasint,omitempty"`
+	// IsErasure means that erasures replace the earlier slots.
+	IsErasure bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ReserveSlot asks every writer to leave the next slot to a Reset, which a busy log would otherwise
@@ -54,6 +56,7 @@ type ResetSummary struct {
 	Slot uint64 `cbor:"1,keyasint"`
 	// SupersededSlots holds the slots of Reset.Substitutes.
 	SupersededSlots []uint64 `cbor:"2,keyasint,omitempty"`
+	IsErasure       bool     `cbor:"3,keyasint,omitempty"`
 }
 
 // SupersedesSlot reports whether the stored content of slot is not part of the history.
@@ -64,7 +67,7 @@ func (s ResetSummary) SupersedesSlot(slot uint64) bool {
 
 // InterruptsChainAt reports whether, in the repaired history, slot need not hold the hash of its predecessor.
 func (s ResetSummary) InterruptsChainAt(slot uint64) bool {
-	return s.SupersedesSlot(slot) || s.SupersedesSlot(slot-1)
+	return s.SupersedesSlot(slot) || s.SupersedesSlot(slot-1) || s.ErasesSlot(slot)
 }
 
 // NewRecord returns the record of the slot after r.State, which holds r as an operation of actor.
@@ -78,7 +81,7 @@ func (r *Reset) NewRecord(actor string, stamp Stamp) *Record {
 
 // GetSummary returns the Metadata.LastReset of the states from r on.
 func (r *Reset) GetSummary() ResetSummary {
-	summary := ResetSummary{Slot: r.State.Metadata.Slot + 1}
+	summary := ResetSummary{Slot: r.State.Metadata.Slot + 1, IsErasure: r.IsErasure}
 	for _, substitute := range r.Substitutes {
 		summary.SupersededSlots = append(summary.SupersededSlots, substitute.Slot)
 	}
@@ -107,6 +110,9 @@ func (r *Reset) apply(state *State, _ *Operation) {
 	next.Floor, next.ValidationFloor, next.DeltaHorizon = next.Slot, next.Slot, next.Slot
 	next.LastReset = r.GetSummary()
 	next.replaceWithCopies(r.PackCopies)
+	if r.IsErasure {
+		next.applyErasure()
+	}
 	*state = *next
 }
 

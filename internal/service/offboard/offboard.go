@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-// Purger purges one namespace. Every field is required.
+// Purger purges one namespace. Every field but ErasesLogs is required.
 type Purger struct {
 	Store       objstore.Store
 	Admin       *repoadmin.Service
@@ -24,7 +24,9 @@ type Purger struct {
 	Namespace   string
 	Actor       string
 	Concurrency int
-	OnProgress  func(name reponame.Name, message string)
+	// ErasesLogs also erases the logs, once every name is purged.
+	ErasesLogs bool
+	OnProgress func(name reponame.Name, message string)
 }
 
 // Remainder is a name whose objects are not known to be gone.
@@ -52,6 +54,22 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if remainders, err := p.runForEach(ctx, names, p.deleteName); err != nil || len(remainders) > 0 {
 		return remainders, err
 	}
+	remainders, err := p.purgeDeletedNames(ctx, names)
+	if err != nil || len(remainders) > 0 || !p.ErasesLogs {
+		return remainders, err
+	}
+	return p.runForEach(ctx, names, p.eraseLog)
+}
+
+func (p Purger) eraseLog(ctx context.Context, name reponame.Name) *Remainder {
+	if err := p.Maintainer.EraseLog(ctx, name); err != nil {
+		return &Remainder{Name: name, Error: err.Error()}
+	}
+	p.OnProgress(name, "erased")
+	return nil
+}
+
+func (p Purger) purgeDeletedNames(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
 	// A deleted fork holds its source's objects until it is purged itself, and concurrent purges of relatives can supersede each other.
 	for passCount := 1; ; passCount++ {
 		remainders, err := p.runForEach(ctx, names, p.purgeName)

@@ -1,0 +1,52 @@
+package repostate
+
+import "slices"
+
+// An erasure is a Reset to a deleted repository without a history. It follows any state, so it
+// can replace any earlier slot of a purged log. See journal/log-erasure.md.
+
+// IsErasable reports whether the repository is deleted, and nothing can be restored from its log or depends on it.
+func (s *State) IsErasable() bool {
+	return (s.Status == Deleted || s.Status == Absent) && len(s.Pins)+len(s.Sources)+len(s.Retained) == 0
+}
+
+// NewErasure returns the erasure for the slot after s, which must be erasable.
+func (s *State) NewErasure(stamp Stamp) *Record {
+	return s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot))
+}
+
+// EraseRecord returns the erasure that replaces record, an earlier slot of the log of s. It keeps the stamp and the
+// upload IDs, by which a running instance recognizes that the slot is not lost, and that it has decided an upload.
+func (s *State) EraseRecord(record *Record) *Record {
+	if reset := record.GetReset(); reset != nil {
+		return s.newErasure(record.Slot, record.Stamp, reset.State.Decided)
+	}
+	return s.newErasure(record.Slot, record.Stamp, decidedSet{}.add(0, record.Decisions).listUnexpired(0))
+}
+
+func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload) *Record {
+	// The IDs of pins are sequence numbers, and are never reused.
+	erased := State{Metadata: Metadata{Slot: slot - 1, Sequence: s.Sequence, Status: Deleted, HasUploadShards: s.HasUploadShards}}
+	reset := &Reset{State: erased.NewCheckpoint(0), IsErasure: true}
+	reset.State.Decided = decided
+	return reset.NewRecord("", stamp)
+}
+
+// applyErasure dates every change to the current slot, so that no earlier precondition holds.
+func (s *State) applyErasure() {
+	s.CreatedSlot, s.FirstSlot, s.DeletedSlot, s.ConfiguredSlot, s.PrunedThroughSlot = s.Slot, s.Slot, s.Slot, s.Slot, s.Slot
+}
+
+// MayHideVerdict reports whether a slot that r rebuilds or erases may have decided the upload of window. state follows r, which may be nil.
+func (r *Reset) MayHideVerdict(state *State, window UploadWindow) bool {
+	if r != nil && r.IsErasure {
+		return slices.ContainsFunc(r.State.Decided, func(upload DecidedUpload) bool { return upload.ID == window.ID })
+	}
+	return r != nil && !state.NeedsDecision(window)
+}
+
+// IsErasure reports whether the operation replaces the history up to its slot.
+func (o *Operation) IsErasure() bool { return o.Reset != nil && o.Reset.IsErasure }
+
+// ErasesSlot reports whether slot or its predecessor may have been replaced.
+func (s ResetSummary) ErasesSlot(slot uint64) bool { return s.IsErasure && slot < s.Slot }
