@@ -107,7 +107,10 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 			return verdict
 		}
 	}
-	return getFirstRejection(p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount), state.checkValidation(operation))
+	if verdict := p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount); !verdict.IsAccepted() {
+		return verdict
+	}
+	return state.checkValidation(operation)
 }
 
 // getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".
