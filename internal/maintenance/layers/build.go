@@ -33,7 +33,7 @@ var ErrTooLarge = errors.New("the layer exceeds MaxBytes")
 // Options configures Build.
 type Options struct {
 	repack.Options
-	// MaxBytes limits the entries of the layer, and MaxPackBytes those of each pack.
+	// MaxBytes limits the stored size of the layer, and MaxPackBytes the entries of each pack.
 	MaxBytes, MaxPackBytes int64
 	// MaxHistoryBytes limits the inflated size of the objects of Plan.FormerHeads.
 	MaxHistoryBytes int64
@@ -75,6 +75,9 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 		output, err := buildPack(ctx, members[:count], staged, options.Options)
 		if err != nil {
 			return err
+		}
+		if options.MaxBytes -= output.Pack.Size; options.MaxBytes < 0 {
+			return errors.Join(ErrTooLarge, output.Close())
 		}
 		if err := errors.Join(storePack(output), output.Close()); err != nil {
 			return err

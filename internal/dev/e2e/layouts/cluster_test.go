@@ -140,3 +140,6 @@ func (c *cluster) callAPI(method, path string, body any) []byte {
 	require.Less(c.t, response.StatusCode, http.StatusMultipleChoices, "%s %s: %s", method, path, content)
 	return content
 }
+
+// disableCompaction applies until the next restart.
+func (c *cluster) disableCompaction() { c.instances[0].Load().CompactsInBackground.Store(false) }

@@ -179,7 +179,7 @@ func (h *history) addSmallFiles(refName string, fileCount int, parents ...string
 	var stream strings.Builder
 	stream.WriteString(h.formatCommitHeader(refName, parents...))
 	for index := range fileCount {
-		stream.WriteString(formatFile("644", fmt.Sprintf("small/%d/%d", index/128, index%128), fmt.Sprintln(refName, index)))
+		stream.WriteString(formatFile("644", fmt.Sprintf("small/%d/%d", index/128, index%128), fmt.Sprintln(h.commitCount, index)))
 	}
 	h.importStream(stream.String())
 }
