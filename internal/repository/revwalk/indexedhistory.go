@@ -2,6 +2,7 @@ package revwalk
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -113,5 +114,9 @@ func (h *indexedHistory) loadStops(ctx context.Context, locations []packlist.Loc
 		h.graph.tryReadNode(ctx, stop) // This sets the locations of the parents.
 		parents, mergedTips = append(parents, stop.parents...), append(mergedTips, stop.parents[min(1, len(stop.parents)):]...)
 	}
-	return mergedTips, h.graph.readNodes(ctx, parents, 0)
+	if err := h.graph.readNodes(ctx, parents, 0); err != nil || h.graph.reader == h.reader {
+		return mergedTips, err
+	}
+	h.graph.reader = nil // Its nodes may have locations of both readers.
+	return nil, fmt.Errorf("%w: the commit graph has moved to other packs than the search", odb.ErrPackMissing)
 }
