@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/growstack"
 )
 
 const (
@@ -17,9 +18,14 @@ const (
 	// contentionPollInterval is how often a write that waits for the client checks whether memory has become contended.
 	contentionPollInterval = 100 * time.Millisecond
 	sendBufferSize         = 64 << 10
+	// largeSendBufferSize passes a whole write of a pack to one system call.
+	largeSendBufferSize = 128 << 10
 )
 
-var sendBuffers = sync.Pool{New: func() any { return new([sendBufferSize]byte) }}
+var (
+	sendBuffers      = sync.Pool{New: func() any { return new(make([]byte, sendBufferSize)) }}
+	largeSendBuffers = sync.Pool{New: func() any { return new(make([]byte, largeSendBufferSize)) }}
+)
 
 // Output writes straight to a client while admission.Memory is nearly idle. Otherwise it waits for the client
 // only until that memory is contended. Then what the client has not accepted goes to a
@@ -38,7 +44,9 @@ type Output struct {
 	// backlog is nil unless the client is behind. Its bytes before backlogOffset are sent.
 	backlog       *pack.Spool
 	backlogOffset int64
-	err           error
+	// needsFlush is set by Flush, and by a backlog, whose producer may have ended.
+	needsFlush bool
+	err        error
 }
 
 // NewOutput returns an Output to client, which may have a Flush method. The caller must end with Drain.
@@ -90,16 +98,17 @@ func (o *Output) mayWaitForClient() bool {
 func (o *Output) enqueue(data []byte) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.pending = data
+	o.pending, o.needsFlush = data, o.needsFlush || len(data) == 0
 	if o.senderDone == nil && o.err == nil {
 		o.senderDone = make(chan struct{})
-		go o.runSender()
+		go o.runSender(len(data) > sendBufferSize)
 		o.waitForSender(time.After(maxWriteWait))
 		for o.senderDone != nil && !admission.IsContended(o.ctx, admission.Memory) {
 			o.waitForSender(time.After(contentionPollInterval))
 		}
 	}
 	if len(o.pending) > 0 && o.err == nil {
+		o.needsFlush = true
 		isStored := o.tryExtendBacklog(o.pending)
 		if !isStored {
 			o.waitForSender(nil) // Without disk space, the producer keeps its memory and waits.
@@ -131,19 +140,33 @@ func (o *Output) waitForSender(timeout <-chan time.Time) {
 	}
 }
 
-func (o *Output) runSender() {
-	buffer := sendBuffers.Get().(*[sendBufferSize]byte)
-	defer sendBuffers.Put(buffer)
+// acquireSendBuffer returns a large buffer only if admission.Requests has room for it, since a stalled client keeps it.
+func (o *Output) acquireSendBuffer(prefersLarge bool) (_ []byte, release func()) {
+	pool, lease := &sendBuffers, admission.OpenEmptyLease(o.ctx, admission.Requests)
+	if prefersLarge && admission.IsNearlyIdle(o.ctx, admission.Requests) && lease.TryResize(largeSendBufferSize-sendBufferSize) {
+		pool = &largeSendBuffers
+	}
+	buffer := pool.Get().(*[]byte)
+	return *buffer, func() {
+		pool.Put(buffer)
+		lease.Release()
+	}
+}
+
+func (o *Output) runSender(prefersLargeBuffer bool) {
+	growstack.GrowForHandler()
+	buffer, releaseBuffer := o.acquireSendBuffer(prefersLargeBuffer)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for isFlushed := false; o.err == nil && (o.hasUnsentBytes() || !isFlushed); {
-		count, err := o.takeUnsentBytes(buffer[:])
-		isFlushed = !o.hasUnsentBytes()
+	for o.err == nil && (o.hasUnsentBytes() || o.needsFlush) {
+		count, err := o.takeUnsentBytes(buffer)
+		shouldFlush := o.needsFlush && !o.hasUnsentBytes()
+		o.needsFlush = o.needsFlush && !shouldFlush
 		o.mutex.Unlock()
 		if err == nil {
 			_, err = o.client.Write(buffer[:count])
 		}
-		if err == nil && isFlushed {
+		if err == nil && shouldFlush {
 			err = protocol.FlushOutput(o.client)
 		}
 		o.mutex.Lock()
@@ -152,6 +175,7 @@ func (o *Output) runSender() {
 	if o.backlog != nil {
 		_ = o.backlog.Close() // The content is no longer needed.
 	}
+	releaseBuffer()
 	close(o.senderDone)
 	o.senderDone, o.backlog = nil, nil
 }
