@@ -14,6 +14,8 @@ const (
 	idleAllocation = 1 << 20
 	// releaseThreshold is the possible gain from which an idle process returns memory.
 	releaseThreshold = 2 << 20
+	// maxUnpooledAllocation covers the start and the health checks, which leave too little in pools for a second collection.
+	maxUnpooledAllocation = 6 << 20
 	// expiredShare is the reciprocal of the share of the retained bytes whose expiry causes a release.
 	expiredShare = 8
 	// bytesPerGoroutine approximates the stack and the buffers of an idle connection.
@@ -31,12 +33,17 @@ func releaseWhenIdle(ctx context.Context, getCachedBytes func() int64) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			allocatedBefore, retainedBefore := detector.allocatedAtRelease, detector.maxRetainedSinceRelease
 			if detector.shouldRelease(usage{
 				allocated: readMetric("/gc/heap/allocs:bytes"),
 				free:      readMetric("/memory/classes/heap/free:bytes"),
 				retained:  getCachedBytes() + int64(runtime.NumGoroutine())*bytesPerGoroutine,
 			}) {
-				releaseMemory()
+				if allocated := detector.allocatedAtRelease - allocatedBefore; allocated < maxUnpooledAllocation && retainedBefore < releaseThreshold {
+					debug.FreeOSMemory()
+				} else {
+					releaseMemory()
+				}
 			}
 		}
 	}
