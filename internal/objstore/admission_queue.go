@@ -22,16 +22,18 @@ const (
 
 // admissionQueue delays client requests while the store throttles the reads of those in progress. A request that exceeds
 // the rate of new requests joins a backlog, which has its own rate, so a past overload does not delay later requests.
-// All requests that wait for one repository are one admission, and can share their reads. The zero value is ready to use.
+// The requests for one repository that arrive within newRequestPeriod are admitted together, and can share their reads. The zero value is ready to use.
 type admissionQueue struct {
 	mutex                           sync.Mutex
 	rate                            admissionRate
 	newRequestTokens, backlogTokens float64
 	refilledAt                      time.Time
-	// backlog holds each *waitingRepository of backlogByName, in order of arrival.
+	// backlog holds each *waitingRepository in order of arrival, and backlogByName the newest of each name.
 	backlog       list.List
 	backlogByName map[string]*waitingRepository
-	isPolling     bool
+	// admitsNewest alternates, so that the few requests deferred after an overload wait briefly and the oldest do not starve.
+	admitsNewest bool
+	isPolling    bool
 }
 
 type waitingRepository struct {
@@ -67,7 +69,7 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 		return nil
 	}
 	waiting := q.backlogByName[repository]
-	if waiting == nil {
+	if waiting == nil || q.refilledAt.Sub(waiting.arrivedAt) > newRequestPeriod {
 		if q.backlogByName == nil {
 			q.backlogByName = map[string]*waitingRepository{}
 		}
@@ -98,14 +100,16 @@ func (q *admissionQueue) tryAdmitNewRequestLocked(isExempt bool) bool {
 func (q *admissionQueue) cancelRequest(waiting *waitingRepository) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if waiting.requestCount--; waiting.requestCount == 0 && q.backlogByName[waiting.name] == waiting {
+	if waiting.requestCount--; waiting.requestCount == 0 && waiting.element != nil {
 		q.removeRepositoryLocked(waiting)
 	}
 }
 
 func (q *admissionQueue) removeRepositoryLocked(waiting *waitingRepository) {
 	q.backlog.Remove(waiting.element)
-	delete(q.backlogByName, waiting.name)
+	if waiting.element = nil; q.backlogByName[waiting.name] == waiting {
+		delete(q.backlogByName, waiting.name)
+	}
 	close(waiting.admitted)
 }
 
@@ -113,9 +117,13 @@ func (q *admissionQueue) admitBacklog() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.refillTokensLocked(); q.backlog.Len() > 0 && q.backlogTokens >= 1; {
-		oldest, _ := q.backlog.Front().Value.(*waitingRepository)
-		q.backlogTokens -= min(float64(oldest.requestCount), maxAdmissionCost)
-		q.removeRepositoryLocked(oldest)
+		element := q.backlog.Front()
+		if q.admitsNewest = !q.admitsNewest; q.admitsNewest {
+			element = q.backlog.Back()
+		}
+		next, _ := element.Value.(*waitingRepository)
+		q.backlogTokens -= min(float64(next.requestCount), maxAdmissionCost)
+		q.removeRepositoryLocked(next)
 	}
 	for q.backlog.Len() > 0 {
 		newest, _ := q.backlog.Back().Value.(*waitingRepository)
