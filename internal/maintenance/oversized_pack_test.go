@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -97,10 +99,10 @@ func TestConcurrentJobsStoreEachSegmentOnce(t *testing.T) {
 		require.Len(t, c.Sync(project).Packs, 1)
 		require.False(t, odb.IsSegment(c.Sync(project).Packs[0]))
 		var jobs sync.WaitGroup
-		for index := range time.Duration(2) {
+		for index := range 2 {
 			instance := c.startInstance()
 			delayStep := func(reponame.Name, string) { // Equal outputs with the same base would have the same key.
-				time.Sleep(time.Minute + index*time.Second)
+				time.Sleep(time.Minute + time.Duration(index)*time.Second)
 				instance.Sync(project)
 			}
 			jobs.Go(func() {
@@ -111,5 +113,56 @@ func TestConcurrentJobsStoreEachSegmentOnce(t *testing.T) {
 		assert.Equal(t, 3*commitCount, job.SumObjectCounts(c.Sync(project).Packs))
 		assert.True(t, slices.ContainsFunc(c.Sync(project).Packs, odb.IsBlobSegment))
 		c.requireIntact(project)
+	})
+}
+
+// pushOversizedPack leaves one unoptimized pack of 24 objects, and returns its commits.
+func pushOversizedPack(c *cluster) []maintenancetest.Commit {
+	history := pushVersions(c, []maintenancetest.Commit{baseCommit}, 7)
+	require.NoError(c.t, c.Compact(c.t.Context(), project))
+	return history
+}
+
+func TestSplitThatCrashedBeforeItsRetireIsTakenOver(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushOversizedPack(c)
+		ctx, crash := context.WithCancel(t.Context())
+		defer crash()
+		_ = newSmallMaintainer(t, c.startInstance()).Optimize(ctx, project, maintenance.Observer{OnProgress: func(_ reponame.Name, message string) {
+			if strings.HasPrefix(message, "retiring") {
+				crash()
+			}
+		}})
+		require.True(t, c.Sync(project).HasCondemnedPacks())
+
+		newSmallMaintainer(t, c.Instance).ObserveWonSlot(project, c.Sync(project))
+		time.Sleep(compaction.TakeoverPeriod * 5 / 2)
+
+		assert.Equal(t, 24, job.SumObjectCounts(c.Sync(project).Packs))
+		c.requireIntact(project)
+	})
+}
+
+func TestPruningAlsoSearchesASegmentThatWasAddedAfterItsPlan(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		history := pushOversizedPack(c)
+		c.Push(project, "main", history[7], baseCommit)
+		ctx, crash := context.WithCancel(t.Context())
+		defer crash()
+		addOneSegment := func(_ reponame.Name, message string) {
+			if strings.HasPrefix(message, "pruning") && ctx.Err() == nil {
+				_ = newSmallMaintainer(t, c.startInstance()).Optimize(ctx, project, maintenance.Observer{OnProgress: func(reponame.Name, string) {
+					if c.Sync(project).StagedSegmentCount > 0 {
+						crash()
+					}
+				}})
+			}
+		}
+
+		_, err := c.startInstance().Collect(t.Context(), project, purgePolicy, maintenance.Observer{OnProgress: addOneSegment})
+
+		require.NoError(t, err)
+		require.Error(t, ctx.Err())
+		assert.False(t, c.HasObject(project, history[1].BlobID))
 	})
 }

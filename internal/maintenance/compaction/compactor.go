@@ -64,7 +64,7 @@ func (c *Compactor) scheduleMerge(name reponame.Name, group mergeGroup) {
 }
 
 func (c *Compactor) runMerge(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
-	run := c.NewSettlement(&job.Run{Environment: c.Environment, Repository: repo})
+	run := c.NewSettlement(&job.Run{Environment: c.Environment, Repository: repo, Policy: rewritePolicy})
 	if err := run.replaceGroup(ctx, group); err != nil || !group.optimize {
 		return err
 	}

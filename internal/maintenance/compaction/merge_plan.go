@@ -57,7 +57,8 @@ const (
 
 // planMerges returns the merges that are due in state. Groups are disjoint, so merges never invalidate each other.
 func (c *Compactor) planMerges(state *repostate.State) []mergeGroup {
-	return partitionPacks(job.ListMergeablePacks(state), c.queues.MaxSize)
+	unfinishedSplits, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return pack.Condemned && c.queues.MaxSize.IsOversized(pack) })
+	return partitionPacks(append(job.ListMergeablePacks(state), unfinishedSplits...), c.queues.MaxSize)
 }
 
 // selectOwnedMerges returns those of groups that fall to role in slot.

@@ -1,9 +1,11 @@
 package compaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
@@ -16,6 +18,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// rewritePolicy makes a repack that finishes the pruning of another job rescue every value that may be retained.
+var rewritePolicy = job.Policy{Retention: math.MaxInt64}
 
 // Settlement repacks the repository of one run.
 type Settlement struct {
@@ -111,6 +116,9 @@ func (s *Settlement) replaceGroup(ctx context.Context, group mergeGroup) error {
 	if err != nil {
 		return err
 	}
+	if s.InitialState = cmp.Or(s.InitialState, state); state.HasCondemnedPacks() {
+		return cmp.Or(s.Pruner.ResumePruning(ctx, state), job.ErrSuperseded)
+	}
 	if !job.AreLive(group.packs, job.ListMergeablePacks(state)) {
 		return job.ErrSuperseded
 	}
@@ -123,7 +131,7 @@ func (c *Compactor) Optimize(ctx context.Context, name reponame.Name, observer j
 	if err != nil {
 		return err
 	}
-	run := c.NewSettlement(&job.Run{Environment: c.Environment, Repository: repo.Repository, Observer: observer, InitialState: repo.State})
+	run := c.NewSettlement(&job.Run{Environment: c.Environment, Repository: repo.Repository, Policy: rewritePolicy, Observer: observer, InitialState: repo.State})
 	if err := job.IgnoreSuperseded(run.Pruner.ResumePruning(ctx, repo.State)); err != nil {
 		return err
 	}

@@ -40,6 +40,18 @@ func (u uncheckedObjects) selectReachable(ctx context.Context, survey inventory.
 func (p *Pruner) findObjectsWithoutIntactCopy(
 	ctx context.Context, state *repostate.State, survey inventory.Survey, unchecked uncheckedObjects, refValues []object.ID,
 ) (*reach.Set, error) {
+	remaining, err := p.subtractIntactCopies(ctx, state, survey, unchecked)
+	if err != nil || remaining.Len() == 0 {
+		return remaining, err
+	}
+	// If every copy of an object is damaged, the deletion of its refs must let the pruning end.
+	history := reach.NewSet(survey.Objects)
+	err = history.AddHistory(ctx, refValues)
+	return remaining.Intersect(history), err
+}
+
+// subtractIntactCopies returns the reachable objects of unchecked that no intact, uncondemned pack of state holds.
+func (p *Pruner) subtractIntactCopies(ctx context.Context, state *repostate.State, survey inventory.Survey, unchecked uncheckedObjects) (*reach.Set, error) {
 	remaining, err := unchecked.selectReachable(ctx, survey)
 	if err != nil {
 		return nil, err
@@ -56,13 +68,7 @@ func (p *Pruner) findObjectsWithoutIntactCopy(
 		}
 		p.subtractIfIntact(ctx, state, pack, remaining, members)
 	}
-	if remaining.Len() == 0 {
-		return remaining, nil
-	}
-	// If every copy of an object is damaged, the deletion of its refs must let the pruning end.
-	history := reach.NewSet(survey.Objects)
-	err = history.AddHistory(ctx, refValues)
-	return remaining.Intersect(history), err
+	return remaining, nil
 }
 
 // subtractIfIntact removes members, the objects of pack, from needed, unless the stored pack cannot be read whole.
@@ -74,13 +80,13 @@ func (p *Pruner) subtractIfIntact(ctx context.Context, state *repostate.State, p
 
 // hasCopiesOfAllCondemnedObjects reports whether nothing needs a rescue, as after a split. It needs no walk of the
 // history, which may not have a commit graph yet. After a read error it returns false, so that the walk decides.
-func (p *Pruner) hasCopiesOfAllCondemnedObjects(ctx context.Context, state *repostate.State, unchecked uncheckedObjects, refValues []object.ID) bool {
+func (p *Pruner) hasCopiesOfAllCondemnedObjects(ctx context.Context, state *repostate.State, unchecked uncheckedObjects) bool {
 	condemned, _ := job.SplitPacks(state.Packs, job.IsCondemned)
 	objects := p.Repository.OpenObjects(state)
 	members := reach.NewSet(objects)
 	if len(unchecked.ids) > 0 || members.AddPacks(ctx, condemned...) != nil || members.SelectCondemned().Len() > 0 {
 		return false
 	}
-	withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, inventory.Survey{Objects: objects, Reachable: members}, unchecked, refValues)
+	withoutIntactCopy, err := p.subtractIntactCopies(ctx, state, inventory.Survey{Objects: objects, Reachable: members}, unchecked)
 	return err == nil && withoutIntactCopy.Len() == 0
 }

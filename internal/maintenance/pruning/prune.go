@@ -147,6 +147,7 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 		return err
 	}
 	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot, RetainedIDs: plan.retainedIDs}
+	condemn.SurveyedSegmentCount = state.StagedSegmentCount + uint64(len(staged))
 	content := segmentContent{ids: lastSegment, sources: p.listSources(plan), regrouping: repack.Regrouping{Role: plan.role}}
 	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), repostate.Operation{Condemn: condemn}, content)
 	if err != nil {
@@ -161,8 +162,9 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 		}
 		err = p.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks})
 	}
-	// An input that compaction replaced before the Condemn has passed its unreachable objects on.
-	if err == nil && len(condemned) < len(plan.inputs) {
+	wasCopied := len(plan.prunedObjects) > 0 && result.GetStateAfterOperation().StagedSegmentCount > condemn.SurveyedSegmentCount
+	// An input that compaction replaced or copied before the Condemn has passed its unreachable objects on.
+	if err == nil && (len(condemned) < len(plan.inputs) || wasCopied) {
 		return job.ErrSuperseded
 	}
 	return err

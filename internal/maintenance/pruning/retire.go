@@ -51,6 +51,9 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
 	objects := p.Repository.OpenObjects(state)
+	if p.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked) {
+		return nil, nil
+	}
 	values, err := p.loadRoots(ctx, state, objects, len(unreadablePacks) > 0)
 	if err != nil {
 		return nil, err
@@ -59,9 +62,6 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 		values.retained = slices.DeleteFunc(values.retained, inventory.NewObjectIDs(slices.Clone(unchecked.ids)).Contains)
 	}
 	roots := slices.Concat(values.retained, values.tips)
-	if p.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked, roots) {
-		return nil, nil
-	}
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)

@@ -36,7 +36,7 @@ func NewPlan(packs []*repostate.Pack, maxSize buildqueue.Size) (plan Plan, isDue
 	minSize := buildqueue.Size{ObjectCount: maxSize.ObjectCount / minSourceDivisor, ByteCount: maxSize.ByteCount / minSourceDivisor}
 	plan.sources, _ = job.SplitPacks(packs, func(pack *repostate.Pack) bool {
 		size := buildqueue.Size{}.AddPack(pack)
-		return !size.IsWithin(minSize) && size.IsWithin(maxSize) && storedpack.GetRole(pack.Summary) == storedpack.RoleNone && hasHistory(pack)
+		return !size.IsWithin(minSize) && size.IsWithin(maxSize) && storedpack.GetRole(pack.Summary) == storedpack.RoleNone && odb.IsOptimized(pack)
 	})
 	if len(plan.sources) == 0 || buildqueue.MeasurePacks(packs).IsWithin(maxSize) {
 		return plan, false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
@@ -26,9 +27,8 @@ func splitHistory(t *testing.T, f *odbtest.Fixture, limit repack.SegmentLimit) (
 }
 
 // replaceWithSegments builds each segment without the others, so it must compute the generations of its parents.
-func replaceWithSegments(t *testing.T, f *odbtest.Fixture, segments [][]object.ID) {
+func replaceWithSegments(t *testing.T, f *odbtest.Fixture, segments [][]object.ID) (packs []*repostate.Pack) {
 	objects := f.OpenColdSnapshot()
-	var packs []*repostate.Pack
 	for _, ids := range segments {
 		result, err := repack.OptimizeObjects(t.Context(), objects, ids, repack.Options{Format: f.Format, Tips: f.Commits[len(f.Commits)-1:]})
 		require.NoError(t, err)
@@ -37,6 +37,7 @@ func replaceWithSegments(t *testing.T, f *odbtest.Fixture, segments [][]object.I
 		packs = append(packs, result.Pack)
 	}
 	f.SetPacks(packs...)
+	return packs
 }
 
 func TestSegmentsOfRandomHistoriesReachWhatAWalkReaches(t *testing.T) {
@@ -122,5 +123,27 @@ func TestSubsetOfRandomPacksHoldsExactlyItsObjects(t *testing.T) {
 		require.NoError(t, result.Close())
 		f.SetPacks(result.Pack)
 		f.RequirePack(expected, f.WritePack(f.SelectHistory(f.OpenColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}))
+	}
+}
+
+func TestLocatedExternalsFollowTheLiveSegments(t *testing.T) {
+	for _, fileCount := range []int{1023, 1024} {
+		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+		f.AddCompactedPack(f.AddRootCommit(fileCount, 2))
+		expected := f.ListReachable(f.Commits)
+		infos, err := f.OpenColdSnapshot().Lookup(t.Context(), expected)
+		require.NoError(t, err)
+		byIsBlob := map[bool][]object.ID{}
+		for index, info := range infos {
+			byIsBlob[info.Type == object.TypeBlob] = append(byIsBlob[info.Type == object.TypeBlob], expected[index])
+		}
+		blobs := byIsBlob[true]
+		require.Len(t, blobs, fileCount)
+		packs := replaceWithSegments(t, f, [][]object.ID{blobs, byIsBlob[false], blobs[:300], blobs[200:]})
+		cache := f.NewCache(odb.CacheOptions{})
+		for _, live := range [][]*repostate.Pack{packs[:2], packs[:2], packs[1:], packs[:2]} {
+			f.SetPacks(live...)
+			f.RequireMembers(expected, f.SelectHistory(f.OpenSnapshot(cache), f.Commits, nil))
+		}
 	}
 }

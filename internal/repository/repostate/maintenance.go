@@ -77,6 +77,8 @@ type Condemn struct {
 	RetainedIDs []object.ID `cbor:"3,keyasint,omitempty"`
 	// SegmentNumber, unless 0, must follow State.StagedSegmentCount. So two jobs never both add copies of the same objects.
 	SegmentNumber uint64 `cbor:"4,keyasint,omitempty"`
+	// SurveyedSegmentCount is the last SegmentNumber that the pruning has searched or added.
+	SurveyedSegmentCount uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
@@ -95,8 +97,8 @@ func (c *Condemn) apply(state *State, _ *Operation) {
 	if liveInputCount > 0 {
 		state.ValidationFloor = state.Slot
 	}
-	// If compaction replaced an input meanwhile, its unreachable objects survive in the replacement.
-	if liveInputCount == len(c.Inputs) {
+	// If compaction replaced or copied an input meanwhile, its unreachable objects survive in that pack.
+	if liveInputCount == len(c.Inputs) && c.SurveyedSegmentCount >= state.StagedSegmentCount {
 		state.PrunedThroughSlot = max(state.PrunedThroughSlot, c.PrunedThroughSlot)
 	}
 	if len(c.RetainedIDs) > 0 {

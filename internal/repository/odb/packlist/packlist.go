@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -203,6 +204,15 @@ func (l *List) CountOptimizedPacks() (count int) {
 		count++
 	}
 	return count
+}
+
+// JoinOptimizedKeys identifies the packs that CountOptimizedPacks counts, and their order.
+func (l *List) JoinOptimizedKeys() string {
+	var packKeys strings.Builder
+	for _, listed := range l.Ordered[:l.CountOptimizedPacks()] {
+		packKeys.WriteString(listed.Key)
+	}
+	return packKeys.String()
 }
 
 // IsCondemned reports whether a location is in a condemned pack.

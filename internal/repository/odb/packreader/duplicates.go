@@ -2,7 +2,6 @@ package packreader
 
 import (
 	"context"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -28,11 +27,8 @@ func (l *Locator) loadSegmentDuplicates(ctx context.Context, copies *roaring.Bit
 	if count < 2 {
 		return known, nil
 	}
-	var packKeys strings.Builder
-	for _, listed := range packs.Ordered[:count] {
-		packKeys.WriteString(listed.Key)
-	}
-	key, end := NewDerivedKey(packs, 0, duplicatesVariant(packKeys.String())), packs.Starts[count]
+	packKeys := packs.JoinOptimizedKeys()
+	key, end := NewDerivedKey(packs, 0, duplicatesVariant(packKeys)), packs.Starts[count]
 	known, isCached := GetDerived[segmentDuplicates](l.derived, key)
 	if isCached || copies.Rank(end-1) < uint64(max(minScannedCopies, end/maxScanRatio)) {
 		return known, nil
@@ -44,7 +40,7 @@ func (l *Locator) loadSegmentDuplicates(ctx context.Context, copies *roaring.Bit
 		known.duplicates, known.originals = append(known.duplicates, duplicate), append(known.originals, original)
 	})
 	if err == nil {
-		l.derived.Set(key, known, packKeys.Len()+8*cap(known.duplicates))
+		l.derived.Set(key, known, len(packKeys)+8*cap(known.duplicates))
 	}
 	return known, err
 }

@@ -104,7 +104,7 @@ func (w *walk) addBitmap(access *blockcache.Access, at packlist.Location) (isFou
 }
 
 // addPartialBitmap is addBitmap for any bitmap, unless externals is nil. It adds the members in other packs to externals.
-func (w *walk) addPartialBitmap(access *blockcache.Access, at packlist.Location, externals *objectList) (isFound bool, err error) {
+func (w *walk) addPartialBitmap(access *blockcache.Access, at packlist.Location, externals *[]bitmapExternals) (isFound bool, err error) {
 	stored, position, err := w.reader.OpenLocation(at)
 	if err != nil {
 		return false, err
@@ -120,9 +120,7 @@ func (w *walk) addPartialBitmap(access *blockcache.Access, at packlist.Location,
 		references := bitmap.Clone()
 		references.RemoveRange(0, uint64(stored.ObjectCount))
 		bitmap.AndNot(references)
-		if err := cmp.Or(access.Require(stored.GetExternalsSpan()), w.addReferences(access, externals, stored, references.ToArray())); err != nil {
-			return false, err
-		}
+		*externals = append(*externals, bitmapExternals{commit: at, stored: stored, references: references})
 	}
 	if start := at - position; start > 0 {
 		bitmap = roaring.AddOffset(bitmap, start)
@@ -166,7 +164,8 @@ func (w *walk) addEntry(entry *object.TreeEntry) {
 // walkHistory follows all branches until they leave their packs, and then locates their parents together.
 func (w *walk) walkHistory(ctx context.Context, commits []packlist.Location) error {
 	for len(commits) > 0 {
-		var parents, externals objectList
+		var parents objectList
+		var externals []bitmapExternals
 		err := w.walkLevels(ctx, objectList{locations: commits}, func(access *blockcache.Access, at packlist.Location) error {
 			if isFound, err := w.addPartialBitmap(access, at, &externals); isFound || err != nil {
 				return err
@@ -176,7 +175,7 @@ func (w *walk) walkHistory(ctx context.Context, commits []packlist.Location) err
 			return err
 		})
 		if err == nil {
-			err = w.addExternals(ctx, externals.ids, &parents)
+			err = w.addExternals(ctx, externals, &parents)
 		}
 		if err == nil {
 			commits, err = w.locateAncestors(ctx, parents.ids)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -46,22 +49,85 @@ func (w *walk) walkNewestFirst(ctx context.Context, commits []packlist.Location)
 	return w.walkHistory(ctx, older)
 }
 
-// addExternals takes the external members of commits' bitmaps. It adds the commits
-// to parents, and the trees and blobs, which come from change lists, as leaves.
-func (w *walk) addExternals(ctx context.Context, ids []object.ID, parents *objectList) error {
-	if len(ids) == 0 {
+// minCachedExternalCount is the number of external members from which a bitmap is worth its own lookup, whose result is cached.
+const minCachedExternalCount = 1024
+
+// bitmapExternals is the members of a commit's bitmap that are in other packs than stored.
+type bitmapExternals struct {
+	commit     packlist.Location
+	stored     *storedpack.Pack
+	references *roaring.Bitmap
+}
+
+// locatedExternals is immutable. It is valid for every list with the same optimized packs, if those hold all leaves.
+type locatedExternals struct {
+	commits []object.ID
+	// leaves holds the trees and blobs, which come from change lists.
+	leaves *roaring.Bitmap
+}
+
+// externalsVariant keys a locatedExternals by the keys of the optimized packs.
+type externalsVariant string
+
+// addExternals adds the commits among the members of bitmaps to parents, and the others to the walk.
+func (w *walk) addExternals(ctx context.Context, bitmaps []bitmapExternals, parents *objectList) (err error) {
+	packs := w.reader.Packs
+	addLocated := func(located locatedExternals) {
+		parents.addIDs(located.commits...)
+		w.addMembers(located.leaves.Clone())
+	}
+	var small []bitmapExternals
+	for index, bitmap := range bitmaps {
+		if bitmap.references.GetCardinality() < minCachedExternalCount {
+			small = append(small, bitmap)
+			continue
+		}
+		variant := externalsVariant(packs.JoinOptimizedKeys())
+		key := packreader.NewDerivedKey(packs, bitmap.commit, variant)
+		located, isCached := packreader.GetDerived[locatedExternals](w.reader.Derived, key)
+		if !isCached {
+			if located, err = w.locateExternals(ctx, bitmaps[index:index+1]); err != nil {
+				return err
+			}
+			if !located.leaves.IsEmpty() && located.leaves.Maximum() < packs.Starts[packs.CountOptimizedPacks()] {
+				w.reader.Derived.Set(key, located, len(variant)+int(located.leaves.GetSizeInBytes())+cap(located.commits)*packreader.IDBytes)
+			}
+		}
+		addLocated(located)
+	}
+	if len(small) == 0 {
 		return nil
 	}
-	locations, err := w.reader.Locator.RequireAll(ctx, ids)
-	if err != nil {
+	located, err := w.locateExternals(ctx, small)
+	addLocated(located)
+	return err
+}
+
+func (w *walk) locateExternals(ctx context.Context, bitmaps []bitmapExternals) (locatedExternals, error) {
+	located, lists := locatedExternals{leaves: roaring.New()}, make([][]object.ID, len(bitmaps))
+	err := w.reader.Blocks.RunBatch(ctx, len(bitmaps), func(access *blockcache.Access, index int) error {
+		stored, references := bitmaps[index].stored, bitmaps[index].references.ToArray()
+		err := access.Require(stored.GetExternalsSpan())
+		lists[index] = make([]object.ID, len(references))
+		for position := 0; err == nil && position < len(references); position++ {
+			lists[index][position], err = stored.ReadReference(access, references[position])
+		}
 		return err
+	})
+	if err != nil {
+		return located, err
 	}
-	return w.reader.VisitRows(ctx, packlist.NewBitmap(locations), func(at packlist.Location, row *storedpack.Row) error {
+	locations, err := w.reader.Locator.RequireAll(ctx, slices.Concat(lists...))
+	if err != nil {
+		return located, err
+	}
+	err = w.reader.VisitRows(ctx, packlist.NewBitmap(locations), func(at packlist.Location, row *storedpack.Row) error {
 		if row.Type == object.TypeCommit {
-			parents.addIDs(row.GetID())
+			located.commits = append(located.commits, row.GetID())
 		} else {
-			w.leaves.locations = append(w.leaves.locations, at)
+			located.leaves.Add(at)
 		}
 		return nil
 	})
+	return located, err
 }
