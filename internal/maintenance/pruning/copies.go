@@ -16,6 +16,8 @@ import (
 type uncheckedObjects struct {
 	ids   []object.ID
 	packs []*repostate.Pack
+	// surveyedPacks holds the packs on which this run has planned to drop ids.
+	surveyedPacks []*repostate.Pack
 }
 
 // selectReachable returns the reachable ones among the objects. A pack with an unreadable index contributes none.

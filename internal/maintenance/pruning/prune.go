@@ -160,7 +160,7 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 		if closed = append(closed, staged...); result.Pack != nil {
 			closed = append(closed, result.Pack)
 		}
-		err = p.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks})
+		err = p.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks, surveyedPacks: state.Packs})
 	}
 	wasCopied := len(plan.prunedObjects) > 0 && result.GetStateAfterOperation().StagedSegmentCount > condemn.SurveyedSegmentCount
 	// An input that compaction replaced or copied before the Condemn has passed its unreachable objects on.

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -62,22 +64,52 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 		values.retained = slices.DeleteFunc(values.retained, inventory.NewObjectIDs(slices.Clone(unchecked.ids)).Contains)
 	}
 	roots := slices.Concat(values.retained, values.tips)
+	if len(unreadablePacks)+len(unchecked.packs) == 0 && p.areStillUnreachable(ctx, state, roots, rootPacks, unchecked) {
+		return nil, nil
+	}
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
-		reachable := reach.NewSet(objects)
-		if err := reachable.AddHistory(ctx, roots); err != nil {
-			return err
-		}
-		if err := (inventory.Survey{Objects: objects, Reachable: reachable}).AddClosures(ctx, rootPacks); err != nil {
-			return err
-		}
-		withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, inventory.Survey{Objects: objects, Reachable: reachable}, unchecked, roots)
+		survey, err := surveyRoots(ctx, objects, roots, rootPacks)
 		if err != nil {
 			return err
 		}
-		withoutIntactCopy.AddSet(reachable.SelectCondemned())
+		withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, survey, unchecked, roots)
+		if err != nil {
+			return err
+		}
+		withoutIntactCopy.AddSet(survey.Reachable.SelectCondemned())
 		rescued, err = withoutIntactCopy.ListIDs(ctx)
 		return err
 	})
 	return rescued, err
+}
+
+func surveyRoots(ctx context.Context, objects *odb.Snapshot, roots []object.ID, rootPacks []*repostate.Pack) (inventory.Survey, error) {
+	reachable := reach.NewSet(objects)
+	survey := inventory.Survey{Objects: objects, Reachable: reachable}
+	if err := reachable.AddHistory(ctx, roots); err != nil {
+		return survey, err
+	}
+	return survey, survey.AddClosures(ctx, rootPacks)
+}
+
+// areStillUnreachable reports whether nothing reaches unchecked.ids, the only objects that the Condemn has left without a copy.
+// It walks the surveyed packs, whose duplicates and external objects the plan has cached.
+// It returns false after a read error, and if those packs fit one segment, which leaves nothing to gain.
+func (p *Pruner) areStillUnreachable(ctx context.Context, state *repostate.State, roots []object.ID, rootPacks []*repostate.Pack, unchecked uncheckedObjects) bool {
+	if buildqueue.MeasurePacks(unchecked.surveyedPacks).IsWithin(p.queues.MaxSize) {
+		return false
+	}
+	view := *state
+	view.Packs = slices.Concat(unchecked.surveyedPacks, rootPacks)
+	survey, err := surveyRoots(ctx, p.Repository.OpenObjects(&view), roots, rootPacks)
+	if err != nil {
+		return false
+	}
+	needed, err := unchecked.selectReachable(ctx, survey)
+	if err != nil {
+		return false
+	}
+	_, err = survey.Reachable.GetSelection(needed) // It fails if the live packs were replaced between the two sets.
+	return err == nil && needed.Len() == 0
 }

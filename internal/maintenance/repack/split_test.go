@@ -129,7 +129,7 @@ func TestSubsetOfRandomPacksHoldsExactlyItsObjects(t *testing.T) {
 func TestLocatedExternalsFollowTheLiveSegments(t *testing.T) {
 	for _, fileCount := range []int{1023, 1024} {
 		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
-		f.AddCompactedPack(f.AddRootCommit(fileCount, 2))
+		f.AddCompactedPack(f.AddRootCommit(fileCount, 32))
 		expected := f.ListReachable(f.Commits)
 		infos, err := f.OpenColdSnapshot().Lookup(t.Context(), expected)
 		require.NoError(t, err)

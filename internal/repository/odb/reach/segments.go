@@ -117,17 +117,18 @@ func (w *walk) locateExternals(ctx context.Context, bitmaps []bitmapExternals) (
 	if err != nil {
 		return located, err
 	}
-	locations, err := w.reader.Locator.RequireAll(ctx, slices.Concat(lists...))
-	if err != nil {
-		return located, err
-	}
-	err = w.reader.VisitRows(ctx, packlist.NewBitmap(locations), func(at packlist.Location, row *storedpack.Row) error {
-		if row.Type == object.TypeCommit {
-			located.commits = append(located.commits, row.GetID())
+	ids := slices.Concat(lists...)
+	isFound := make([]bool, len(ids))
+	err = w.reader.Locator.VisitLocations(ctx, ids, func(_ *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+		if isFound[index] = true; row.Type == object.TypeCommit {
+			located.commits = append(located.commits, ids[index])
 		} else {
 			located.leaves.Add(at)
 		}
 		return nil
 	})
+	if index := slices.Index(isFound, false); err == nil && index >= 0 {
+		err = packreader.NewNotFoundError(ids[index])
+	}
 	return located, err
 }
