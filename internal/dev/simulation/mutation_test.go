@@ -157,7 +157,7 @@ var mutations = []struct {
 	}},
 	{"floor", []patch{{"repository/repostate/operation.go", "pack.Base < s.Floor", "false"}}},
 	{"floor deletion ignores the state after the fence", []patch{{"maintenance/collection/garbage.go", "deletions = listDeletable(deletions, c.GetState())", ""}}},
-	{"revalidate", []patch{{"repository/repostate/push.go", "return state.checkValidation(operation)", "return Verdict{}"}}},
+	{"revalidate", []patch{{"repository/repostate/push.go", "state.checkValidation(operation)", "Verdict{}"}}},
 	{"revalidate without copying", []patch{{"service/ingest/upload.go", "len(condemned) > 0", "false"}}},
 	{"rescue from packs", []patch{{"maintenance/pruning/retire.go", "AddClosures(ctx, rootPacks)", "AddClosures(ctx, rootPacks[:0])"}}},
 	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "reachable.AddHistory(ctx, roots)", "reachable.AddHistory(ctx, nil)"}}},
