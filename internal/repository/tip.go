@@ -150,7 +150,8 @@ func (r *Repository) loadTip(ctx context.Context, kind keys.HintKind) {
 	if err != nil || !r.IsTipHintUsable(cursor.State, header) {
 		return
 	}
-	for _, tip := range r.FindTipBlocks(cursor.State, kind) {
+	// A merge of the layers moves packs from one hint to the other.
+	for _, tip := range append(r.FindTipBlocks(cursor.State, keys.TipHint), r.FindTipBlocks(cursor.State, keys.LayersHint)...) {
 		tip.CacheExtents(ctx, header.ListExtents(tip.GetPackKey(), hint))
 	}
 }

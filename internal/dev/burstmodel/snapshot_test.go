@@ -1,8 +1,10 @@
 package burstmodel
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -211,6 +214,32 @@ func TestColdPushOnASnapshotValidatesDuringItsSync(t *testing.T) {
 
 			assert.LessOrEqual(t, validation/roundTrip, syncDuration/roundTrip, "age %d", age)
 		}
+	})
+}
+
+func TestSnapshotStaysWholeWhileItsLayersAreMerged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, resumed := newLayeredCluster(t), make(chan struct{})
+		writer := c.newNode(objstore.Intercept(c.memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.DueRoot) { // The build follows its guard marker.
+				<-resumed
+			}
+			return send(ctx)
+		}), true)
+		for !c.readState().HeadHistory.Layers[0].IsClaim() {
+			require.Less(t, c.commitCount, 300)
+			c.advanceHead(writer, layers.RefreshInterval)
+		}
+		c.advanceHead(writer, layers.RefreshInterval)
+
+		c.requireCompleteSnapshot()
+		assert.Equal(t, 1, c.countObjectRounds(c.getVersion(0)))
+
+		close(resumed)
+		time.Sleep(time.Second)
+		assert.Len(t, c.readState().HeadHistory.Layers[0].Packs, 1)
+		c.requireCompleteSnapshot()
 	})
 }
 

@@ -27,6 +27,8 @@ type Plan struct {
 	Layer repostate.Layer
 	// FormerHeads holds the known values of the default branch between those of the two layers, oldest first.
 	FormerHeads []object.ID
+	// Merged holds the layers that Layer replaces, oldest first, if all of them are usable.
+	Merged []repostate.Layer
 	// EstimatedBytes is the size of the layers and uploads that Layer replaces.
 	EstimatedBytes int64
 }
@@ -48,10 +50,23 @@ func NewPlan(state *repostate.State, usableCount int, now time.Time) Plan {
 		}
 		plan.EstimatedBytes += size
 	}
-	formerHeads := state.ListFormerHeads()
-	skippedCount := max(history.UpdateCount-plan.Lower.UpdateCount, 1) - 1
-	plan.FormerHeads = formerHeads[len(formerHeads)-int(min(skippedCount, uint64(len(formerHeads)))):]
+	plan.FormerHeads = keepHeadsAfter(state.ListFormerHeads(), plan.Lower, plan.Layer)
+	if usableCount == len(history.Layers) {
+		plan.Merged = slices.DeleteFunc(slices.Clone(history.Layers), func(layer repostate.Layer) bool { return layer.Slot <= plan.Lower.Slot })
+	}
 	return plan
+}
+
+// keepHeadsAfter returns the members of formerHeads, which precede upper, that follow lower.
+func keepHeadsAfter(formerHeads []object.ID, lower, upper repostate.Layer) []object.ID {
+	skippedCount := max(upper.UpdateCount-lower.UpdateCount, 1) - 1
+	return formerHeads[len(formerHeads)-int(min(skippedCount, uint64(len(formerHeads)))):]
+}
+
+// NewIncrement returns the plan of what p.Merged, which must not be empty, lacks.
+func (p *Plan) NewIncrement() *Plan {
+	top := p.Merged[len(p.Merged)-1]
+	return &Plan{Lower: top, Layer: p.Layer, FormerHeads: keepHeadsAfter(p.FormerHeads, top, p.Layer)}
 }
 
 // IsBase reports whether the layer holds the whole tree.

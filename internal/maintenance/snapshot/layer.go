@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/layers"
@@ -31,27 +32,32 @@ func (r *snapshotRefresh) addLayer(ctx context.Context, plan *layers.Plan) error
 		return r.buildLayer(ctx, plan)
 	}
 	if !r.isQuiet {
-		if err := r.submit(ctx, plan.NewOperation(&plan.Layer)); err != nil {
+		if err := r.claimLayer(ctx, plan); err != nil {
 			return err
 		}
 	}
 	return r.GuardWrites(ctx, r.repo, func() error { return job.IgnoreSuperseded(r.buildLayer(ctx, plan)) })
 }
 
-// buildLayer leaves the claim of a layer that is too large, which delays the next attempt.
-func (r *snapshotRefresh) buildLayer(ctx context.Context, plan *layers.Plan) error {
-	layer, objects := plan.Layer, r.repo.OpenHeadObjects(r.state)
-	objects.ReadAheadCommit(ctx, layer.Commit)
-	options := layers.Options{
-		Options:         repack.Options{Format: r.state.Format, Concurrency: r.ThreadCount, MemoryLimit: layerContentMemory, SpoolDirectory: r.SpoolDirectory},
-		MaxBytes:        min(r.getMaxBytes(), admission.GetMaxAmount(ctx, admission.Disk)/4*3),
-		MaxPackBytes:    min(maxLayerPackBytes, admission.GetMaxAmount(ctx, admission.Disk)/4),
-		MaxHistoryBytes: min(job.SumSizes(r.state.Packs)/layerHistoryShare, r.getMaxBytes()/layerHistoryShare, maxLayerHistoryBytes),
+// claimLayer keeps the packs of the replaced layers in the claim, so that readers have a whole snapshot during the build.
+func (r *snapshotRefresh) claimLayer(ctx context.Context, plan *layers.Plan) (err error) {
+	claim := plan.Layer
+	claim.IsMerging = len(plan.Merged) > 0
+	if claim.IsMerging && job.SumSizes(r.state.HeadHistory.Uploads) < minClaimedLayerBytes {
+		if claim.Packs, err = r.buildPacks(ctx, plan.NewIncrement()); err != nil {
+			return job.ClassifyReadError(ctx, r.repo, r.state, nil, err)
+		}
 	}
-	err := layers.Build(ctx, objects, plan, options, func(output *repack.Result) error {
-		layer.Packs = append(layer.Packs, output.Pack)
-		return r.storePack(ctx, output.Pack, output.NewReader())
-	})
+	for _, merged := range slices.Backward(plan.Merged) {
+		claim.Packs = append(claim.Packs, merged.Packs...)
+	}
+	return r.submit(ctx, plan.NewOperation(&claim))
+}
+
+// buildLayer leaves the claim of a layer that is too large, which delays the next attempt.
+func (r *snapshotRefresh) buildLayer(ctx context.Context, plan *layers.Plan) (err error) {
+	layer := plan.Layer
+	layer.Packs, err = r.buildPacks(ctx, plan)
 	switch {
 	case errors.Is(err, layers.ErrTooLarge) && r.isQuiet:
 		return r.removeReplacedLayers(ctx, plan)
@@ -61,6 +67,23 @@ func (r *snapshotRefresh) buildLayer(ctx context.Context, plan *layers.Plan) err
 		return job.ClassifyReadError(ctx, r.repo, r.state, nil, err)
 	}
 	return r.submit(ctx, plan.NewOperation(&layer))
+}
+
+// buildPacks stores the packs of the layer of plan.
+func (r *snapshotRefresh) buildPacks(ctx context.Context, plan *layers.Plan) (packs []*repostate.Pack, err error) {
+	objects := r.repo.OpenHeadObjects(r.state)
+	objects.ReadAheadCommit(ctx, plan.Layer.Commit)
+	options := layers.Options{
+		Options:         repack.Options{Format: r.state.Format, Concurrency: r.ThreadCount, MemoryLimit: layerContentMemory, SpoolDirectory: r.SpoolDirectory},
+		MaxBytes:        min(r.getMaxBytes(), admission.GetMaxAmount(ctx, admission.Disk)/4*3),
+		MaxPackBytes:    min(maxLayerPackBytes, admission.GetMaxAmount(ctx, admission.Disk)/4),
+		MaxHistoryBytes: min(job.SumSizes(r.state.Packs)/layerHistoryShare, r.getMaxBytes()/layerHistoryShare, maxLayerHistoryBytes),
+	}
+	err = layers.Build(ctx, objects, plan, options, func(output *repack.Result) error {
+		packs = append(packs, output.Pack)
+		return r.storePack(ctx, output.Pack, output.NewReader())
+	})
+	return packs, err
 }
 
 // storePack sets the Key and Base of pack.

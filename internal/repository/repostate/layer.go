@@ -17,16 +17,18 @@ type Layer struct {
 	Slot        uint64    `cbor:"1,keyasint"`
 	Commit      object.ID `cbor:"2,keyasint"`
 	UpdateCount uint64    `cbor:"3,keyasint,omitempty"`
-	// Packs is empty in a claim, which tells other instances that a large layer is being built.
+	// Packs is empty in a claim that replaces no usable layer.
 	Packs []*Pack `cbor:"4,keyasint,omitempty"`
 	// AddedAt is the time of the slot that added the layer.
 	AddedAt Timestamp `cbor:"5,keyasint,omitempty"`
 	// IsUnproven means that Commit may no longer be reachable from the default branch.
 	IsUnproven bool `cbor:"6,keyasint,omitempty"`
+	// IsMerging marks a claim whose Packs are those of the layers that it replaces, the newest first.
+	IsMerging bool `cbor:"7,keyasint,omitempty"`
 }
 
-// IsClaim reports whether the layer has not been built.
-func (l Layer) IsClaim() bool { return len(l.Packs) == 0 }
+// IsClaim reports whether the layer has not been built. It tells other instances that a large build is under way.
+func (l Layer) IsClaim() bool { return l.IsMerging || len(l.Packs) == 0 }
 
 // IsClaimedAt reports whether the layer is a claim that has not expired at now.
 func (l Layer) IsClaimedAt(now time.Time) bool {
@@ -77,7 +79,11 @@ func (r *ReplaceLayers) evaluateOperation(state *State, operation *Operation) Ve
 	if !isAligned || state.HasCondemnedPacks() {
 		return reject(Superseded, "the layers after slot %d have changed, or pruning is in progress", r.AfterSlot)
 	}
-	if r.Layer != nil && slices.ContainsFunc(r.Layer.Packs, func(pack *Pack) bool { return pack.Base < state.Floor }) {
+	retained := state.HeadHistory.ListLayerPacks()
+	mayBeDeleted := func(pack *Pack) bool {
+		return pack.Base < state.Floor && !slices.ContainsFunc(retained, func(listed *Pack) bool { return r.Layer.IsMerging && listed.Key == pack.Key })
+	}
+	if r.Layer != nil && slices.ContainsFunc(r.Layer.Packs, mayBeDeleted) {
 		return reject(Superseded, "a pack of the layer has a base below floor %d", state.Floor)
 	}
 	for _, replaced := range state.HeadHistory.Layers[first:end] {
