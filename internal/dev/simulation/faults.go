@@ -138,7 +138,7 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	if plan.isFailed {
 		return objstore.Response{}, errInjected
 	}
-	i.storeClock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second).Add(-time.Duration(i.clockOffset.Load())), sentAt)
+	i.storeClock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second).Add(-i.initialClockOffset), sentAt)
 	answer := <-replies
 	return answer.response, answer.err
 }

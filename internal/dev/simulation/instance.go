@@ -36,8 +36,10 @@ type instance struct {
 	// clockOffset is the time.Duration by which the wall clock is ahead.
 	clockOffset atomic.Int64
 	// storeClock orders late writes. It is not Node.Clock, whose samples would correct the skew that maintenance must tolerate.
-	storeClock  objstore.Clock
-	pausedUntil time.Time
+	storeClock objstore.Clock
+	// initialClockOffset applies to storeClock and the times of slots, which are compared on the monotonic clock.
+	initialClockOffset time.Duration
+	pausedUntil        time.Time
 	// generatorCounts counts the calls of newRandom by purpose.
 	generatorCounts map[string]int
 
@@ -49,7 +51,8 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 	i.ctx, i.cancel = context.WithCancel(ctx)
 	i.newSuccessor = func() *instance { return s.newInstance(ctx, index, generation+1) }
 	random := s.newRandom(i.name)
-	i.clockOffset.Store(int64(s.scenario.drawClockOffset(random)))
+	i.initialClockOffset = s.scenario.drawClockOffset(random)
+	i.clockOffset.Store(int64(i.initialClockOffset))
 	store := i.newStore(random)
 	// A long timeout leaves old caches, and a short one empty ones. No cache fills
 	// up, because eviction by size depends on random hash seeds and would not replay.
