@@ -98,7 +98,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 |---|---|---|
 | [compaction-policy](compaction-policy.md) | Groups and owners are a function of the log | One merge instead of 200 equal ones |
 | [repack](repack.md) | Keep pushed deltas, and search by path | 33.3 MB, against git's 33.6 MB |
-| [segments](segments.md) | History in packs of bounded size, by commit generation | A purge at 10 million objects writes 261 MiB; storage is 1.5 times git's |
+| [segments](segments.md) | History in packs of bounded size, by commit generation | A purge at 10 million objects writes 147 MiB |
+| [blob-segments](blob-segments.md) | Move the versions of a file into one segment | A clone of 10 million objects is 1.17 times git's pack, from 1.46 |
 | [collection-and-pruning](collection-and-pruning.md) | Fence and condemn in the log before deleting | Safe with zero grace |
 | [sweeps](sweeps.md) | Instances claim pages of one listing | $5 a month for 200 instances |
 | [due-markers](due-markers.md) | Overlapping collections keep a mark of pending work | Safe in all 63,515 states of a model |

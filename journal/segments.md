@@ -10,7 +10,7 @@ of 7 objects took 405 s and wrote 3.9 GB, an import took 2.8 GB of memory, and a
 | Part | Choice | Instead of |
 |---|---|---|
 | Size | 1,048,576 objects and 384 MiB of input. That is 400 MiB of catalog, and a rewrite below 500 MB. | Smaller segments, each of which costs a cold lookup one more request. Not measured. |
-| Cut | By commit generation, so an import's batches are closed and a purge of one commit has one input | By delta family, which would keep every delta. One commit's objects would then lie in several packs. Not built. |
+| Cut | By commit generation, so an import's batches are closed and a purge of one commit has one input | By delta family, which would keep every delta. One commit's objects would then lie in several packs. Old blobs are [regrouped](blob-segments.md) later. |
 | Bitmaps | In each segment, ending at its external commits | One object over all segments, which every rewrite invalidates. Not built. |
 | Conversion | A pruning that drops nothing. Each segment is a `condemn` without inputs. | A new operation. No rule of deletion changed. |
 | Takeover | An empty claim per 20 s, written only by repacks that last 5 s | A time in each pack's record, which cannot tell a slow owner from a dead one |
@@ -44,8 +44,28 @@ merges 2.94, repacks 2.85 times the pushed bytes. At most 32 MiB are unoptimized
 ## Cost
 
 Each segment stores one version of each path that it changes whole. The generated repository takes 3.1 GiB, which is 1.5 times git's pack and index, and its clone
-1.46 times git's pack. At 3 million objects the segments take 858 MiB, against 679 MiB for one unoptimized pack. Deltas against other segments, or a cut of blobs by family, would remove that.
+1.46 times git's pack. At 3 million objects the segments take 858 MiB, against 679 MiB for one unoptimized pack. [Regrouping](blob-segments.md) removes most of that.
 A repository of several segments has no forward deltas.
+
+## Time and memory by size
+
+With regrouping. One run each, 30-80 ms per store request, 8 threads at idle priority on 32 cores at a load average of 50-700, so wall times are upper bounds.
+Each cell has wall seconds, CPU seconds, and the peak resident MiB of the largest process. A purge is `purge --object ID --no-wait` on a deleted branch, with its wait of 10 s.
+
+| Objects | `repo import` | `gc` | `purge` | Written by the purge | `verify` |
+|---|---|---|---|---:|---|
+| 1 million | 35, 25, 597 | 47, 82, 822 | 34, 29, 979 | 236 MiB | 7, 14, 401 |
+| 3 million | 131, 175, 689 | 398, 447, 957 | 52, 29, 747 | 140 MiB | 76, 52, 566 |
+| 10 million | 1,032, 847, 868 | 1,453, 1,773, 940 | 81, 55, 738 | 147 MiB | 164, 185, 821 |
+
+- **Purge.** Copying the changed-path index and dropping three of six walks did not reach 60 s at 10 million. The walk before the `retire` then fell from 19 to 6 s by using the
+  packs of the plan, but two more runs, with 32 threads, took 87 and 99 s. The bottleneck is the first, cold walk, 23-32 s: segment after segment, one thread joins 150,000 external IDs
+  with all 18 lookup tables and waits for their rows. The rewrite takes 20-39 s.
+- **Import.** `git index-pack` takes 137 s and 67 s of CPU for 3 million objects. The bottleneck is `git pack-objects`, which on one thread rebuilds and compresses each object whose
+  delta base is in a later batch. It now writes the next batch during the validation of the previous one.
+- **Lost work.** The longest step of `gc` at 10 million took 109 s, and the search for paths with the first blob segment 104 s. Batches of the import took 60-187 s.
+- **A wrong guess.** The validation of late batches took up to 7 minutes, and larger batches of lookups did not end that. The check of tree depths prefetched more than the cache
+  holds, and then read each tree in its own round trip.
 
 ## What failed
 
