@@ -120,7 +120,12 @@ func TestKeyAddsNoStoreRequestToAnAcceptedPush(t *testing.T) {
 	var counts []any
 	for _, key := range []string{"", "key"} {
 		runWithSource(t, func(t *testing.T, store objstore.Store, _ instance) {
-			cold := startInstance(t, store)
+			cold := startInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Kind == objstore.KindList { // A listing that answers before the latest checkpoint causes one more read.
+					time.Sleep(time.Millisecond)
+				}
+				return send(ctx)
+			}))
 			sendRequests(t, cold, newKeyedPushRequest(key, "main", firstCommit, secondCommit))
 			counts = append(counts, cold.Recorder.GetStats().Counts)
 		})
