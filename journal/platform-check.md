@@ -37,3 +37,20 @@ the other cloned only the new name.
 - A token with ref patterns can create a repository by a first push, but not through the API.
 - A forced update of an unprotected branch has no `forced` flag in the feed, since proving it would walk history on each push.
 - Abbreviated commit IDs and `main~1` are not revisions. The message lists the accepted forms.
+
+## Second check: an orchestrator for agents
+
+Also model-labelled. Another model first built an orchestrator from the manual alone: limited tokens, stock git, verified webhooks, check refs, each merge method, search,
+expiry, revocation and off-boarding. It then read the code, and compared the API with git 2.56 on golang/go.
+
+| Found by | Fault | Now |
+|---|---|---|
+| Orchestrator | A rebase dropped a commit, because another agent had made the same edit to a similar file in the same second. `delete_sources` then deleted the branch. | A copy must change the same paths |
+| Orchestrator | `grep?path=*.txt` silently found nothing; `exclude` with `path` got 400 | Both work |
+| Orchestrator | After off-boarding, the event feed still served actors and ref names | [`--erase-logs`](log-erasure.md) |
+| Orchestrator | The manual omitted the shortest expiry, the 409 of a repeated check, and the expiry of check refs | Documented |
+| golang/go | A patch that only renames a binary file got 409; `ignore_case` missed the Kelvin sign | Equal to git |
+| Code | The `reset` of an idle repository never reached the webhook receiver | `repair` leaves a due marker |
+| Code | A merge followed a rename into a denied path; [two other gaps](token-limits.md) in the limits | Refused |
+
+The chaos run had counted the clean refusal of a late write as a violation. The guarantees allow it after a pause, so the check was wrong, and it now requires such a fault.

@@ -183,6 +183,24 @@ func TestNewRefTakesDeniedPathsOnlyFromATrustedBranch(t *testing.T) {
 	}
 }
 
+func TestMergeDoesNotFollowARenameIntoADeniedPath(t *testing.T) {
+	agent := newLimitedAgent(t, "--deny-path", "*.yml")
+	agent.CommitFile("draft", "1")
+	agent.RunGit("switch", "-c", "topic")
+	agent.CommitFile("draft", "2")
+	agent.RunGit("push", agent.remote, "topic")
+	agent.RunGit("switch", "main")
+	agent.RunGit("mv", "draft", "ci.yml")
+	agent.RunGit("commit", "--message=Rename")
+	agent.RunGit("push", agent.ownerRemote, "main")
+	for _, method := range []string{"merge", "squash", "rebase"} {
+		result := agent.api.mergeIntoMain(agent.name, jsonObject{"method": method}, "topic")[0]
+		assert.Equal(t, []any{"ci.yml"}, result["paths"], method)
+		assert.Contains(t, result["reason"], "deny-path", method)
+	}
+	assert.Equal(t, "merged", agent.owner.mergeIntoMain(agent.name, nil, "topic")[0]["status"])
+}
+
 func TestBranchTakesDeniedPathsFromTheDefaultBranch(t *testing.T) {
 	agent := newLimitedAgent(t, "--deny-path", ".github/workflows")
 	agent.RunGit("switch", "-c", "topic")

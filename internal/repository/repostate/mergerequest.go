@@ -23,6 +23,8 @@ type MergeRequest struct {
 	// SourceDetails is the stored form of that part of each source. Only Encode and DecodeMergeRequest use it.
 	SourceDetails []MergeSourceDetails `cbor:"11,keyasint,omitempty"`
 	Method        MergeMethod          `cbor:"12,keyasint,omitempty"`
+	// DeniedPaths holds the patterns of the paths that the credential may not change.
+	DeniedPaths []string `cbor:"13,keyasint,omitempty"`
 }
 
 // MergeMethod selects the commits that a merge adds to its ref.

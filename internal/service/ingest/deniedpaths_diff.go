@@ -64,7 +64,14 @@ func (d *deniedPathDiffer) rejectPaths(refName string, commit object.ID, paths p
 func (d *deniedPathDiffer) listChanges(ctx context.Context, oldCommit, newCommit object.ID) (pathSet, error) {
 	oldRoot, oldErr := d.readRootTreeID(ctx, oldCommit)
 	newRoot, newErr := d.readRootTreeID(ctx, newCommit)
-	paths, usedMemory, err := pathSet{}, 0, cmp.Or(oldErr, newErr)
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return nil, err
+	}
+	return d.compareTrees(ctx, oldRoot, newRoot)
+}
+
+func (d *deniedPathDiffer) compareTrees(ctx context.Context, oldRoot, newRoot object.ID) (_ pathSet, err error) {
+	paths, usedMemory := pathSet{}, 0
 	for pending := []directoryPair{{"", oldRoot, newRoot}}; len(pending) > 0 && err == nil; pending = pending[1:] {
 		err = d.compareDirectory(ctx, pending[0], func(path string, isTree bool, oldID, newID object.ID) bool {
 			switch {
@@ -131,4 +138,22 @@ func (d *deniedPathDiffer) readRootTreeID(ctx context.Context, id object.ID) (ob
 	}
 	commit, err := object.ParseCommit(d.format, content)
 	return commit.Tree, err
+}
+
+// ListMergedChanges returns the paths that match patterns, and that the tree merged has as in neither ours nor theirs.
+// A merge that follows a rename can change such a path although theirs does not.
+func ListMergedChanges(
+	ctx context.Context, format object.Format, patterns []string, readObject readObjectFunc, ours, theirs, merged object.ID,
+) ([]string, error) {
+	differ := newDeniedPathDiffer(format, writelimit.Limits{DeniedPaths: patterns}, readObject)
+	paths, err := differ.compareTrees(ctx, ours, merged)
+	if err == nil && len(paths) > 0 {
+		var differing pathSet
+		differing, err = differ.compareTrees(ctx, theirs, merged)
+		maps.DeleteFunc(paths, func(path string, _ bool) bool { return !differing[path] })
+	}
+	if isRejection(err) {
+		return nil, &PackError{err}
+	}
+	return slices.Sorted(maps.Keys(paths)), err
 }

@@ -73,7 +73,7 @@ func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, 
 	if missing, err := b.target.listMissingChecks(ctx, source.Commit); len(missing) > 0 || err != nil {
 		return mergedTree{status: repostate.Blocked, Conflict: Conflict{MissingChecks: missing}}, err
 	}
-	return b.applyMethod(ctx, request, source)
+	return b.applyWithinLimits(ctx, request, source)
 }
 
 func (b *batch) applyMethod(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {

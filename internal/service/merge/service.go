@@ -170,7 +170,7 @@ func (s *Service) submitRequest(ctx context.Context, target *target, request Req
 func (s *Service) resolveRequest(ctx context.Context, target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
 	resolved := &repostate.MergeRequest{
 		Actor: request.Actor, Method: request.Method, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
-		Credential: &request.Credential,
+		Credential: &request.Credential, DeniedPaths: request.Policy.DeniedPaths,
 	}
 	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
 	resolved.ID = newMergeRequestID(request.ID)
@@ -211,7 +211,7 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 			err = runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
 				repeated, err := newBatch(ctx, newCommitMerger(objects, memory), target, result.Tip)
 				if err == nil {
-					merged, err = repeated.applyMethod(ctx, request, request.Sources[index])
+					merged, err = repeated.applyWithinLimits(ctx, request, request.Sources[index])
 				}
 				return err
 			})
