@@ -81,3 +81,17 @@ at `bcbe6e0`, in alternating runs. The two slowest also waited longest for the h
 - The second workload misses its aim in its seconds 15 to 18, where slots came up to 390 ms apart although the store answered in time. The combiner's
   machine was presumably short of CPU, which 8 instances share with their clones. Followers took over only after 2 s, since few slots were late enough.
 - Each upload is listed about six times, and many listings of the whole window are hedged.
+
+## 1,000 pushes a second in 0.4.0
+
+`sustained --rates 1000 --duration 20s` has a p99 of 548 ms. With `--affinity` it has 606 ms, against a target of 500: HAProxy then uses 7 ms of CPU per push, as much as all instances.
+In the log, the largest wait is pacing. Slots are 128 ms apart, and a verdict follows its upload by 207 ms, against 110 in a burst. In `commitload`, with 60 instances and two seeds:
+
+| Option | Push p99, R | GETs per push |
+|---|---:|---:|
+| **Unchanged** | 7.0 | 2.9 |
+| Slots at least 1.5 R apart, not 2 | 7.0 | 3.0 |
+| The listing starts 1.2 R before its slot, not 1.5 | 6.8 | 2.8 |
+| No pacing at this rate | 5.9 | 6.9, which exceeds a prefix's 5,500 a second |
+
+With `--realistic-sizes`, the store receives 11.4 GB in 20 s and the machine is 87% busy. R rises to 98 ms and the p99 to 5.7 s. That run was not profiled.

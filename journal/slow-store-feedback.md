@@ -34,3 +34,12 @@ A copy helps only if slowness is a property of one request. An instance now send
 | 500 µs | 321, 128 | 5.1, 1.2 | 10.2, 2.9 | 44, 29 |
 
 **Wrong guess.** That takeovers and probes were the feedback. With the gate alone, a burst on an overloaded store sends about as many requests as on a healthy one.
+
+The real runs, repeated with the gate. Other work saturated the machine in all of them, so the counts are better evidence than the times.
+
+| Store | Push p99, ms | GETs | LISTs | PUTs |
+|---|---:|---:|---:|---:|
+| Stopped for 2 s | 4,944 | 33,600 | 2,770 | 566 |
+| On one core | 3,041 | 31,600 | 1,820 | 451 |
+
+The original run left no trace, so its trigger is unknown. The run on one core resembled it: a mean round trip of 1.6 s.
