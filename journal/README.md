@@ -16,7 +16,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [burst-onset](burst-onset.md) | Only a winner writes the tail; cold syncs start their second round early | Main job p99: 417 to 370 ms, over a floor of 345 |
 | [verdict-confirmation](verdict-confirmation.md) | The slots before a verdict are read while the push waits | p99 from the upload: 4.6 to 4.2 R |
 | [slow-store-feedback](slow-store-feedback.md) | Stop hedging while every request is slow | Modelled p99 at half the required capacity: 124 to 49 R |
-| [minio-bursts](minio-bursts.md) | Followers probe less often where reads starve a write | Modelled p99 on a slow MinIO: 45 to 18 R |
+| [minio-bursts](minio-bursts.md) | Followers probe less often where reads starve a write, and only the combiner lists | Main job p99 on MinIO: 1.4-9.4 s to 0.7-1.0 s |
 | [takeover-timing](takeover-timing.md) | Replace a slow or failed combiner sooner | Worst p99 under faults: 2.7 to 1.4 s |
 | [high-rates](high-rates.md) | Bound the probes of a paced log, also under throttling | p99 at 2,500 pushes/s: 1.7-4.9 s to about 1 s |
 | [commit-policy](commit-policy.md) | The tuning of the first policy, since replaced | Worst p99 of a ramp-up: 14.5 to 10.6 R |

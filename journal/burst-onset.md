@@ -129,6 +129,10 @@ The model had first shown 370, because it gave both copies of a slot write the s
 | The tail is always read whole | 0 | |
 | No tail beside a slot until the proposer has seen a shared one | +3 | |
 
+On 32 idle cores, a prototype of these changes took 357, 363, 394 and 411 ms, and the final code 362, 384, 404 and 523 ms. The 411 and 523 were each the first run on a new machine, with
+70-80 s of server CPU instead of 42-45. **Only three of eight runs meet the target, and the gain is not larger than their spread.** Real processes add about 35 ms to the model:
+2 ms per request, and up to 25 ms between the last reply of a cold validation and its upload. The rest is the seven sequential requests of a push on two cold instances.
+
 ### With affinity
 
 The balancer sends a burst to one instance, and adds others within 0.3 s. That instance wrote its own pushes back to back, and listed only beside every third slot, so the others lost up to five races.
@@ -141,3 +145,5 @@ One real run had a p99 of 403 ms. The model starts with one instance, and adds o
 | That, and followers with three or more uploads repeat their probes too | 314 | 435 |
 | **A sole writer with three or more uploads lists beside every slot** | 300 | 349 |
 | That, and from six on it becomes a combiner. Dropped: it would also store a tail with every slot of a sole writer. | 291 | 358 |
+
+Three real runs then took 310, 341 and 359 ms, against a target of 330.
