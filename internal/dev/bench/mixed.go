@@ -33,7 +33,7 @@ type Mixed struct {
 	HotSetInterval time.Duration `help:"Interval at which all of them get another popularity." default:"1m" positive:""`
 	CreationRate   float64       `help:"New repositories per second." default:"250"`
 
-	SlowRate  float64 `help:"Fraction of a new cluster's store requests that take 0.3 to 1 s." default:"0.01"`
+	SlowRate  float64 `help:"Fraction of the store requests that take 0.3 to 1 s." default:"0.01"`
 	ErrorRate float64 `help:"Fraction of them that get 503, 409 or no reply." default:"0.01"`
 }
 
@@ -133,7 +133,7 @@ func (m *mixedRun) measureTraffic(ctx context.Context, parts []mixedTraffic) (ru
 		})
 		return err
 	}
-	if cluster := m.harness.cluster; cluster.Processes == nil {
+	if cluster := m.harness.cluster; m.Generator > 0 || !cluster.HasProxies() {
 		err = measure()
 	} else {
 		err = cluster.RunWithFaults(ctx, func(faults *faultproxy.Faults) { setFaultRates(faults, m.SlowRate, m.ErrorRate) }, measure)

@@ -85,9 +85,12 @@ func (c *Cluster) RunWithoutLatency(ctx context.Context, work func() error) erro
 	return c.RunWithFaults(ctx, func(faults *faultproxy.Faults) { *faults = faultproxy.Faults{} }, work)
 }
 
+// HasProxies reports whether the store's fault proxies are known.
+func (c *Cluster) HasProxies() bool { return len(c.proxies) > 0 }
+
 // RunWithFaults runs work with the faults of each proxy changed by change, and then restores them.
 func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Faults), work func() error) (err error) {
-	if len(c.proxies) == 0 {
+	if !c.HasProxies() {
 		return errors.New("this workload changes the store's faults; set --stats-url")
 	}
 	for _, proxy := range c.proxies {
