@@ -163,6 +163,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [benchmark-runs](benchmark-runs.md) | Versions 0.1.0 and 0.2.0 on one machine, run by run | Push p99: 548 to 374 ms; full clone p99: 698 to 842 ms |
 | [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
 | [change-gains](change-gains.md) | Each change for speed against its parent | Which gains were real |
+| [mixed-workload](mixed-workload.md) | All traffic at once, checked with checksums in bounded memory | Four faults that no other workload showed |
 | [load-generator](load-generator.md) | A protocol-level client that checks every answer | Generator CPU: 18.9 to 13.5 s |
 | [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
 | [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |

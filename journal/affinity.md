@@ -44,8 +44,15 @@ Hashing by credential was not run with failures, since it collapsed without them
 - `burst-faults --haproxy` is slower: the worst p99 of ten runs with random routing was 1,420 ms. The likely cause is that the workload fails three
   current combiners, and each of them now holds a large share of the pushes.
 - Up to 31 concurrent requests of one repository use one instance, however large they are. Nothing bounds the repositories that hash to one instance.
-- Event streams do not count as load, so all streams of a quiet repository use one instance.
-- HAProxy itself uses 24-26 s of CPU in the main job.
+- Event streams have their own count, so they spread without spreading the pushes.
+- HAProxy itself uses 24-26 s of CPU in the main job, mostly to wake its threads. For 6,300 requests in 6 s on a shared machine, 12 threads used 6.7-6.8 s, 4 used 3.4-4.9 s, and one 2.7 s.
+  A buffer of 16 KiB, `no-memory-trimming` and reused inner connections changed nothing measurable. `nbthread` is not set, since TLS needs the cores.
+- The 7 health checks a second cost an idle instance 0.24% of a core, and HAProxy 0.4% for each instance. They stay: a longer interval adds directly to every failover.
+
+## Counting pushes apart from reads
+
+A sole writer commits sooner, so pushes got their own count, with a key for every 128. In `mixed --scale 0.2`, the busiest repository's push p99 rose from 0.7 s to 0.8-4.5 s,
+and that of fetches from 0.7-1.1 s to 2.2-5.5 s. The reads had fewer keys too, and probably saturated their instances of 3 cores. The two sets of runs were on different commits. Not kept.
 
 ## On a more realistic store
 
