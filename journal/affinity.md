@@ -41,8 +41,8 @@ Hashing by credential was not run with failures, since it collapsed without them
 
 ## Costs
 
-- `burst-faults --haproxy` is slower: the worst p99 of ten runs with random routing was 1,420 ms. The likely cause is that the workload fails three
-  current combiners, and each of them now holds a large share of the pushes.
+- `burst-faults --haproxy` is slower. On a quiet machine its p99 was 1,640-1,830 ms in six runs, against 1,160-1,310 ms in three with `balance random`.
+  The likely cause is that the workload fails three current combiners, each of which holds a large share of the pushes. A key for every 8 requests did not help: 1,440-1,900 ms.
 - Up to 31 concurrent requests of one repository use one instance, however large they are. Nothing bounds the repositories that hash to one instance.
 - Event streams have their own count, so they spread without spreading the pushes.
 - HAProxy itself uses 24-26 s of CPU in the main job, mostly to wake its threads. For 6,300 requests in 6 s on a shared machine, 12 threads used 6.7-6.8 s, 4 used 3.4-4.9 s, and one 2.7 s.
