@@ -56,3 +56,17 @@ func TestLossOfALivePackIsDamage(t *testing.T) {
 		require.ErrorIs(t, err, odb.ErrPackMissing)
 	})
 }
+
+func TestLookupOfIntactCopiesDoesNotAwaitALostPack(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		commit := f.AddRootCommit(300, 1) // A pack with a filter would not be searched ahead.
+		lost := f.AddCompactedPack(commit)
+		f.AddPack(f.ListReachable([]object.ID{commit}), nil)
+		require.NoError(t, f.Bucket.Delete(f.Context, lost.Key))
+
+		infos, err := f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})).Lookup(f.Context, []object.ID{commit})
+
+		require.NoError(t, err)
+		require.Equal(t, object.TypeCommit, infos[0].Type)
+	})
+}

@@ -93,6 +93,9 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 	} else {
 		infos, err = f.objects.Lookup(ctx, haves)
 	}
+	if errors.Is(err, odb.ErrDamaged) { // A have that is not found only makes the response larger.
+		infos, err = f.lookUpInReadablePacks(ctx, haves)
+	}
 	for i, info := range infos {
 		if info.IsAbsent() {
 			continue

@@ -129,6 +129,13 @@ func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, 
 	return s.objects.Lookup(ctx, ids)
 }
 
+// lookUpInReadablePacks omits the packs that the request has found lost or damaged.
+func (s *source) lookUpInReadablePacks(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
+	view, packs := *s.state, s.objects.GetReader().Packs
+	view.Packs = packs.Ordered[:packs.CountReadablePacks()]
+	return s.repo.OpenObjects(&view).Lookup(ctx, ids)
+}
+
 func (s *source) keepPresentObjects(ctx context.Context, ids []object.ID) (present []object.ID, err error) {
 	infos, err := s.objects.Lookup(ctx, ids)
 	for i, info := range infos {

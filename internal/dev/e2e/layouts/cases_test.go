@@ -3,7 +3,13 @@ package layouts
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/gittest"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 func TestBloblessCloneFromTheStoreGetsTaggedBlobs(t *testing.T) {
@@ -36,4 +42,29 @@ func TestQuietRepositorySettlesNearTheSizeLimitOfItsSnapshot(t *testing.T) {
 			s.requireSettled()
 		})
 	}
+}
+
+func TestReadsOmitALostSegmentWhoseObjectsHaveCopies(t *testing.T) {
+	t.Parallel()
+	s := startSchedule(t, 0)
+	s.segmentObjectCount = 1 << 20
+	s.history.addCommits("main", "", 100)
+	s.pushRefs()
+	s.collectGarbage()
+	s.cloneWithOptions("", "")
+	for _, client := range []gittest.Git{s.clients[0].actual, s.clients[0].expected} { // The server lacks this have.
+		client.Run(t, "commit refs/heads/local\ncommitter C <c@example.com> 1800000000 +0000\ndata 0\n", "fast-import", "--quiet")
+	}
+	s.history.addCommits("main", "main", 1)
+	s.pushRefs()
+	writer, lostKey := s.instances[1].Load(), s.readState().Packs[0].Key
+	copies := strings.NewReader(s.history.Run(t, "", "pack-objects", "--all", "--stdout"))
+	_, err := writer.Ingester.Push(t.Context(), writer.Repositories.Open(s.name), ingest.Request{Format: s.history.Format, Pack: copies})
+	require.NoError(t, err)
+	s.stopBackgroundJobs()
+	require.NoError(t, s.store.Delete(t.Context(), lostKey))
+
+	s.runInPair(s.clients[0], "fetch origin main:fetched")
+	s.cloneWithOptions("", "")
+	s.compareAPIReads()
 }

@@ -30,6 +30,9 @@ func (l *List) ListRecentPacks() (ordinals []int) {
 // CountTrustedPacks returns the number of first packs that are neither condemned nor unreadable.
 func (l *List) CountTrustedPacks() int { return l.groups[len(l.groups)-4].end }
 
+// CountReadablePacks returns the number of packs before those of UnreadableKeys.
+func (l *List) CountReadablePacks() int { return l.groups[len(l.groups)-2].first }
+
 // ListFilterMatches returns the ordinals of the trusted packs whose filter has key.
 func (l *List) ListFilterMatches(key uint32) (ordinals []int) {
 	l.VisitCandidates(key, func(ordinal int, isFilterMatch bool) bool {

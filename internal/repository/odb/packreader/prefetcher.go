@@ -102,7 +102,7 @@ func (p *Prefetcher) countLikelyPacks(deferredOrdinal int) int {
 	case isPreferred && (packs.HasLayers() || !readahead.IsQuiet(packs)), p.isAwaitingPrefix():
 		return packs.PreferredCount
 	}
-	return len(packs.Ordered)
+	return packs.CountReadablePacks()
 }
 
 // isAwaitingPrefix reports whether the request expects its objects in a prefix that is still loading.

@@ -31,7 +31,7 @@ type runsVariant struct{}
 // SearchPath reads all indexes together, in two round trips. path has no leading, trailing or repeated slash.
 func SearchPath(ctx context.Context, reader *packreader.Reader, path string) (*Search, error) {
 	search, key := &Search{packs: reader.Packs, results: map[int]packResult{}}, hashPath(path)
-	return search, reader.Blocks.RunBatch(ctx, len(reader.Packs.Ordered), func(access *blockcache.Access, ordinal int) (err error) {
+	return search, reader.Blocks.RunBatch(ctx, reader.Packs.CountReadablePacks(), func(access *blockcache.Access, ordinal int) (err error) {
 		if storedpack.HasPathIndex(reader.Packs.Ordered[ordinal].Summary) {
 			search.results[ordinal], err = searchPack(reader, access, ordinal, key)
 		}
