@@ -28,6 +28,7 @@ Sizes in MiB. Git's is its pack and index, after `git gc` for the two real repos
 | golang/go | 495 | | 472 | 0.95 | 475 | 435 |
 
 A full clone of each generated repository had the size in the last column. The run at 10 million skipped 328 MiB in two segments without commits, the rest of its first commit. Those are now sources too.
+A build that regrouped the result again, with every segment as a source, gave 2,603 MiB (1.23) and git packs of 2,070 MiB (1.12). A run from a fresh import was not repeated.
 
 ## Cost
 
