@@ -121,9 +121,8 @@ func TestKeyAddsNoStoreRequestToAnAcceptedPush(t *testing.T) {
 	for _, key := range []string{"", "key"} {
 		runWithSource(t, func(t *testing.T, store objstore.Store, _ instance) {
 			cold := startInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-				if request.Kind == objstore.KindList { // A listing that answers before the latest checkpoint causes one more read.
-					time.Sleep(time.Millisecond)
-				}
+				// The order of concurrent replies affects the request count, so each kind of key has its own latency.
+				time.Sleep(10*time.Millisecond + time.Duration(min(len(request.Key), 64))*time.Microsecond)
 				return send(ctx)
 			}))
 			sendRequests(t, cold, newKeyedPushRequest(key, "main", firstCommit, secondCommit))
