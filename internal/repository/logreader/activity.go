@@ -30,16 +30,20 @@ const (
 	throttledPeriod logruntime.RoundTrips = 8
 	// throttledAttemptCount narrow attempts of a sync then replace the wide ones.
 	throttledAttemptCount = 8
-	// For unhedgedPeriod, it hedges no read of a paced slot. Those are large, so many would be hedged.
-	unhedgedPeriod = time.Minute
+	// For rateLimitedPeriod, it prefers the tail, shares more syncs and hedges no read of a paced slot.
+	rateLimitedPeriod = time.Minute
+	// A store also throttles single requests below its rate, so that period needs two within maxThrottledProbeDistance probes.
+	maxThrottledProbeDistance = 8
 )
 
 // Activity estimates the traffic of a log from its position and from the requests that arrive. The estimates affect only latency and cost.
 type Activity struct {
 	*dependencies
 	applied *appliedLog
-	// throttledAt is nil until the store has throttled a probe.
-	throttledAt atomic.Pointer[time.Time]
+	// throttledAt is nil until the store has throttled a probe, and rateLimitedAt until it has throttled two within maxThrottledProbeDistance.
+	throttledAt, rateLimitedAt atomic.Pointer[time.Time]
+	// throttledProbeCount is probeCount at the last throttled attempt, or 0.
+	probeCount, throttledProbeCount atomic.Int64
 }
 
 // ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
@@ -112,11 +116,21 @@ func (a *Activity) isUrgent(current Position) bool {
 	return a.runtime.GetAge(current.pushAt) < 1
 }
 
-func (a *Activity) wasThrottledWithin(period time.Duration) bool {
-	throttledAt := a.throttledAt.Load()
-	return throttledAt != nil && time.Since(*throttledAt) < period
+// observeThrottling takes each throttled attempt of a probe.
+func (a *Activity) observeThrottling() {
+	a.throttledAt.Store(new(time.Now()))
+	count := a.probeCount.Load()
+	if previousCount := a.throttledProbeCount.Swap(count); previousCount > 0 && count-previousCount <= maxThrottledProbeDistance {
+		a.rateLimitedAt.Store(new(time.Now()))
+	}
 }
 
 func (a *Activity) isThrottled() bool {
-	return a.wasThrottledWithin(a.runtime.ToDuration(throttledPeriod))
+	throttledAt := a.throttledAt.Load()
+	return throttledAt != nil && a.runtime.GetAge(*throttledAt) < throttledPeriod
+}
+
+func (a *Activity) isRateLimited() bool {
+	rateLimitedAt := a.rateLimitedAt.Load()
+	return rateLimitedAt != nil && time.Since(*rateLimitedAt) < rateLimitedPeriod
 }

@@ -159,13 +159,14 @@ func (f *slotFetcher) readExistingSlots(ctx context.Context, firstSlot, lastSlot
 
 // probeFrame is ReadFrame, but returns no frame instead of retrying once another read or a checkpoint has supplied slot.
 func (f *slotFetcher) probeFrame(ctx context.Context, slot uint64) ([]byte, error) {
-	if current, _ := f.applied.watchPosition(); current.IsPaced() && f.activity.wasThrottledWithin(unhedgedPeriod) {
+	if current, _ := f.applied.watchPosition(); current.IsPaced() && f.activity.isRateLimited() {
 		ctx = objstore.DisableHedging(ctx)
 	}
+	f.activity.probeCount.Add(1)
 	serverErrorCount := 0
 	frame, err := f.store.ReadFrame(objstore.WithRetryCondition(ctx, func(err error) bool {
 		if errors.Is(err, objstore.ErrThrottled) {
-			f.activity.throttledAt.Store(new(time.Now()))
+			f.activity.observeThrottling()
 		}
 		if f.store.Bucket.GetProfile().MayReportCorruption(err) {
 			if serverErrorCount++; serverErrorCount%serverErrorsPerCheckpointSkip == 0 {

@@ -66,7 +66,7 @@ func (a *Activity) prefersTail(current Position, age logruntime.RoundTrips) bool
 	switch {
 	case !current.ExpectsTail():
 		return false
-	case a.isBusy(current) && a.wasThrottledWithin(unhedgedPeriod):
+	case a.isBusy(current) && a.isRateLimited():
 		return true
 	case a.store.Bucket.GetProfile().MayOmitKeys: // Probes would follow the listing.
 		return false
@@ -80,5 +80,5 @@ func (a *Activity) prefersTail(current Position, age logruntime.RoundTrips) bool
 // canDeferSync reports whether readers should wait to share a round: the store throttles the busy log, and no push is in progress here.
 func (a *Activity) canDeferSync(current Position) bool {
 	client := a.runtime
-	return a.isBusy(current) && a.wasThrottledWithin(unhedgedPeriod) && !a.isUrgent(current) && client.GetAge(current.uploadAt) > logruntime.MaxBaseAge
+	return a.isBusy(current) && a.isRateLimited() && !a.isUrgent(current) && client.GetAge(current.uploadAt) > logruntime.MaxBaseAge
 }
