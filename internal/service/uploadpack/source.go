@@ -44,18 +44,22 @@ type source struct {
 	isExistenceChecked bool
 }
 
-// openSource starts on recent state. If the caller will refresh the source anyway,
-// it starts on cached state of any age, whose packs then load during the sync.
+// openSource starts on cached state of any age, whose packs then load during a sync.
+// It moves to recent state, unless the caller will refresh the source anyway.
 func openSource(ctx context.Context, repo *repository.Repository, request *fetchRequest, authorizedSince time.Time, willRefresh bool) (*source, error) {
 	s := &source{repo: repo, format: request.format, cursor: repo.Log.NewCursor()}
 	s.cursor.AuthorizedSince = authorizedSince
-	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
+	s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
+	s.setState(ctx, s.cursor.State)
+	if !willRefresh || s.state.AcceptsAnyFormat() {
 		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
 			return nil, err
 		}
 	}
-	s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
-	s.setState(ctx, s.cursor.State)
+	if s.cursor.State != s.state {
+		s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
+		s.setState(ctx, s.cursor.State)
+	}
 	if s.state.Format != s.format {
 		return s, s.refreshState(ctx)
 	}
