@@ -49,7 +49,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [pack-indexing](pack-indexing.md) | Our own inflate; validate only changed tree entries | Indexing git.git: 6.2 s, against git's 9.7 s |
 | [push-validation](push-validation.md) | Validate on cached state while the sync runs | On a state 10 s old: 4 to 3 round trips |
 | [tip-hint](tip-hint.md) | A copy of the tip's blocks under a fixed key | Cold validation p99: 2.7 to 1.45 R |
-| [snapshot](snapshot.md) | Layered copies of the default branch's tree | Cold push to 500,000 files: 4.2 R |
+| [snapshot](snapshot.md) | Layered copies of the default branch's tree | Burst p99 while the default branch moves: 536 to 418 ms |
 | [former-heads](former-heads.md) | `.have` lines for the last values of the default branch | A shallow client sends only its new objects |
 | [git-limits](git-limits.md) | Refuse what git's clone refuses | One branch can no longer break every clone |
 | [import](import.md) | Import as one push, and leave the repack to a sweep | django: 33-40 s, against 60 s for a local `git push` |

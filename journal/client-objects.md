@@ -28,18 +28,23 @@ in 2 s on 3 cold instances.
 | postgres; 1,000 | | 7 ms | | 0.68 s |
 | Generated, 10 million objects, 500,000 files; 1,000 | | 12 ms | | 0.86 s |
 
-Two figures got worse. A warm fetch waits for 3 or 4 sequential requests instead of 2, because no earlier fetch has loaded every index.
 A fetch of 300 commits of golang/go took 133 ms instead of 58 while the search compared the trees of 256 commits. It now compares only the tips, which was not measured there again.
 
-## Trees from the snapshot
+## New objects among segments
 
-With several segments, each tree is searched in all their lookup tables. Thin fetches of up to 16 commits, diffs and merges therefore read trees from the
-snapshot of the default branch, and only commits from the segments. On 10 million objects, cold:
+With several segments, each new ID was searched in all their lookup tables. Reading trees from the snapshot halved that, but a fetch then found them one level at a time.
+The pack of a commit holds all that it changes, and the client's versions as delta bases. Sequential store requests on 10 million objects, 10,000 commits after the import,
+one run each, on a bucket in which a bug had stored each segment twice:
 
-| Sequential store requests | Segments | Snapshot |
-|---|---:|---:|
-| One-commit fetch | 19 | 9 |
-| Diff over 300 commits | 21 | 12 |
-| Merge of a branch that is 300 commits behind | 35 | 26 |
+| Change | Cold fetch of 1 commit | Warm | Of 300 | Merge | File history |
+|---|---:|---:|---:|---:|---:|
+| Before: trees from the snapshot | 18, 127 MB | 5.7 | 33, 307 MB | 26 | 40, 255 MB |
+| Search the recent packs first; select from the commits' own packs | 4, 8 MB | 1.2 | 31 | 20 | 40, 217 MB |
+| Count small segments as recent | | | 12, 39 MB | 20 | |
+| Search uploads before segments after the snapshot too; read former trees ahead | | | | 12 | 45, 170 MB |
+| Reuse the locations that commit graphs show | | | | | 41, 122 MB |
 
-Ten of the merge's requests find its base: reading ahead looks up commits in every segment. Before diffs were read breadth first, that diff took 118 requests at 1.25 million objects.
+I expected the merge's rounds to be misses of its base in the snapshot. They were its source's trees, in an upload that was searched last.
+
+A file's history did not get faster. A stack trace of each round shows about 12 for the commits that the changed-path indexes name, 10 for the parents between segments,
+and 10 for the root commit, whose 500,000 paths exceed the index's limit, so that its trees are read level by level. Recording in each posting whether the path was added would remove those 10.

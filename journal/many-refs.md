@@ -97,3 +97,17 @@ part of the servers' share: encoding and compressing 100,000 takes about 75 ms, 
   wrong pin ID, and collection then deleted its packs. The simulation found this too. A state is now loaded again up to its operation.
 - The check for lost slots read the newest slot whole. After a fork that slot holds every ref: 59 MB on each instance. It now reads 128 bytes.
 - `packlog repo fork` could exit before its background checkpoint, which would leave all readers to load that slot. It now waits for a large table.
+
+## Bursts beside many branches
+
+`packlog-bench new-branches` on 200 cold instances. Two runs on a quiet machine; in a third the host withheld its cores, and every row took 0.8-1.6 s.
+
+| Idle branches | Token | Push p99 | Server CPU | Load generator's CPU |
+|---:|---|---|---:|---:|
+| 0 | ref-limited | 391, 372 ms | 6 s | 0.7 s |
+| 50,000 | ref-limited | 471, 515 ms | 7 s | 0.7 s |
+| 50,000 | unrestricted | 579, 591 ms | 20 s | 9 s |
+| 1,000,000; one run on 50 instances of a 90% busy machine | ref-limited | 822 ms | 16 s | 1 s |
+
+The target is 1.2 times the first row. A cold instance learns the ref table's key from the state, so its blocks cost one more round. An instance that has any state now loads them during its sync,
+which the last row preceded. With an unrestricted token, each cold instance also encodes all refs, and each client parses them.

@@ -34,13 +34,34 @@ In virtual time (`internal/dev/burstmodel` with larger shapes), one run each. R 
 The cold push reads 6 MB. A warm one takes 4.0 R and reads up to 1 MB, also from a base 100 commits behind. On a cold instance a path of 7 or 8 components
 takes 3 R and its file 4 R, for 33 MB. A refresh wrote 100 KB per commit over 1,003 commits to a tree of 1,500 files. After 10,003 commits the bucket held 3.3 GB before collection.
 
+## The burst while the default branch moves
+
+Traces of real processes (`burst-clones --age 1000 --main-rate 4 --trace`) showed five causes that the virtual-time model had hidden:
+
+| Cause | Cost in the traces | Change |
+|---|---|---|
+| The hint held only the layers' indexes | 1 round for each cold push | One rule selects indexes and entries of any base. A second hint holds the later layers and uploads. |
+| A push waited for the newest state | 1-2 rounds | It waits for the first state that knows its parent |
+| A single writer stored no tail of the log | 1 round in each of a push's two requests | Slots that change a snapshot have a tail |
+| The newest upload also held the push's bases, and was searched first | 1 round on a warm instance | Validation takes any copy that is in memory |
+| A claim removed the layers that it replaced, and a superseded refresh was not repeated | 2 rounds and 8 MB per push | The claim keeps their packs |
+
+| Push p99 of each run, quiet machine | Freshly repacked | Moving |
+|---|---|---|
+| Before; 1,003 commits | 577, 399, 474 ms | 613, 536, 491 ms |
+| All but the claim's change; 1,003 commits | 382, 383, 406 ms | 457, 429, 798 ms |
+| All; 1,000 commits | 408, 385 ms; 9,160 ms while the host withheld its cores | 418, 393, 437 ms |
+
+The commit path changed between the rows too, and the first four changes were not timed separately. Mean validation fell from 71-76 to 33 ms, against 19 ms when fresh.
+An update of such a default branch costs up to two more PUTs, for the hint and the tail.
+
+The snapshot cannot replace its hints: only a fixed key can be read beside the state, and a layer under a fixed key would change during a clone. They share one list of packs and one job.
+
 ## What remains
 
-- **The aged burst is at 1.18 times the fresh one, against a target of 1.15.** The newest layer and the last uploads are known only from the state, so they cost one round
-  after it, while the hint of a fresh repack holds most bases. Closing that gap means rewriting a hint of several megabytes with each update.
-- **A warm push takes 4 round trips, against 3,** unless its thin bases are cached. The upload's key is the hash of the completed pack, so the upload cannot overlap the read of
-  the bases. `no-thin` would make each edit of a large file send all of it.
-- A block that is damaged inside a layer costs each reader the slow path until that layer is replaced. Collection detects only missing and truncated layers.
+- **A push to a tree of more than 32 MiB takes a round for its thin bases,** unless they are cached: 4 round trips against a target of 3. The upload cannot overlap that read, because
+  any combiner may commit an upload, and its key is the hash of the completed pack. `no-thin` would make each edit of a large file send all of it.
+- The moving burst takes twice the server CPU (76-117 s). Its instances read the repack, the merged packs and the base layer: 7.7 GB against 4.9 GB.
 
 ## Wrong guesses
 

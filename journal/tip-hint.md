@@ -26,10 +26,10 @@ is 4.0 MB of 24.5 MB. Allowing it would have made 31.8 MB of settled bytes, agai
 
 Most bytes of a snapshot are in a few large files. So a repack now orders the tip's blobs by descending size class, and the hint is the
 end of the prefix: at most a tenth of the pack, and at most 4 MiB. A push that edits a larger file reads the rest of the prefix, as before.
-`packlog-bench cost` then gives 1.12 times the bytes of `git gc`. Two ranged requests read the hint, because one S3 connection needs about as long for 4 MiB as for a round trip.
+`packlog-bench cost` then gives 1.12 times the bytes of `git gc`.
 
 A pack of under 4,096 objects, one whose snapshot is over half of its objects, and a fork have no hint. Once the
-default branch has moved past the optimized pack, the hint holds the index of the [snapshot](snapshot.md).
+default branch has moved past the optimized pack, two hints hold blocks of the [snapshot](snapshot.md).
 
 ## Measurements
 
