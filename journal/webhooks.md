@@ -26,3 +26,19 @@ Receipts form a set that only grows, so writers and sweeps need no coordination.
 - **`packlog gc` has no URL,** and would remove the last mark of a repository. So the bucket records the subscription, and every collector honors it. That costs each collection one GET, also without webhooks.
 - **The retry's due marker is for the next sweep,** not the next minute. Otherwise a sweep over many failing repositories would meet its own markers, and never reach `uploads/`.
 - **Newest first.** The scan must find the start of the subscription without a cursor, and CI needs the newest commit most.
+
+## Figures
+
+One machine with a load average above 200, 20 instances, `--shape small`, three runs each. The lag runs from the slot's timestamp to the arrival at a local receiver.
+The load dominates the push latencies, so they show no effect of the receiver either way; `TestReceiverThatNeverAnswersDelaysNoPush` shows in virtual time that there is none.
+
+| Workload | Lag p99, ms | Push p99, ms |
+|---|---|---|
+| `burst --spread 2s` | 262, 297, 249 | 2,290, 2,150, 842 |
+| The same with a receiver that answers after 10 s | 360, 544, 97 | 2,000, 2,360, 414 |
+| `mixed` with only 150 pushes and 4 merges a second, for 15 s | 956, 1,067, 293 | 5,900, 6,280, 1,270 |
+
+No operation failed. The slowest merges took 13.4, 15.6 and 4.9 s.
+
+With a sweep interval of 5 s, the events of a killed writer arrived 2.4 and 3.3 s after its death, and 1.5 and 2.9 s after the end of a 45 s outage of the receiver.
+With one of 10 s, the check of a chaos run found every message 4 s after the traffic. A second run, at idle priority under a load average of 500, took 48 s, including its read of every log.
