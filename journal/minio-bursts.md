@@ -60,3 +60,6 @@ Seven runs on 32 idle cores took 712, 787, 794, 820, 889, 925 and 968 ms; 787, 8
 
 The bottlenecks are the protections and the lock. The median push takes 9 R against 4.5 on the embedded store: 3 R of that [read the verdict back](bug-minio-slot-overwritten.md).
 From 0.4 to 0.9 s, while cold clones read their packs, single slot writes take 110-150 ms instead of 50. Slow writes also lengthen the read-back's delay.
+These causes come from request traces and from MinIO's source. MinIO was not profiled.
+
+Ceph has no figure with 200 instances. On a saturated machine, its gateway answered the start-up probes with 503 until an instance exited.
