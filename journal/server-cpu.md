@@ -156,3 +156,29 @@ The last run of the second row waited for its host's cores. The profiles, from a
 
 The bottleneck is that 200 instances each do the same work: they load the repository, send 26,000 GETs between them, and decode and apply every push. Each small request
 also wakes an idle process. Only fewer requests or fewer instances per repository change that.
+
+## A second attempt
+
+The shares are of all instances' samples, kernel included, before and after each change. They come from a shared machine, one run each.
+
+| Change | Workload | Its rows before | After |
+|---|---|---:|---:|
+| Small store requests bypass the scheduler (`rawsocket`), so they wake no monitor thread | Main job | 6.2% | 3.7% |
+| [Our own signer](s3-client.md#rejected-our-own-transport-and-signer), and no timer for valid credentials | Main job, the largest caller | 0.8% | under 0.6% |
+| A blobless clone's plan shares its rows instead of copying them | With affinity | 1.9% | under 1.2% |
+| A busy instance sends 127 KiB in one system call, not in two and a flush | With affinity | 17% | 14% |
+| One forced collection, not two, in an instance that has served only health checks | With affinity | about 10% | not measured |
+
+`rawsocket` has a cost. While the monitor sleeps, nothing preempts the goroutine that received the response, at most until the next heartbeat, 250 ms later.
+So only requests of priority High read that way, and never a large body.
+
+What remains:
+
+| Workload | Bottleneck |
+|---|---|
+| Main job | 38% is the bytes of 200 copies: receiving packs into new pages (12%), their checksums (2%), SHA-1 (9%), and framing and sending (11%), with their requests (4%). The log's requests are 13%, planning 14%, and the scheduler and monitor 12%. |
+| With affinity | A third is the 190 instances that serve nothing: seven health checks a second, each on a new connection, cost about 0.4 ms each. Copying and sending 11 GB is a fifth. |
+| Sustained | Each of 200 instances decodes and applies every push (14%, mostly cache misses) and compresses its changed refs again (6%). Ten store requests per push are about 20%, and merges 8%. |
+
+Not built: a deflate encoder for ref lines (at most 4% of `sustained`), answering health checks in the accept loop (a second HTTP parser), and
+streaming a first full clone through reused buffers, which needs ownership of the cache's blocks.
