@@ -4,7 +4,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 [docs/performance.md](../docs/performance.md) has the current ones. *R* is one store round trip, about 55 ms. The *main job* is
 `packlog-bench burst-clones`: 300 pushes to one repository among 2,000 clones, on 200 cold instances.
 
-[bugs.md](bugs.md) lists the entries on bugs, and [cost-of-fixes](cost-of-fixes.md) what their fixes cost.
+[bugs/](bugs/README.md) lists the entries on bugs by cause, and [cost-of-fixes](cost-of-fixes.md) what their fixes cost.
 
 ## Committing
 

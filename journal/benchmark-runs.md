@@ -67,7 +67,7 @@ During the first four rows, its cores waited 192 s for the host's in 94 s; durin
 | `burst`, in 2 s | 266, 409 | 56 | $26.2 per million |
 | `burst`, at once | 419, 546 | 74 | $23.1 |
 | `land` | 2,878, 3,427 | 98 | 95 of 300 branches had no conflict |
-| `land` | 2,806, **15,559** | 96 | 109 had none. [The tail](leads-scale.md#two-tails-of-15-s-in-land) was fixed before 0.2.0. |
+| `land` | 2,806, **15,559** | 96 | 109 had none. [The tail](bugs/leads-scale.md#two-tails-of-15-s-in-land) was fixed before 0.2.0. |
 | `sustained --rates 150 --duration 60s` | 311, 412 | 56 | 0.41 MB and 24 GETs per push. Old: 2.6 MB and 36 |
 | `fleet --repositories 10000` | 337, 532 | 57 | 60 MiB resident. Old: 49 |
 | `single`, beside `clone` | 186, 234 | 57 | $20.6 |

@@ -38,7 +38,7 @@ The bottleneck is polling: a follower cannot know which slot holds its verdict, 
 ## The burst among clones
 
 Of 26,000 GETs, 7,900 are the probes of the three syncs of each clone, 7,100 read objects, 3,400 are followers' probes, 1,700 read the
-[last slot](bug-warm-reader-serves-detached-slot.md), 1,500 the tail, and 1,400 are the probes of the pushes' syncs. In `burstmodel`, one or two runs each:
+[last slot](bugs/warm-reader-serves-detached-slot.md), 1,500 the tail, and 1,400 are the probes of the pushes' syncs. In `burstmodel`, one or two runs each:
 
 | Change | GETs | LISTs of the log | Why it was not kept |
 |---|---:|---:|---|

@@ -92,7 +92,7 @@ normal p99 from 5 s after the backlog's end, and less than 40 KiB of heap and st
 Goodput can exceed 100%, because the quota allows a burst of 1 s, and shards have their own. With a faulty instance it is measured up to the last push on
 healthy ones.
 
-**[Mostly solved later](bug-slow-recovery-from-overload.md).** A listing of the whole window repeats the decided uploads. On a store that lists 2,500 keys a second in all, a ninth of MinIO's rate, a backlog
+**[Mostly solved later](bugs/slow-recovery-from-overload.md).** A listing of the whole window repeats the decided uploads. On a store that lists 2,500 keys a second in all, a ninth of MinIO's rate, a backlog
 of 5,250 pushes keeps its goodput on average, with single seeds as low as 79%, but the p99 is still 40-71 R instead of 7 R five seconds after its end. At 5,000 keys a second it is normal by then. Listing the window half as often
 made that worse, 23-152 R, because the slots that age those uploads wait for it.
 

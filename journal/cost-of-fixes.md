@@ -39,12 +39,12 @@
 | `2c849ae` | `burst-clones` | push p99, ms | 355, 363, 374 | 403, 381, 373 |
 
 In the main job a push takes 30 to 45 ms longer, and a full or blobless clone 50 to 85 ms. That fits the round trips of two fixes: a verdict
-[waits for evidence of the preceding slots](bug-lost-slots-under-busy-instance.md), and every fetch reads fresh state. Up to `d96de7b`, which
+[waits for evidence of the preceding slots](bugs/lost-slots-under-busy-instance.md), and every fetch reads fresh state. Up to `d96de7b`, which
 has neither, there was no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
 so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.
 
 These workloads run on loopback without TLS, and on versitygw. So they do not measure the second handshake of `git push` on a real network, the extra
-round trip of an incremental fetch, or those of a listing and a write on MinIO. The fixes were not measured one by one; each [entry](bugs.md) counts its own requests.
+round trip of an incremental fetch, or those of a listing and a write on MinIO. The fixes were not measured one by one; each [entry](bugs/README.md) counts its own requests.
 
 With `--memory-limit 512MiB` on a large repository, a tester (a model) measured 1.9 times the time of 0.2.0 for `diff` and `changes` with `merge_base=true`.
 The likely cause, not profiled, is that the search starts again at 4,096 commits and at each fourfold growth, to reserve its memory.

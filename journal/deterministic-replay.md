@@ -49,7 +49,7 @@ Discarding the preempted runs altogether would not end on a loaded machine, wher
 Seed 1 of "10 times slower" gave 7.5 or 7.6 R in 24 runs on two busy cores, but the worst of 60 seeds takes 10.09 R against the limit of 10. So a
 preemption before the takeover could still fail the test. Repeating these cases until two runs gave equal figures was undone, since it skipped the limits of the other runs.
 Without it, 100 of 100 runs passed with four test processes on one core.
-[Later measurements](bug-slow-combiner-exceeds-limit.md) give the causes and the fix.
+[Later measurements](bugs/slow-combiner-exceeds-limit.md) give the causes and the fix.
 
 ## Tests on real processes
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A merge that waited at a paused instance must not bring back what was rolled back meanwhile. The server compared discarded commits with the sources
-by trial merges, paths and messages. That missed [a renamed file](bug-paused-merge-undoes-rollback-of-renamed-file.md) and the revert of a squash,
+by trial merges, paths and messages. That missed [a renamed file](bugs/paused-merge-undoes-rollback-of-renamed-file.md) and the revert of a squash,
 and it refused a merge after 17 fast-forwards.
 
 ## Decision

@@ -2,9 +2,9 @@
 
 ## Problem
 
-A merge needs an unchanged ref for a whole attempt, so a client that keeps pushing [starved it](bug-merges-starved-by-one-committer.md).
+A merge needs an unchanged ref for a whole attempt, so a client that keeps pushing [starved it](bugs/merges-starved-by-one-committer.md).
 Three mechanisms in the log, 466 lines, inferred that from logged rejections. They needed three lost attempts, hid a notice in a request ID,
-made large pushes wait for a sync, and could delay a write [past a proxy's timeout](bug-commit-yields-past-proxy-timeout.md).
+made large pushes wait for a sync, and could delay a write [past a proxy's timeout](bugs/commit-yields-past-proxy-timeout.md).
 
 ## Decision
 

@@ -58,7 +58,7 @@ MinIO reads every listed key under one mutex (`walkReadMu` in `cmd/metacache-wal
 
 Seven runs on 32 idle cores took 712, 787, 794, 820, 889, 925 and 968 ms; 787, 820 and 925 include the last row. **The target of 750 ms is missed by about 70 ms.** No run exceeded 1.2 s.
 
-The bottlenecks are the protections and the lock. The median push takes 9 R against 4.5 on the embedded store: 3 R of that [read the verdict back](bug-minio-slot-overwritten.md).
+The bottlenecks are the protections and the lock. The median push takes 9 R against 4.5 on the embedded store: 3 R of that [read the verdict back](bugs/minio-slot-overwritten.md).
 From 0.4 to 0.9 s, while cold clones read their packs, single slot writes take 110-150 ms instead of 50. Slow writes also lengthen the read-back's delay.
 These causes come from request traces and from MinIO's source. MinIO was not profiled.
 

@@ -4,7 +4,7 @@
 
 An rclone copy has each log at another time, which no crash can cause. The collector repaired such states on every bucket, from what one log and its
 undecided announcements showed: it copied inherited packs, added replacement pins, reserved pin IDs and recreated rename targets. That left four known
-issues, and a pinned pack that was deleted after a blocked rename ([the report](leads-blocked-rename.md)). A replica, which may lack any recent key, was not
+issues, and a pinned pack that was deleted after a blocked rename ([the report](bugs/leads-blocked-rename.md)). A replica, which may lack any recent key, was not
 handled: with the newest pack missing, `gc` exited with 0 while clones failed.
 
 ## Options

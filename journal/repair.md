@@ -45,8 +45,8 @@ the gap on, so an old gap that cannot be rebuilt takes long to refuse; that was 
 
 ## Evidence and ambiguity
 
-The second repair still lost acknowledged pushes with exit code 0 ([one](bug-repair-rejects-successive-push.md), [two](bug-repair-drops-acknowledged-push.md),
-[three](bug-repair-applies-rejected-push.md)). It took the failure of a local search to find another order as proof that there was none. The third separates three steps.
+The second repair still lost acknowledged pushes with exit code 0 ([one](bugs/repair-rejects-successive-push.md), [two](bugs/repair-drops-acknowledged-push.md),
+[three](bugs/repair-applies-rejected-push.md)). It took the failure of a local search to find another order as proof that there was none. The third separates three steps.
 
 | Step | May it err? | Method |
 |---|---|---|

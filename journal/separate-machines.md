@@ -261,7 +261,7 @@ All precede `3b9ac0e`, which removed a round trip from advertisements on a paced
 - **The first rolling upgrade reported 27,385 violations.** 27,321 were server errors of old instances that refused version 2. The clients took those for confirmed changes, which fits most of the other 64.
   Two came before any instance was upgraded, and look like the abandoned requests that 0.1.0 applies late. They were not all explained, so that run has no verdict, although `verify` passed on its 414 repositories.
   `chaos --upgrade` repeats after a server error and abandons nothing. It excuses such errors from new instances too.
-  [Later runs of that workload](bug-upgrade-from-format-1-fails-pushes.md#the-64-violations-of-the-first-run) confirmed both causes, and showed no other.
+  [Later runs of that workload](bugs/upgrade-from-format-1-fails-pushes.md#the-64-violations-of-the-first-run) confirmed both causes, and showed no other.
 
 ## The final runs of 0.2.0
 

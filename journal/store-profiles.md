@@ -25,6 +25,6 @@ and listings omit its copy too, and the entry is not lost then.
 | Limit | Reason |
 |---|---|
 | An overwritten slot | A competing write may land after any number of read-backs. Revocations commute, so their copies merge; two slots with one number do not. A consensus protocol on plain writes, such as Disk Paxos, would have to find all writers' keys by listings, which MinIO truncates under the same fault. It was not built. |
-| Keys that a listing omits | No read finds an unknown key, and [the answers equal those of a bucket without it](bug-minio-listing-omits-repositories.md). |
-| Multipart uploads without a record | [Nothing names their keys](bug-minio-forgets-multipart-uploads.md). Current releases record each one. |
-| A token from a fast clock | [Two runs need different answers](bug-revocation-misses-token-of-fast-clock.md) for the same token and bucket. Issuers do not read the bucket, so its format is irrelevant. |
+| Keys that a listing omits | No read finds an unknown key, and [the answers equal those of a bucket without it](bugs/minio-listing-omits-repositories.md). |
+| Multipart uploads without a record | [Nothing names their keys](bugs/minio-forgets-multipart-uploads.md). Current releases record each one. |
+| A token from a fast clock | [Two runs need different answers](bugs/revocation-misses-token-of-fast-clock.md) for the same token and bucket. Issuers do not read the bucket, so its format is irrelevant. |

@@ -15,13 +15,13 @@ finds none, but rarely. Two diffs of equal length can merge to different texts, 
 | **A histogram search and git's sliding of groups** | About 200 lines, with the same tie-breaks |
 
 Git falls back to its own Myers variant where every common line of a region occurs more than 64 times, and since some version after 2.39
-also for a group that has moved ([the bug](bug-merge-differs-from-git.md)). packlog first reported a conflict in both cases: 9 of 105 clean merges of
+also for a group that has moved ([the bug](bugs/merge-differs-from-git.md)). packlog first reported a conflict in both cases: 9 of 105 clean merges of
 repetitive text. It now has that search, with git's shortcuts, and follows git 2.56: 0 of 105. One tie-break was found only by the differential test: git
 passes the texts in the opposite order when it aligns the second one.
 
 A conflict that git lacks remains in two cases:
 
-- The search has taken 20 million steps plus 100 per line. It is quadratic if every second line changes and [no line is unique](bug-many-edits-conflict.md).
+- The search has taken 20 million steps plus 100 per line. It is quadratic if every second line changes and [no line is unique](bugs/many-edits-conflict.md).
 - A file with conflicting edits is renamed to a path that the other side added. Git prints `CONFLICT (rename involved in collision)`, but may exit with 0.
 
 ## Renames

@@ -15,7 +15,7 @@ A revocation has to reach 200 instances within 10 s through the bucket. An idle 
 | Numbered changes | 1 GET of the next number | An instance that was idle for a day replays that day. |
 | Numbered revisions of the whole list | 1 GET of the next number, $0.40 per million | Chosen. Catching up adds one LIST and at most one GET. |
 
-Revisions are never deleted, since an absent successor is the proof of being current; [a listing now backs it](bug-lost-revision-disables-revocations.md). Stored bytes are therefore revocations times live
+Revisions are never deleted, since an absent successor is the proof of being current; [a listing now backs it](bugs/lost-revision-disables-revocations.md). Stored bytes are therefore revocations times live
 entries, which is why a token's entry ends with the token.
 
 ## No timer, and no wait

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A push is answered only after the [two slots before its verdict](bug-lost-slots-under-busy-instance.md) were seen by requests that follow the start of
+A push is answered only after the [two slots before its verdict](bugs/lost-slots-under-busy-instance.md) were seen by requests that follow the start of
 its upload. Beside a combiner those reads began at the verdict, and half of the main job's pushes waited for them.
 
 ## Options
@@ -29,7 +29,7 @@ The hash chain cannot replace these reads. It shows which history a slot continu
 
 The slowest pushes start within the first two slots of the burst. Their advertisement takes two rounds, because no tail holds those slots yet, and
 they validate on a cold instance. In `burstmodel`, 17,000 of 24,300 GETs read slots: 9,000 for syncs, 4,300 for followers, 3,000 for the
-[last slot of a fetch](bug-warm-reader-serves-detached-slot.md), and 600 for verdicts.
+[last slot of a fetch](bugs/warm-reader-serves-detached-slot.md), and 600 for verdicts.
 
 ## Packages
 

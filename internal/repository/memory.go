@@ -46,7 +46,7 @@ func isLargeState(state *repostate.State) bool {
 }
 
 // SyncWithinBudget returns the result of sync. If that had to load a large state, it evicts others and charges its refs to memory.
-// A reservation before the load would be held during store requests: see journal/bug-cold-listings-starve-clones.md.
+// A reservation before the load would be held during store requests: see journal/bugs/cold-listings-starve-clones.md.
 func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Reservation, sync func(context.Context) (*repostate.State, error)) (*repostate.State, error) {
 	if r.Log.NewCursor().State.Slot > 0 || memory.IsHeld() {
 		return sync(ctx)

@@ -87,7 +87,7 @@ func startTLSServer(t *testing.T, cluster *Cluster) (server *Server, certificate
 }
 
 // chooseUploadVersion returns version, or HTTP/1.1 for a request that hangs at random in an old git's libcurl (docs/git-compatibility.md).
-// Every git that reports its libcurl has the fix. See journal/bug-http2-push-test-hangs.md.
+// Every git that reports its libcurl has the fix. See journal/bugs/http2-push-test-hangs.md.
 func chooseUploadVersion(workspace *Workspace, version string, size int) string {
 	if size >= 1<<20 && !strings.Contains(workspace.RunGit("version", "--build-options"), "libcurl") {
 		return "HTTP/1.1"

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail because of a bug that the README lists under known issues.
+// Package knownbug marks a test as expected to fail because of a bug that docs/known-issues.md lists.
 //
 // The test sets up its scenario with ordinary assertions, and expresses the
 // promised behavior as an error that is nil if the promise holds.
@@ -15,7 +15,7 @@ func ExpectFailure(t testing.TB, violation error, symptomPattern string) {
 	t.Helper()
 	switch {
 	case violation == nil:
-		t.Fatalf("the known bug with symptom %q is gone: assert the correct behavior, and remove the entry from the README", symptomPattern)
+		t.Fatalf("the known bug with symptom %q is gone: assert the correct behavior, and remove the entry from docs/known-issues.md", symptomPattern)
 	case regexp.MustCompile(symptomPattern).MatchString(violation.Error()):
 		t.Skipf("known bug: %v", violation)
 	default:

@@ -114,7 +114,7 @@ func TestRepairReportsALostUpload(t *testing.T) {
 	})
 }
 
-// The bucket equals one in which the push was never sent. See journal/bug-repair-omits-lost-upload.md.
+// The bucket equals one in which the push was never sent. See journal/bugs/repair-omits-lost-upload.md.
 func TestRepairReportsALostUploadThatNothingRefersTo(t *testing.T) {
 	var violation error
 	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {

@@ -12,7 +12,7 @@ import (
 )
 
 // A replacement is a stored slot whose successor was written on a lost slot with the same number. The operations
-// of both may be acknowledged, so the rebuilt slot holds both. See journal/bug-repair-ignores-replaced-slot.md.
+// of both may be acknowledged, so the rebuilt slot holds both. See journal/bugs/repair-ignores-replaced-slot.md.
 
 // rebuildReplacedSlots plans the repair of a log that has replacements, and perhaps gaps.
 func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.Record, preferredIDs []string) error {

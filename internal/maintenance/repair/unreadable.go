@@ -14,7 +14,7 @@ import (
 )
 
 // A store that verifies its own checksums answers with a server error in place of damaged bytes. That does not
-// prove damage, so only the operator decides to discard such a key. See journal/bug-minio-unreadable-key-blocks-repair.md.
+// prove damage, so only the operator decides to discard such a key. See journal/bugs/minio-unreadable-key-blocks-repair.md.
 
 const (
 	// maxControlSlotCount bounds the slots that are read to show that the store serves other keys.

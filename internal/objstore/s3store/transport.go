@@ -27,7 +27,7 @@ import (
 const maxIdleConnections = 1024
 
 // maxTLSRecordSize is the size up to which a request is one TLS record, which the store receives whole or not at all.
-// MinIO locks the key of a conditional PUT while it waits for the rest of the body. See journal/bug-minio-partial-slot.md.
+// MinIO locks the key of a conditional PUT while it waits for the rest of the body. See journal/bugs/minio-partial-slot.md.
 const maxTLSRecordSize = 16 << 10
 
 // The limits of discardResponse.

@@ -12,7 +12,7 @@ const (
 // claim makes capacity accumulate for one waiting lease that smaller ones would otherwise
 // overtake without bound. They are granted as if it held its amount already. Only a namespace
 // that holds little may use the claimed capacity, and only so much that the lease fits once
-// the other holders have finished. See journal/bug-sibling-push-starvation.md.
+// the other holders have finished. See journal/bugs/sibling-push-starvation.md.
 type claim struct {
 	lease *Lease
 	// overtakingAmounts is what each tenant, the root included, holds of the claimed capacity.

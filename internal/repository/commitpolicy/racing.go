@@ -46,7 +46,7 @@ func (r *racing) ChooseAction(o *Observation) *Action {
 }
 
 // getYieldEndTime returns until when the next slot is left to other instances, or the zero time. They learn of
-// a slot a round trip after its writer, so back-to-back writes would starve them. See journal/bug-attachment-check-starves-group-strategy.md.
+// a slot a round trip after its writer, so back-to-back writes would starve them. See journal/bugs/attachment-check-starves-group-strategy.md.
 func (r *racing) getYieldEndTime(o *Observation) time.Time {
 	if !o.Log.IsOwn || o.Log.isBehind() || o.Log.Slot%r.tuning.YieldPeriod != 0 {
 		return time.Time{}

@@ -18,7 +18,7 @@ import (
 )
 
 // A cold reader needs every slot after the newest checkpoint. So a push compares those slots with their
-// hashes, and a checkpoint covers a damaged one before the push is answered. See journal/bug-push-follows-undetected-slot-damage.md.
+// hashes, and a checkpoint covers a damaged one before the push is answered. See journal/bugs/push-follows-undetected-slot-damage.md.
 
 // maxComparisonAttemptCount keeps a slot that the store cannot read from delaying a push for the retry period.
 const maxComparisonAttemptCount = 2

@@ -12,7 +12,7 @@ import (
 // A store may lose slots without failing a request. A slot that is then written on a lost one is detached. The
 // writer of slot n first proves that n-MaxDetachedSlotCount is not, so at most that many are. A verdict
 // therefore counts only if as many slots before it were in the store after its announcement began.
-// See journal/bug-lost-slots-under-busy-instance.md.
+// See journal/bugs/lost-slots-under-busy-instance.md.
 
 // MaxDetachedSlotCount bounds the slots that are written on a lost one.
 const MaxDetachedSlotCount = 2

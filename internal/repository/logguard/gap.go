@@ -12,7 +12,7 @@ import (
 )
 
 // If a store loses slots without failing a request, the next slot is written after a gap. The writer
-// still has the lost bytes, so it stores them again. See journal/bug-lost-slots-under-busy-instance.md.
+// still has the lost bytes, so it stores them again. See journal/bugs/lost-slots-under-busy-instance.md.
 
 // confirmListedSlots confirms each cached slot up to lastSlot that listing should show with that content, and does not.
 func (v *slotVerifier) confirmListedSlots(ctx context.Context, listing logstore.Listing, lastSlot uint64) error {

@@ -9,7 +9,7 @@ import (
 )
 
 // Interruptions counts the failed attempts of the store requests of all logs of a process. The
-// store may have restarted at each, however briefly. See journal/bug-lost-slot-then-retried-write.md.
+// store may have restarted at each, however briefly. See journal/bugs/lost-slot-then-retried-write.md.
 type Interruptions struct {
 	count atomic.Uint64
 	// listedCount is count at the last successful listing of a log, or nil before the first.

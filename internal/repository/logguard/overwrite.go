@@ -13,7 +13,7 @@ import (
 
 // Some stores ignore the condition of a write if they fail to read the existing object. On those, a writer needs a recent
 // proof that its slot is absent, and a verdict is read again after the writes that raced with its slot. That
-// narrows the defect to a write that is delayed for longer. See journal/bug-minio-slot-overwritten.md.
+// narrows the defect to a write that is delayed for longer. See journal/bugs/minio-slot-overwritten.md.
 
 const (
 	maxAbsenceProofAge logruntime.RoundTrips = 1.5

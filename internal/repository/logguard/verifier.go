@@ -94,7 +94,7 @@ func (v *slotVerifier) hasStoredStamp(ctx context.Context, applied appliedSlot) 
 }
 
 // tryReadSlotPrefix is TryReadDerivedObject for the first length bytes of an applied slot, which a checkpoint may replace.
-// It makes one attempt if the slot was unreadable at the last call. See journal/bug-minio-api-reads-wait-for-covered-slot.md.
+// It makes one attempt if the slot was unreadable at the last call. See journal/bugs/minio-api-reads-wait-for-covered-slot.md.
 func (v *slotVerifier) tryReadSlotPrefix(ctx context.Context, slot uint64, length int) ([]byte, error) {
 	key, byteRange := keys.GetSlotKey(v.log.store.Name, slot), objstore.Range{Length: int64(length)}
 	lastErr, wasUnreadable := v.unreadableSlots.Load(slot)
@@ -115,7 +115,7 @@ func (v *slotVerifier) tryReadSlotPrefix(ctx context.Context, slot uint64, lengt
 }
 
 // isCoveredByCheckpoint reports whether a cold reader skips damagedSlot, which is applied, by a checkpoint.
-// It fails the log if that checkpoint may be of another history. See journal/bug-damaged-old-slot-blocks-pushes.md.
+// It fails the log if that checkpoint may be of another history. See journal/bugs/damaged-old-slot-blocks-pushes.md.
 func (v *slotVerifier) isCoveredByCheckpoint(ctx context.Context, damagedSlot uint64) (bool, error) {
 	listing, err := v.log.listLog(ctx)
 	names := listing.ChooseCheckpoints(0, listing.Head)

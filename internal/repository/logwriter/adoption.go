@@ -12,7 +12,7 @@ import (
 // A combiner adopts the uploads of other instances: it proposes them. A restored bucket, or one that has lost
 // slots, also holds uploads that rely on slots, packs or other logs which it lacks, and those must never
 // be adopted. Refusing an upload is always safe: a live author commits it itself.
-// See journal/bug-restore-commits-dependent-push.md.
+// See journal/bugs/restore-commits-dependent-push.md.
 
 // maxRequiredKeyCount bounds the sequential reads for one upload, during which a combiner may be unable to write a slot.
 const maxRequiredKeyCount = 8

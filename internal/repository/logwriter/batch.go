@@ -10,7 +10,7 @@ import (
 )
 
 // A slot of many megabytes takes seconds to decide and store, and loses to every small one. Under contention its
-// writer therefore first wins a small slot that extends the followers' timeouts. See journal/bug-many-refs-starved.md.
+// writer therefore first wins a small slot that extends the followers' timeouts. See journal/bugs/many-refs-starved.md.
 
 const (
 	// maxSmallManifestSize is the size up to which a manifest counts toward no limit but maxConcurrentManifestReads.

@@ -12,7 +12,7 @@ import (
 )
 
 // A store's crash can leave an undecided upload with its key and size, but without its
-// content. See journal/bug-combiner-commits-damaged-upload.md.
+// content. See journal/bugs/combiner-commits-damaged-upload.md.
 
 const (
 	// maxVerifiedUploadSize bounds the GET during which a combiner may be unable to write a slot.

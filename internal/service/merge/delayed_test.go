@@ -97,7 +97,7 @@ func TestDelayedMergeFailsAfterARewind(t *testing.T) {
 	}
 }
 
-// See journal/bug-stall-check-refuses-valid-writes.md.
+// See journal/bugs/stall-check-refuses-valid-writes.md.
 func TestDelayedDeliberateMergeOfARolledBackSourceIsApplied(t *testing.T) {
 	newStore := exportDelayedMergeHistory(t)
 	var violation error

@@ -40,7 +40,7 @@ func TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback(t *testing.T) {
 	})
 }
 
-// See journal/bug-minio-first-merge-overwritten.md.
+// See journal/bugs/minio-first-merge-overwritten.md.
 func TestDelayedCopyOnAStoreThatIgnoresConditions(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	var violation error

@@ -10,7 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
-// See journal/bug-old-url-repeats-rename-search.md.
+// See journal/bugs/old-url-repeats-rename-search.md.
 func TestFirstRedirectDoesNotSearchTheLogForEachRename(t *testing.T) {
 	countRequests := func(renameCount int) (requestCount int) {
 		runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {

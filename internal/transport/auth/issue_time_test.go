@@ -27,7 +27,7 @@ func TestRevocationCoversAnIssueTimeInMilliseconds(t *testing.T) {
 	require.ErrorIs(t, checkAfterRevocation(t, time.Unix(time.Now().UnixMilli(), 0)), auth.ErrUnauthenticated)
 }
 
-// The token equals one that is issued after the revocation. See journal/bug-revocation-misses-token-of-fast-clock.md.
+// The token equals one that is issued after the revocation. See journal/bugs/revocation-misses-token-of-fast-clock.md.
 func TestRevocationCoversATokenFromAnotherHostWithAFastClock(t *testing.T) {
 	var violation error
 	if checkAfterRevocation(t, time.Now().Add(time.Hour)) == nil {

@@ -146,7 +146,7 @@ func TestRetryAtAPausedInstanceDoesNotApplyTwice(t *testing.T) {
 	}
 }
 
-// Its connection precedes the pause, so it equals the retry of the first deletion. See journal/bug-paused-retry-applies-twice.md.
+// Its connection precedes the pause, so it equals the retry of the first deletion. See journal/bugs/paused-retry-applies-twice.md.
 func TestDeliberateSecondDeletionAtAPausedInstanceIsApplied(t *testing.T) {
 	creation := encodeCall("", `{"name":"acme/app"}`)
 	deletion := encodedWrite{http.MethodDelete, creation.path + "/acme/app", ""}

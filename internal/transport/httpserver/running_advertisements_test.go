@@ -92,7 +92,7 @@ func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
 }
 
-// An overloaded instance may answer 503. See journal/bug-reading-http2-clients-lose-responses.md.
+// An overloaded instance may answer 503. See journal/bugs/reading-http2-clients-lose-responses.md.
 func TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets(t *testing.T) {
 	_, violation := readConcurrentAdvertisements(t, 100*time.Millisecond)
 	knownbug.ExpectFailure(t, violation, `^(stream error: stream ID \d+; INTERNAL_ERROR; received from peer\n?)+$`)

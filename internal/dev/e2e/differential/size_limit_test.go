@@ -10,7 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repotest"
 )
 
-// See journal/bug-shallow-fetch-misses-delta-base.md. The sizes depend on the version of git.
+// See journal/bugs/shallow-fetch-misses-delta-base.md. The sizes depend on the version of git.
 // The allowance for tiny responses is omitted, because it would hide the missed deltas.
 func TestShallowFetchOfSkewedBranchesStaysWithinTheSizeLimit(t *testing.T) {
 	t.Parallel()

@@ -98,7 +98,7 @@ func TestConflictingEntriesOfOneTargetAreConfirmed(t *testing.T) {
 	})
 }
 
-// See journal/bug-minio-revocation-overwritten.md.
+// See journal/bugs/minio-revocation-overwritten.md.
 func TestEntrySurvivesTwoDelayedOverwrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := objstore.NewMemory()

@@ -1,0 +1,533 @@
+# Bugs
+
+One entry per bug: who found it, how it showed, its cause, its fix and its test. Models found and fixed them, and the groups by cause are model-labelled.
+The [known issues](../../docs/known-issues.md) are those that remain.
+
+## A delayed write was judged by clocks, or not at all
+
+- [An abandoned push reverted a rollback behind HAProxy](abandoned-push-reverts-rollback.md)
+- [A stalled write undid a rollback from its first seconds (partly open)](early-rollback-is-undone.md)
+- [A first import created a repository again after its deletion](first-import-undoes-deletion.md)
+- [HAProxy resent a refused stalled call, which then undid a later change](haproxy-resends-refused-stalled-call.md)
+- [A stalled push to an old URL reverted a rollback](old-url-push-reverts-rollback.md)
+- [The only writer of a branch failed after a stall of the store (partly open)](own-branch-fails-after-stall.md)
+- [The only writer of a branch failed after a stall, above 16,384 refs](own-branch-unordered.md)
+- [After a stall, an earlier rollback failed the deletion of its branch](own-rollback-fails-push-after-stall.md)
+- [A push on a partitioned instance reverted a rollback](partitioned-body-reverts-rollback.md)
+- [A deletion at a paused instance deleted a later repository](paused-lifecycle-call-applies-late.md)
+- [A delayed merge undid the rollback of a part of its source](paused-merge-undoes-rollback-of-rebased-source.md)
+- [A delayed merge undid the rollback of a file that its source had renamed (partly open)](paused-merge-undoes-rollback-of-renamed-file.md)
+- [A paused purge destroyed a later deleted repository](paused-purge-destroys-later-deletion.md)
+- [A paused purge pruned a later repository](paused-purge-prunes-later-repository.md)
+- [A push at a paused instance undid a rollback after a rename, or with many refs](paused-push-still-undoes-rollback.md)
+- [A paused repack stored a purged secret](paused-repack-stores-purged-secret.md)
+- [A write in the socket of a paused instance undid a rollback](paused-socket-undoes-rollback.md)
+- [A resumed instance refused new writes](resumed-instance-refuses-new-writes.md)
+- [A slow `restore-ref` was taken for a stalled one](second-restore-ref-is-refused.md)
+- [A slow push was refused after deletions of unrelated refs](slow-push-refused-after-unrelated-deletions.md)
+- [An abandoned push over SSH reverted a rollback](ssh-abandoned-push-reverts-rollback.md)
+- [One wrong `Date` of the store made an instance refuse valid tokens](stale-clock-sample.md)
+- [The check against stalled calls refused valid writes (partly open)](stall-check-refuses-valid-writes.md)
+- [A push with a stalled body reverted a rollback](stalled-body-reverts-rollback.md)
+- [A stalled change of settings or merge undid a later change](stalled-call-applies-to-later-state.md)
+- [A stalled create or fork call created a deleted repository again](stalled-creation-undoes-deletion.md)
+- [A fork with a stalled body copied a later repository](stalled-fork-copies-later-repository.md)
+- [A delayed import undid a later one](stalled-import-undoes-later-import.md)
+- [A stalled push followed a later rename and undid a rollback](stalled-push-follows-later-rename.md)
+- [A stalled `restore-ref` discarded a later push](stalled-restore-ref-discards-push.md)
+- [A stalled retry undid the rollback of its first copy](stalled-retry-undoes-rollback.md)
+- [Timestamps let a stalled push revert a rollback](store-clock-reverts-rollback.md)
+- [A stalled push observed a later change, by a store clock without samples](unsampled-clock-admits-later-change.md)
+
+## A repeated request was not recognized as a copy
+
+- [A delayed copy of an applied lifecycle call reported that nothing was applied](delayed-copy-ignores-its-verdict.md)
+- [The copy of a commit that created its branch got 409](displaced-creation-gets-stale.md)
+- [A copy applied again once 64 other writes had displaced its key](displaced-key-applies-twice.md)
+- [The copy of a restore-ref discarded later commits](displaced-restore-ref-discards-commits.md)
+- [The copy of a rejected fork named the wrong repository](fork-rejection-name.md)
+- [A rejection by the free old name was replayed under the new name](free-name-rejection-follows-rename.md)
+- [A copy was told that its refs had changed, although they had not](key-after-other-deletions.md)
+- [The copy of an applied commit got 400 or 404](keyed-commit-copy-gets-invalid.md)
+- [A keyed copy was acknowledged in a detached or overwritten slot](keyed-copy-skips-slot-checks.md)
+- [The copy of an applied push to an old URL was rejected](keyed-push-to-old-url-is-rejected.md)
+- [Keyed pushes never ended after a repository returned to a name](keyed-pushes-livelock-after-rename.md)
+- [The copy of a rename described a deleted repository as active](keyed-rename-copy-reports-deleted-repository.md)
+- [A restore-ref that changed nothing applied again](keyed-restore-ref-applies-twice.md)
+- [The copy of a push that had followed a rename was rejected](old-url-copy-is-rejected-after-apply.md)
+- [A further rename rejected the copy of an applied push](old-url-copy-rejected-by-later-rename.md)
+- [The retry of a lifecycle call applied twice after a pause or stall](paused-retry-applies-twice.md)
+- [One git push applied twice after a broken connection](push-on-reused-connection.md)
+- [The receipt of a redirect hid the rejection of a keyed push](redirect-receipt-hides-rejection.md)
+- [The copy of a rejected keyed push applied under the new name](rejected-keyed-push-applies-under-new-name.md)
+- [The copy of a rejected push followed a rename](rejected-keyed-push-follows-rename.md)
+- [The copy of a rejected request applied if its name had never been used](rejection-for-unused-name-is-not-recorded.md)
+- [A keyed push applied again after a rename](rename-forgets-idempotency-keys.md)
+- [Repeating a protection of 501 patterns got 400](repeated-protection-is-invalid.md)
+- [Git printed [remote rejected] for an applied push](resent-push-is-rejected.md)
+- [Open: behind a keep-alive proxy, one git push can apply twice](resent-push-reverts-rollback.md)
+
+## A name was taken for the identity of a repository
+
+- [A clone failed after a rename and a repack](clone-fails-after-rename-and-repack.md)
+- [A clone failed if a rename ended during its negotiation](clone-fails-during-rename.md)
+- [A crashed rename refused API writes for an hour](crashed-rename-blocks-api-writes.md)
+- [A crashed rename refused pushes for ever](crashed-rename-blocks-pushes.md)
+- [The source of a crashed rename served outdated refs](crashed-rename-serves-stale-refs.md)
+- [A damaged log of a former name prevented a deletion](damaged-former-log-blocks-deletion.md)
+- [The event feed shows the cancellation of a rename twice (no bug)](feed-repeats-cancellation.md)
+- [The default feed of a restored repository omitted its history](feed-starts-at-restore.md)
+- [A Git LFS push failed if a rename preceded its verification](lfs-push-fails-across-rename.md)
+- [A merge during a rename reported a rewind](merge-during-rename-reports-rewind.md)
+- [A push to the old URL was rejected just after a rename](old-url-push-rejected-after-rename.md)
+- [A redirect led to an unrelated repository](redirect-leads-to-unrelated-repository.md)
+- [Pushes to an old URL failed with a credential helper](rename-breaks-credential-helper.md)
+- [A rename dropped a pruning in progress](rename-during-pruning-keeps-objects.md)
+- [A protocol v0 fetch failed after a rename](rename-during-v0-fetch.md)
+- [A restore used the deletion of another repository](restore-selects-wrong-deletion.md)
+- [A resumed rename destroyed the last copy](resumed-rename-destroys-repository.md)
+- [A backup that overlapped a reverted rename lost the repository](reverted-rename-loses-repository.md)
+- [An unfinished rename occupied a name that reads called renamed](unfinished-rename-occupies-old-name.md)
+
+## A request relied on state that changed meanwhile
+
+- [A thin pack failed while one of its own delta bases was condemned](condemned-ref-delta-push.md)
+- [A shallow fetch failed while another branch was purged](deepen-during-purge.md)
+- [A thin push read file names of a deleted repository](deleted-repository-delta-base.md)
+- [A deleted repository was readable by ID for 10 s](deleted-repository-is-readable-by-id.md)
+- [A thin push was rejected for a large base that the repository had](large-base-read-from-stale-state.md)
+- [A merge got status 500 or 504 during a deletion or a purge](merge-during-deletion-or-purge.md)
+- [A pruning failed a merge from a fork](pruning-fails-merge-from-fork.md)
+- [A thin pack was refused after one of its own delta bases was pruned](push-refused-for-own-base-after-pruning.md)
+- [A fetch omitted a tag that was acknowledged before it began](stale-include-tag.md)
+- [`verify` hid damage on a busy repository](verify-hides-damage-when-busy.md)
+
+## Collection or a purge covered the wrong keys
+
+- [Collection deleted another program's keys](collection-deletes-foreign-keys.md)
+- [A delayed copy of a push outlived a purge](delayed-pack-outlives-purge.md)
+- [The disk cache kept expired data](disk-cache-keeps-expired-data.md)
+- [`gc` postponed a server's short retention](gc-postpones-short-retention.md)
+- [A Git LFS object in flight outlived a purge](late-lfs-object-outlives-purge.md)
+- [Sweeps never found a paused deletion](lost-due-marker-keeps-deleted-repository.md)
+- [A purge left the multipart upload of a fork](purge-leaves-multipart-upload-of-fork.md)
+- [The purge of a reused name never succeeded](purge-of-reused-name-never-succeeds.md)
+- [A purge missed the fork of a former name](purge-skips-fork-of-former-name.md)
+- [A purge missed the fork of a name that the backup lacked](purge-skips-fork-of-lost-name.md)
+- [A purge took a fork for the source](purge-skips-fork-under-former-name.md)
+- [Collection released the link of a restored repository](purge-skips-restored-former-repository.md)
+- [Repeated purges left thousands of due markers](repeated-purges-accumulate-markers.md)
+- [Frequent collections with zero grace starved a slow upload](short-grace-starves-slow-push.md)
+- [Sweeps skipped repositories that they had never visited](sweeps-skip-unvisited-repositories.md)
+
+## A copy of the bucket was no snapshot
+
+- [A fork that expired during a backup kept its pin for ever](backup-overlaps-expiry.md)
+- [Unpinned packs had no grace period](backup-overlaps-pin-release.md)
+- [A backup that overlapped a rename lost the repository](backup-overlaps-rename-undetected.md)
+- [A restored fork released the pin of another fork](completed-fork-releases-other-pin.md)
+- [Two recoveries of one fork failed the restore's `gc`](concurrent-recoveries-collide.md)
+- [A deleted fork whose pin a backup had lost was not restorable](deleted-fork-is-not-completed.md)
+- [A deleted fork lost a pack after a restore](deleted-fork-keeps-pin-problem.md)
+- [A deleted fork of a name that the backup lacked lost its packs](deleted-fork-of-lost-name-loses-packs.md)
+- [An unfinished backup damaged the previous one, and a finished one kept purged objects](failed-backup-damages-previous-backup.md)
+- [`verify` advised a `gc` that changed nothing](gc-cannot-repair-pin-of-lost-name.md)
+- [Every fork of a restored fork copied all of it](later-forks-copy-everything.md)
+- [An orphan upload with many Git LFS objects blocked pushes](orphan-lfs-batch-blocks-pushes.md)
+- [One orphan pin could occupy a collection for days](orphan-pin-fences-without-bound.md)
+- [After a backup across the promotion of a fork, a cycle of pins kept a deleted repository](pin-cycle-keeps-deleted-repository.md)
+- [After a backup across the promotion of a fork, a deleted fork lost its packs](promoted-fork-loses-packs-of-deleted-fork.md)
+- [A purge missed a fork whose pin a backup had lost](purge-skips-completed-fork.md)
+- [After a restore, a purge skipped a name without a log](purge-skips-name-without-log.md)
+- [A recreated rename target lost its packs](recreated-rename-target-loses-packs.md)
+- [A recreated rename target was not recognized](recreated-target-is-not-recognized.md)
+- [After a backup across a rename cycle, `gc` created a deleted repository again](rename-cycle-keeps-deleted-repository.md)
+- [A repeated rename shared the ID of a lost pin](repeated-rename-shares-pin-id.md)
+- [A restore made a collected deletion committable again](restore-commits-collected-orphan.md)
+- [A restored fleet committed a push that relied on slots which the backup lacked](restore-commits-dependent-push.md)
+- [A restored fleet committed a repack whose output the backup lacked](restore-commits-missing-repack.md)
+- [A purge kept an upload from past the end of a restored log](restore-purge-keeps-secret.md)
+- [A restore reinstated revoked tokens](restore-reinstates-tokens.md)
+- [A restored Git LFS object is never collected (open)](restored-lfs-object-is-never-collected.md)
+- [A restored pin without a fork was never released](restored-orphan-pin-is-never-released.md)
+- [A restored push of 0.2.0 was committed if its timestamp followed an instance's start](restored-push-with-later-timestamp.md)
+- [After a restore, `verify` reported an intact renamed repository as damaged](restored-rename-with-fork-fails-verify.md)
+- [After a restore, reusing a lost name deleted the Git LFS objects of its restorable fork](reused-name-deletes-lfs-objects-of-deleted-fork.md)
+- [After a restore under 0.2.0, reusing a lost name deleted the Git LFS objects of its fork](reused-name-deletes-lfs-objects-of-unlinked-fork.md)
+- [The restore's collection deleted the packs of a fork](slow-restore-deletes-packs-of-fork.md)
+- [`gc` before a `repair` deleted a Git LFS object at once](unregistered-lfs-object-has-no-grace.md)
+- [`verify` called a restored fork with a fork damaged](verify-fails-for-fork-of-fork.md)
+
+## Stored bytes were trusted to remain
+
+- [A push missed bytes that were appended to one of the last two slots](appended-slot-bytes-undetected.md)
+- [An instance acknowledged its own upload after the store's crash had damaged it](author-acknowledges-damaged-upload.md)
+- [A combiner committed an upload that the store's crash had damaged](combiner-commits-damaged-upload.md)
+- [A damaged clone pack fails clones (partly fixed)](damaged-clone-pack-fails-clones.md)
+- [A damaged slot under a checkpoint blocked pushes](damaged-old-slot-blocks-pushes.md)
+- [One push in 8 was answered before a checkpoint covered a damaged slot](due-checkpoint-skips-cover.md)
+- [A new fork kept a damaged inherited pack](fork-keeps-damaged-inherited-pack.md)
+- [The latest checkpoint hid a detached slot](latest-checkpoint-hides-detached-slot.md)
+- [A lost Git LFS object could not be uploaded again](lost-lfs-object-cannot-be-uploaded.md)
+- [A lost pack kept a deleted repository in the bucket](lost-pack-blocks-removal.md)
+- [A retried slot write joined two histories](lost-slot-overwrites-later-push.md)
+- [A retried slot write left a gap and answered `ok`](lost-slot-then-retried-write.md)
+- [After a loss of slots, a combiner committed a push that relied on one](lost-slots-commit-dependent-push.md)
+- [A busy instance continued after lost slots](lost-slots-under-busy-instance.md)
+- [A pruning deleted the only intact copy of a reachable object](pruning-deletes-only-intact-copy.md)
+- [A pruning relied on a damaged copy in a newer pack](pruning-relies-on-damaged-newer-pack.md)
+- [A fork's lost pack failed every purge of its source](purge-fails-for-lost-pack-of-deleted-fork.md)
+- [A purge exited with 0 although it could not know a lost pack's objects](purge-ignores-lost-pack.md)
+- [A push got `ok` on a log that cold instances could not read](push-follows-undetected-slot-damage.md)
+- [After the loss of a pack, a push of the same objects stayed unfetchable](repeated-push-stays-unfetchable.md)
+- [The retirement of condemned packs relied on a damaged pack](retirement-relies-on-damaged-pack.md)
+- [A retried slot write could fill a lost slot below a surviving one](retried-slot-write-fills-gap.md)
+- [After the loss of the newest slot, the feed and `restore-ref` answered 500](scan-of-lost-slot-answers-500.md)
+- [A lost write on the spool disk destroyed a repository](spool-damage-destroys-repository.md)
+- [A damaged spool file was stored as a Git LFS object](spool-damage-loses-lfs-object.md)
+- [Store errors were logged as a damaged slot](store-errors-log-damaged-slot.md)
+- [`verify` accepted a log that instances refused](verify-accepts-detached-slot.md)
+- [`verify` skipped the Git LFS objects of a deleted repository](verify-skips-deleted-lfs.md)
+- [A warm instance never skipped damaged slots after its state](warm-instance-stuck-on-damaged-slots.md)
+- [An instance that only read kept serving a detached slot](warm-reader-serves-detached-slot.md)
+
+## A store departs from the behavior of S3
+
+- [Commands that once printed too little (not reproduced)](commands-print-too-little.md)
+- [`doctor` passed a store that ignores ranges](doctor-accepts-ignored-ranges.md)
+- [Every gc failed without the permission to list multipart uploads](gc-fails-without-multipart-listing.md)
+- [A repository named `.sgwtmp` got 404 on versitygw](hidden-name.md)
+- [On MinIO, each API read waited for a damaged slot that a checkpoint covered](minio-api-reads-wait-for-covered-slot.md)
+- [On MinIO, a backup omitted a slot with damaged metadata](minio-backup-omits-damaged-slot.md)
+- [On MinIO, a covered damaged slot failed pushes while the store throttled](minio-covered-slot-fails-pushes-under-throttling.md)
+- [One flipped bit in a checkpoint made a repository unreadable on MinIO](minio-damaged-checkpoint.md)
+- [A damaged list of tips on MinIO stalled clones](minio-damaged-clone-tips-stall-clones.md)
+- [One flipped bit in a large ref table made a repository unreadable on MinIO](minio-damaged-large-ref-table.md)
+- [A damaged tip hint on MinIO failed every gc](minio-damaged-tip-hint-fails-gc.md)
+- [An unreadable newest slot made `verify` call slot 1 missing on MinIO](minio-empty-slot-misleads-verify.md)
+- [An empty listing gave stale refs and 404](minio-file-limit.md)
+- [MinIO could overwrite the first copy of a keyed merge (partly open)](minio-first-merge-overwritten.md)
+- [A purge left a multipart upload after a restart of MinIO](minio-forgets-multipart-uploads.md)
+- [Lists and collection trusted an incomplete listing of MinIO (partly open)](minio-listing-omits-repositories.md)
+- [Multipart uploads were never collected on MinIO](minio-multipart-orphan.md)
+- [A partial slot write blocks a repository on MinIO (partly fixed)](minio-partial-slot.md)
+- [A MinIO with several pools can pass the start-up probe](minio-pools-pass-probe.md)
+- [MinIO could overwrite a revision of the revocation list](minio-revocation-overwritten.md)
+- [MinIO overwrites a slot after a read error (partly open)](minio-slot-overwritten.md)
+- [On MinIO, two adjacent damaged slots blocked a warm instance](minio-two-damaged-slots-block-warm-instance.md)
+- [On MinIO, no checkpoint could cover a slot with damaged metadata](minio-unlisted-slot-delays-every-push.md)
+- [On MinIO, `repair` could not handle a damaged slot or upload](minio-unreadable-key-blocks-repair.md)
+- [On MinIO, `verify` and `repair` missed a slot with damaged metadata](minio-verify-misses-damaged-head.md)
+- [On MinIO, a warm instance did not skip a damaged slot that a checkpoint covered](minio-warm-instance-stuck-on-damaged-slot.md)
+- [`verify` reported a store outage as a missing slot](verify-reports-outage-as-missing-slot.md)
+- [`verify` called a checkpoint damaged after a second of server errors](verify-reports-transient-error-as-damage.md)
+- [versitygw overwrote a slot after an error of `getxattr`](versitygw-slot-overwritten.md)
+
+## `repair` inferred what the log did not record
+
+- [A busy instance decides writes on its state before a repair](busy-instance-decides-on-state-before-repair.md)
+- [A damaged checkpoint made an instance report an old repair as a lost slot](damaged-checkpoint-reports-old-repair.md)
+- [The remedy for a damaged slot dropped its push if that slot was the newest](damaged-head-remedy-drops-push.md)
+- [The truncated upload of an abandoned push blocked `repair`](damaged-orphan-blocks-repair.md)
+- [`repair` prescribed a deletion after which it still refused](discarded-slot-cannot-be-rebuilt.md)
+- [The write that detected a repair was decided on the old state](first-write-after-repair-uses-old-state.md)
+- [`repair` committed an upload of a lost history](repair-adopts-foreign-upload.md)
+- [`repair` advised deleting the only copy of a push](repair-advises-deleting-live-pack.md)
+- [`repair` applied a push that a protection had rejected](repair-applies-rejected-push.md)
+- [`repair` made a damaged upload live](repair-commits-damaged-upload.md)
+- [`repair` copied a slot from the tail of a lost history](repair-copies-outdated-tail.md)
+- [`repair` applied a rejected rollback in place of an acknowledged push](repair-drops-acknowledged-push.md)
+- [`repair` silently dropped a push of a deleted repository](repair-drops-ref-of-deleted-repository.md)
+- [`repair` refused a log whose lost slot held a fence](repair-fails-after-collection.md)
+- [`repair` failed on the slot that it had just written](repair-fails-on-its-own-write.md)
+- [`repair` hid an ambiguity, and advised a `--force` that broke a branch](repair-force-breaks-branch-of-winner.md)
+- [`repair` did not handle a slot that follows a lost one](repair-ignores-replaced-slot.md)
+- [`repair` ignored the tail, refused intact logs and omitted lost uploads](repair-omits-lost-upload.md)
+- [`repair` refused a slot with an `unverified` verdict](repair-refuses-unverified-verdict.md)
+- [`repair` rejected the second of two successive pushes](repair-rejects-successive-push.md)
+- [The remedy for a reused slot number did not name the lost push](repair-remedy-omits-lost-push.md)
+- [`repair` searched for many minutes](repair-search-is-unbounded.md)
+- [After a repair, pushes waited for a replay of the whole log](repair-stalls-pushes-for-full-replay.md)
+- [After a repair by 0.2.0, a running instance checkpointed its old state](repair-without-marker-is-overwritten.md)
+- [Two logs that pinned each other could not be repaired](repairs-wait-for-each-other.md)
+- [A running instance checkpointed its old state after a repair](running-instance-checkpoints-after-repair.md)
+- [A reloaded log adopted the upload that its author refused after a repair](upload-refused-after-repair-is-adopted.md)
+
+## Memory was not accounted for
+
+- [A body of many small elements exceeded the memory limit](api-body-elements-memory.md)
+- [Requests for hundreds of uncached repositories exceeded the memory limit](cold-states-memory.md)
+- [Commits to a large directory exceeded the memory limit](commit-exceeds-memory-limit.md)
+- [Tens of millions of parents took a repack past the memory limit](commit-graph-parents-memory.md)
+- [Event pages exceeded the memory limit](event-page-memory.md)
+- [A fetch was refused for the memory of an optional delta](fetch-refused-for-optional-delta.md)
+- [A fetch reserved at most 48 MiB, whatever it walked](fetch-walk-memory.md)
+- [A high `GOMEMLIMIT` overrode a lower `--memory-limit`](gomemlimit-above-memory-limit.md)
+- [Pushes of many refs to many repositories take another instance past its memory limit (open)](large-slots-of-many-repositories-memory.md)
+- [Unfinished Git LFS batches exceeded the memory limit](lfs-batch-memory.md)
+- [States with many Git LFS objects exceeded the memory limit](lfs-states-exceed-memory-limit.md)
+- [Pushes of many refs took instances past their memory limit](manifest-memory.md)
+- [A commit with 4,000 parents took a repack past the memory limit](many-parents-repack-memory.md)
+- [A merge of many sources exceeded the memory limit](merge-exceeds-memory-limit.md)
+- [A merge was refused for an estimate, and its conflicts had no bound](merge-memory-estimates.md)
+- [Concurrent prunings exceeded the memory limit](pruning-sweep-exceeds-memory-limit.md)
+- [A valid push of 300 KB held 1,300 MiB](push-memory-amplification.md)
+- [A push reserved no memory for the objects that it refers to](push-references-memory.md)
+- [Ref listings of cold repositories exceeded the memory limit](ref-listings-memory.md)
+- [Slow clients of many repositories exceeded the memory limit](refs-of-slow-clients-memory.md)
+- [A push that renames 400,000 files was refused at a limit of 256 MiB](rename-push-refused-for-memory.md)
+- [A repository restore reserved no memory](restore-reserves-no-memory.md)
+- [Running HTTP/2 advertisements exceed the memory limit](running-advertisements-exceed-memory-limit.md)
+- [A scan of the log read 32 slots ahead, whatever their size](scan-reads-large-slots-ahead.md)
+- [Slow downloads of raw files exceeded the memory limit](slow-download-memory.md)
+- [Reads of a small repository exceeded the memory limit](small-repository-reads-memory.md)
+- [Concurrent pushes over SSH or HTTP/2 exceeded the memory limit](ssh-pushes-exceed-memory-limit.md)
+- [Stalled event streams exceeded the memory limit](stalled-event-streams-memory.md)
+- [The state cache did not count cached slots](state-cache-omits-slot-frames.md)
+- [One page of a recursive tree exceeded the memory limit](tree-page-memory.md)
+- [Unfinished request headers took an instance past the memory limit](unauthenticated-headers-memory.md)
+- [HTTP/2 streams without a token exceeded the memory limit](unauthenticated-http2-streams-memory.md)
+- [Unread HTTP/2 responses exceeded the memory limit](unread-http2-responses-memory.md)
+- [Trees that repeat one blob took repacks and clones past the memory limit](wide-trees-exhaust-memory.md)
+
+## Work starved or blocked other work
+
+- [With the `group` strategy, a quiet instance almost never won a slot](attachment-check-starves-group-strategy.md)
+- [A claim blocked other namespaces](claim-blocks-other-namespace.md)
+- [A clone pack above the spool size made other pushes fail](clone-pack-window-refuses-pushes.md)
+- [Listings of uncached repositories starved clones](cold-listings-starve-clones.md)
+- [Pushes beyond about 4,000 concurrent transfers per GiB, or 2,300 over SSH, are refused (open)](concurrent-transfers-are-refused.md)
+- [Idle event streams blocked reads of uncached repositories](event-streams-block-cold-reads.md)
+- [Hundreds of event streams starved the clones of their repository](event-streams-starve-clones.md)
+- [Sequential commands each waited for the previous one to combine](exited-combiner.md)
+- [A clone of a large file failed during a collection](large-entry-fails-without-spare-spool.md)
+- [A large merge that kept losing blocked later ones](large-merge-blocks-small-merges.md)
+- [Pushes above 64 KiB starved on a slow store with failed requests](large-pushes-starve-on-flaky-store.md)
+- [Another tenant's slow clones made advertisements fail](listing-refused-for-spool.md)
+- [One namespace's list requests delayed another's pushes](lists-delay-other-tenant.md)
+- [`ls-refs` waited behind queued clones](ls-refs-waits-behind-clones.md)
+- [Small pushes starved a push of 400,000 refs](many-refs-starved.md)
+- [A merge whose attempt took over a minute starved](merge-slower-than-a-minute-starves.md)
+- [A slow merge starved on an instance that also served reads](merge-starves-on-instance-with-readers.md)
+- [Merges that changed nothing blocked those into other branches](merges-block-other-branches.md)
+- [One committer starved the merges into its branch](merges-starved-by-one-committer.md)
+- [A `group` instance starved a cooperative one](mixed-strategies-starved.md)
+- [The oldest merge request was never served](oldest-merge-request-starved.md)
+- [Instances neither repack nor offer a pack that exceeds the spool (partly open)](packs-above-spool-size.md)
+- [A pruning was refused the disk space that it had reserved](pruning-exhausts-own-spool-share.md)
+- [Pruning failed above one pack's objects](pruning-fails-above-pack-limit.md)
+- [HTTP/2 clients that read lost responses, also those of applied writes](reading-http2-clients-lose-responses.md)
+- [Mass deletions starved the creation of a branch](ref-creation-starved-by-deletions.md)
+- [A background repack exceeded `--spool-size`](repack-exceeds-spool-size.md)
+- [Changes of different settings were accepted one at a time](settings-block-each-other.md)
+- [A busy repository starved large pushes to its namespace](sibling-push-starvation.md)
+- [One slow clone and one large push blocked a repository's fetches](slow-clone-blocks-repository.md)
+- [A slow combiner is sometimes replaced later than its test allows](slow-combiner-exceeds-limit.md)
+- [Slow fetches of a large file made a push fail](slow-fetches-fill-spool.md)
+- [Sequential pushes starved a slow instance](slow-instance-starved.md)
+- [Slow readers of a large listing blocked small pushes](slow-listings-block-small-push.md)
+- [A slow merge starved beside instances that load checkpoints](slow-merge-starves-behind-checkpoints.md)
+- [Three more ways to starve a slow merge](slow-merge-starves-behind-large-pushes.md)
+- [Latency recovers slowly when listings are at their capacity](slow-recovery-from-overload.md)
+- [SSH refused pushes that HTTP admitted](ssh-admits-fewer-pushes.md)
+- [Stalled SSH negotiations held the working memory](ssh-negotiation-holds-memory.md)
+- [Eight large uploads blocked every pack read](uploads-block-reads.md)
+
+## Cost grew with something other than the job
+
+- [Every fetch of a replaced large file searched for a delta in vain](block-delta-slows-fetch.md)
+- [Responses had delta chains that go-git refuses](deep-delta-chain-in-clone.md)
+- [Event pages exceeded the memory limit after a mass deletion](event-pages-after-mass-deletion.md)
+- [Releasing the pins of deleted forks stalled the pushes to their source](expired-forks-stall-pushes.md)
+- [A fetch sent rewritten files uncompressed](fetch-enlarges-stored-entries.md)
+- [After a repack, a fetch sent a whole large file for a small change](fetch-resends-large-file.md)
+- [A merge from a fork read the whole tree](fork-merge-reads-whole-tree.md)
+- [One pointer with an extension made every merge from a fork read the whole tree](fork-merges-search-whole-tree-serially.md)
+- [`gc` of a fork read the logs of its siblings one at a time](gc-of-fork-reads-every-sibling.md)
+- [`gc` of a renamed source read its forks one at a time](gc-of-renamed-source-reads-forks-serially.md)
+- [A keyed API commit read 11 minutes of a busy log](keyed-write-replays-busy-log.md)
+- [After a stall, each push read two minutes of slots](late-pushes-each-replay-log.md)
+- [One page of the list scanned the names that the token cannot read](list-scans-unauthorized-names.md)
+- [A merge with many or large Git LFS objects never finished](merge-with-lfs-objects-never-finishes.md)
+- [Moving thousands of tags took quadratic time](moved-tags-take-quadratic-time.md)
+- [Each request to an old URL repeated a search per later rename](old-url-repeats-rename-search.md)
+- [A redirect through a reused name reads that name's log](old-url-replays-log.md)
+- [A purge collected the source once per fork that the name had held](purge-of-reused-name-is-quadratic.md)
+- [After the loss of its checkpoints, a push waited for a read of every slot](push-scans-log-after-checkpoint-loss.md)
+- [A name that was forked and deleted many times stalled the sweeps](reforked-name-stalls-sweeps.md)
+- [A repack dropped the delta of a large file that one push changed twice](repack-drops-large-delta-of-two-commits.md)
+- [Some shallow clones had up to 1.5 times git's bytes](shallow-clone-exceeds-size-bound.md)
+- [Each depth-1 clone compressed a large file again](shallow-clones-recompress-large-file.md)
+- [A small shallow fetch can have 1.45 times git's bytes (open)](shallow-fetch-misses-delta-base.md)
+- [After a large slot, a small push on each instance rewrote the ref table](small-pushes-each-rewrite-ref-table.md)
+- [The rejection of a push of two refs read 10 minutes of slots](stale-push-replays-log.md)
+
+## An answer differed from that of git
+
+- [A push that only deleted an absent ref created a repository](absent-ref-deletion-creates-repository.md)
+- [An API commit made git log fail](api-commit-breaks-git-log.md)
+- [An archive had a symbolic link without a target](archive-has-empty-link.md)
+- [One symbolic link made an archive fail](archive-refuses-long-link.md)
+- [A branch named tags/v1 replaced the tag v1 in reads](branch-shadows-tag.md)
+- [A bundle's default branch was chosen by alphabet](bundle-default-branch.md)
+- [Comparisons used another merge base than git](changes-use-other-merge-base.md)
+- [A stacked branch with a rename conflicted](clean-merge-now-conflicts.md)
+- [A fetch with `--filter=tree:N` sent more than 1.2 times git's bytes](delta-base-below-tree-filter.md)
+- [The feed marked a fast-forward of a tag as forced](feed-marks-fast-forward-forced.md)
+- [A push passed with a `.gitmodules` that `git fsck` refuses](gitmodules-check-bypass.md)
+- [An import deleted a ref that git could not read](import-deletes-unreadable-ref.md)
+- [An imported invalid .gitmodules blocked later writes](import-malformed-blocks-writes.md)
+- [An import read the repository around its source](import-reads-enclosing-repository.md)
+- [An import was refused after the upstream renamed its default branch](import-refuses-dangling-head.md)
+- [An import with git 2.30 refused a dangling symbolic ref](import-refuses-dangling-remote-head.md)
+- [A ref directly under refs/ stopped an import](import-refuses-one-level-ref.md)
+- [An imported invalid .gitmodules could be copied](invalid-gitmodules-is-added-again.md)
+- [Thousands of separate edits of one file were a conflict](many-edits-conflict.md)
+- [A merge succeeded where git reports rename/delete conflicts](merge-accepts-rename-delete-conflict.md)
+- [A merge conflicted on a file that both sides deleted](merge-conflicts-on-common-deletion.md)
+- [Two kinds of merge gave another result than git](merge-differs-from-git.md)
+- [A merge paired files that moved to the root unlike git](merge-mispairs-moves-to-root.md)
+- [A merged tree depended on the IDs of the merge bases](merge-tree-depends-on-base-ids.md)
+- [A submodule with an ID of all zeros broke the API](null-submodule-breaks-api.md)
+- [`--shallow-exclude` selected commits that the ref reaches](shallow-exclude-selects-excluded.md)
+- [A stacked merge conflicted beside the deletion of a common base name](stacked-merge-conflicts-on-common-base-name.md)
+- [A stacked branch that replaced a file conflicted](stacked-squash-still-conflicts.md)
+- [A push was refused for a malformed tree that the repository stored](stored-malformed-tree-refuses-push.md)
+- [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](unshallow-of-unsent-commit.md)
+
+## The behavior of git-lfs was guessed
+
+- [A first push omitted its Git LFS objects again (partly open)](first-push-omits-lfs-objects-again.md)
+- [A first push succeeded without its Git LFS objects](first-push-omits-lfs-objects.md)
+- [The documented import steps omitted Git LFS objects](import-steps-omit-lfs-objects.md)
+- [The check for missing Git LFS objects rejected complete pushes (partly open)](lfs-check-rejects-complete-push.md)
+- [A long history of .gitattributes made a complete push fail](lfs-check-rejects-long-attributes-history.md)
+- [A pointer without an object reached a branch through a review ref](lfs-check-skips-stored-pointer.md)
+- [A push succeeded without its damaged Git LFS object](lfs-corrupt-upload-succeeds.md)
+- [Git LFS transfers had two Authorization headers](lfs-duplicate-authorization.md)
+- [Another clone's push made a push with `lfs.url` fail](lfs-marker-rejects-external-objects.md)
+- [A push omitted its Git LFS objects after a refused push of another ref](lfs-objects-omitted-after-refused-push.md)
+- [A Git LFS push failed if its token expired during an upload](lfs-push-fails-after-token-renewal.md)
+- [git-lfs asked for a credential that the batch response held](lfs-push-fails-for-other-host.md)
+- [A merge from a fork omitted Git LFS objects](merge-omits-lfs-object.md)
+- [A merge did not copy the object of an untouched pointer with an extension](merge-omits-object-of-extension-pointer.md)
+- [A restore to an earlier slot dropped Git LFS objects](restore-to-slot-drops-lfs-uploads.md)
+- [A push over SSH failed when its Git LFS token expired](ssh-lfs-token-expires-before-verify.md)
+
+## A proxy or connection ended or repeated a request
+
+- [A balancer ended silent responses](balancer-times-out-silent-responses.md)
+- [An API write yields to a merge for longer than HAProxy's timeout (open)](commit-yields-past-proxy-timeout.md)
+- [A stopping instance dropped the first request of an accepted connection](drain-drops-accepted-connection.md)
+- [A stopping instance cut off the end of an HTTP/2 response, and exited with 0](drain-truncates-http2-response.md)
+- [An event stream was silent while its instance waited for the store](event-stream-is-silent-in-stall.md)
+- [GOAWAY truncated a large push advertisement on a slow link](goaway-truncates-push-advertisement.md)
+- [HAProxy cut off a large advertisement of a draining instance](haproxy-aborts-draining-instance.md)
+- [HAProxy forwarded /debug/pprof/](haproxy-exposes-profiles.md)
+- [HAProxy answered 502 to every advertisement above 288 KiB](haproxy-large-advertisement.md)
+- [HAProxy sends a request that ends its instance to 11 instances (open)](haproxy-repeats-fatal-request.md)
+- [HAProxy repeats a push while the store is slow (partly fixed)](haproxy-repeats-push-on-slow-store.md)
+- [HAProxy retried pushes on the paused one of two instances](haproxy-retries-on-paused-instance.md)
+- [Clients starved HAProxy's internal connections](haproxy-shared-maxconn.md)
+- [HAProxy answered 408 to a small push on a slow link](haproxy-slow-push.md)
+- [A test of pushes over HTTP/2 hung at random](http2-push-test-hangs.md)
+- [`--idle-timeout` never ended a stalled HTTP/2 client](http2-stalled-client.md)
+- [An idle SSH session closed its whole connection](idle-ssh-session-closes-connection.md)
+- [`--idle-timeout` ended a download that made progress](idle-timeout-ends-steady-download.md)
+- [HAProxy answered 503 for a large advertisement when two instances crashed](large-advertisement-fails-after-crashes.md)
+- [nginx answered 400 to a long token](nginx-refuses-long-token.md)
+- [The redirect of an old URL crashed libgit2](rename-redirect-libgit2.md)
+- [A shared SSH connection never drained](shared-ssh-connection-never-drains.md)
+- [The SSH idle timeout ended a push during its Git LFS upload](ssh-idle-timeout-ends-lfs-push.md)
+
+## A credential was checked too rarely, or exposed
+
+- [Concurrent revocations of expired tokens never finished](concurrent-revocations-never-finish.md)
+- [A temporary revocation ended a permanent one](later-revocation-reinstates-tokens.md)
+- [A trace of git-lfs printed the token](lfs-trace-prints-token.md)
+- [The log held values of the query](log-contains-query-values.md)
+- [The log held the store's secret key](log-contains-store-secret.md)
+- [The loss of an old revision disabled every revocation](lost-revision-disables-revocations.md)
+- [A delayed merge applied after its token was revoked](merge-applies-after-revocation.md)
+- [`no-touch-required` made the whole key file invalid](no-touch-required-refuses-all-keys.md)
+- [`--replace` did not end the entry of a lost revocation list](replace-ignored-after-list-rewrite.md)
+- [A retried upload was committed after its token was revoked](retried-upload-follows-revocation.md)
+- [Revocation failed at 10,000 entries](revocation-list-is-full.md)
+- [A revocation missed a token from a fast clock (partly open)](revocation-misses-token-of-fast-clock.md)
+- [Another call merged the stored request of a revoked subject](revoked-merge-request-is-merged.md)
+- [A revoked push was uploaded again](revoked-push-is-uploaded-again.md)
+- [An instance ignored a revocation list that reused a number](rewritten-revocation-is-ignored.md)
+- [A short revocation ended a permanent one that the store had lost](short-revocation-ends-lost-permanent-one.md)
+- [Behind a proxy, a Git LFS token ignored its certificate's `source-address`](source-address-ignored-behind-haproxy.md)
+- [The token for Git LFS allowed more than its SSH certificate](ssh-lfs-token-source-address.md)
+- [An SSH session outlived its key](ssh-session-outlives-key.md)
+
+## Releases or formats disagreed
+
+- [A keyed merge got another answer from release 0.2.0 (partly open)](keyed-merge-copy-differs-on-last-release.md)
+- [A Git LFS push to a former name failed during an upgrade (partly open)](lfs-push-to-old-url-fails-in-upgrade.md)
+- [A Git LFS transfer failed beside the previous build](lfs-transfer-fails-beside-previous-build.md)
+- [Two kinds of maintenance record had no checksum, and one could fail every collection](maintenance-records-lack-a-frame.md)
+- [After a restore, one sweep of 0.2.0 destroyed another fork](old-release-unpins-other-fork.md)
+- [A Git LFS token from the SSH server of 0.2.0 failed](old-ssh-lfs-token-is-not-repeated.md)
+- [0.2.0 refused the new token for Git LFS](ssh-lfs-token-fails-on-last-release.md)
+- [A rolling upgrade from 0.1.0 fails pushes (open)](upgrade-from-format-1-fails-pushes.md)
+- [The upgrade truncated the event feed of a restored repository](upgrade-truncates-event-feed.md)
+
+## Input was parsed or limited wrongly
+
+- [The API accepted the push option of imports](api-accepts-import-option.md)
+- [Three small faults of the API](api-leads.md)
+- [Commands ignored `--no-manifest-in-key`](commands-put-manifest-in-key.md)
+- [Keys for `token create` changed other commands](config-keys-leak-between-commands.md)
+- [`gc --dry-run` and `log` wrote a checkpoint](dry-run-writes-checkpoint.md)
+- [The largest `--max-object-count` refused every push](huge-object-count-overflows.md)
+- [An import refused more than 500,000 refs](import-refuses-many-refs.md)
+- [A very long retention made pruning always due](long-retention-overflows.md)
+- [A token whose subject had an address could not merge](merge-refuses-subject-with-email.md)
+- [The variables of negated flags were ignored](negated-flag-variable-is-ignored.md)
+- [The API confused two refs](ref-names-in-the-api.md)
+- [A repeated JSON field was silently ignored](repeated-json-key-drops-updates.md)
+- [`token revoke` ignored all but the last `--subject`](repeated-subject-is-not-revoked.md)
+- [A long ref name was reported as past its retention period](restore-ref-uses-default-limit.md)
+- [`--retention 3M` meant three minutes](retention-months-read-as-minutes.md)
+- [A token with a far expiry could not be revoked](revoke-far-expiry.md)
+- [A subject that is not UTF-8 could not be revoked](revoke-subject-not-utf8.md)
+- [`--slot 010` restored slot 8](zero-padded-slot-is-octal.md)
+
+## An error, timeout or signal was handled wrongly
+
+- [Background work kept the process past the drain timeout](background-work-outlasts-drain-timeout.md)
+- [The warning about an unwritable cache was not JSON](cache-warning-is-not-json.md)
+- [Clone URLs were signed with expired credentials](clone-url-has-expired-credentials.md)
+- [A closed log pipe ended an instance](closed-log-pipe-aborts-drain.md)
+- [One unanswered request to STS blocked an instance for a minute](credential-renewal-has-no-timeout.md)
+- [A failed renewal of AWS credentials was not retried](credential-renewal-not-retried.md)
+- [A download that failed early got no response](download-closes-without-response.md)
+- [One hung run of a `credential_process` disabled the instance](hung-credential-process-is-never-replaced.md)
+- [An interrupted import exited with 1, not 130](interrupted-import-exits-with-1.md)
+- [A failed `key generate` could not be repeated](key-generate-leaves-empty-file.md)
+- [One damaged log failed a page of the list](list-fails-for-one-damaged-log.md)
+- [A timer read the observed slot while `Submit` changed it](observed-slot-data-race.md)
+- [A test of a paused push failed at random](paused-push-test-fails-at-random.md)
+- [A panic in a prefetch would have ended the instance](prefetch-panic-ends-instance.md)
+- [Pushes failed after the spool directory was removed](removed-spool-directory-fails-pushes.md)
+- [A repack never ended after a change to a file of 8 to 16 MiB](repack-loops-on-large-file.md)
+- [A slow `credential_process` failed requests](slow-credential-process-fails-requests.md)
+- [A stalled cache disk stopped every pack read](stalled-cache-disk.md)
+- [`verify` and `repair` panicked after an overwritten slot](verify-and-repair-panic.md)
+- [A panic in a worker ended the instance](worker-panic-ends-instance.md)
+
+## Leads that were examined
+
+- [Leads on pins after a restore](leads-blocked-rename.md)
+- [Leads on the default branch and on logged paths](leads-default-branch-and-logged-paths.md)
+- [Leads on fetches, hangs and memory](leads-fetch-and-memory.md)
+- [Leads on names, purges and retries that were no bugs](leads-lifecycle-and-retries.md)
+- [Leads in the log](leads-log.md)
+- [Leads about merges, Git LFS and imports that are no bugs](leads-merges-and-imports.md)
+- [Leads on the operator's commands](leads-operator-commands.md)
+- [Two failures in a record of client requests that are no bugs](leads-record-check.md)
+- [Leads on the remedies of `repair`](leads-repair-remedies.md)
+- [Leads on restores](leads-restore.md)
+- [Leads on sustained load and slow requests](leads-scale.md)

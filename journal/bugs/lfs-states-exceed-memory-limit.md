@@ -1,0 +1,16 @@
+# States with many Git LFS objects exceeded the memory limit
+
+- **Found by** the fourth tester of growth (a model).
+- **Symptom.** With 100 forks of 30,000 Git LFS objects and a limit of 256 MiB, one page of the repository list took an instance to
+  595 MiB, and an advertisement of each fork to 431 MiB.
+- **Cause.** Only the ref count decided whether a state was evicted before the periodic trim. The list also loaded 100 states at once, without admission.
+- **Fix.** `isLargeState` counts both kinds of entry. The list admits each name as a read does. After 25 s it ends the page with a
+  cursor, and the first name of a page never waits, so a list is never refused for memory and always advances. A repository whose
+  request awaits its load is not evicted. The two loads now peak at 163 and 151 MiB (one run).
+- **What was undone.** Reserving four times the stored size for a queued load gave 137 and 126 MiB. But the first loads of a burst are
+  admitted before their size is known, so it bounds no peak. It also shrinks the concurrency of a queue in which a fetch gets 503 after 50 s.
+- **Still open.** A load reserves 4 MiB whatever its size: `TestLoadReservesMemoryForAllLFSEntries` is expected to fail. After the load, [its entries are charged](refs-of-slow-clients-memory.md).
+- **Test.** `TestStatesWithManyLFSObjectsAreEvictedAfterTheirRequests`, `TestListWaitsForMemoryAndThenEndsItsPage`,
+  `TestRepositoryIsNotEvictedBetweenItsAdmissionAndItsLoad`.
+- **Cost.** One more LIST and round trip for each uncached name of a page, beyond about 24 per GiB of the limit. Large states load
+  that many at a time. States with many Git LFS objects are loaded again more often once they exceed twice `--state-cache-size`.

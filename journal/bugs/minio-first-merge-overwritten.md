@@ -1,0 +1,20 @@
+# MinIO could overwrite the first copy of a keyed merge (partly open)
+
+**Found by.** An audit (a model), by reading the code after [the same defect lost a slot](minio-slot-overwritten.md).
+
+**How it showed.** On a simulated store that ignores conditions, the copy of a keyed merge was merged again a minute after a rollback.
+
+**Cause.** Only the conditional PUT told a copy from the first request.
+
+**Fix.** The call reads the key before it writes. Under the disk fault, that read fails.
+
+**Second fix.** Two concurrent copies can both find the key absent, and the later PUT can be delayed for any time. They then counted as two calls, and the
+second answered `up_to_date`. A read-back would show each call its own write. Now the first half of a merge request's ID is that of its idempotency key, and a call takes the first outcome
+with that prefix after its observed slot. An ID that is wholly derived from the key was rejected: earlier releases could take the outcome of an expired use of the key for it.
+
+**What remains.** One of the two copies merges, and the other changes nothing or is rejected, because the source or the branch changed between their reads. That answer is only in the overwritten key,
+so the delayed copy reads the same bytes as if it were alone. Recording it in the log [blocked the merges into other branches](merges-block-other-branches.md).
+
+**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer` is expected to fail.
+
+**Cost.** One GET and one round trip for each first copy of a keyed merge. A later copy saves a PUT and a round trip.
