@@ -66,3 +66,8 @@ uploads explains the checkpoint then, and `repair` refused a repository whose st
 | **Reset to the checkpoint and the slots after it, and mark the gap as lost** | No ref changes. Whatever would replay the gap gets an error, not a wrong state. The simulation no longer skips these logs. |
 
 It is refused while a later deletion is restorable, because that restore replays the log from a checkpoint which the repair deletes.
+
+## A tail from before the reset
+
+The simulation found that a cold reader without `latest` applied such a tail, failed on a superseded slot, and did so again for every request.
+A reader now ignores a tail that ends before a listed checkpoint. Skipping the confirmation of slots before a reset was rejected: it could acknowledge a discarded push.

@@ -110,3 +110,24 @@ func TestRepairDeletesALatestCheckpointWhoseSlotAndRefTableAreLost(t *testing.T)
 		f.forceRepair()
 	})
 }
+
+func TestColdPushIgnoresATailFromBeforeTheReset(t *testing.T) {
+	runOnFixture(t, "without the latest checkpoint", func(t *testing.T, f *fixture) {
+		f.pushCommits(4)
+		f.storeTail(4)
+		tail, err := f.store.Get(t.Context(), keys.GetTailKey(project), objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project)))
+		f.loseSlots(3)
+		f.requireRepaired(1)
+		require.NoError(t, f.store.Put(t.Context(), keys.GetTailKey(project), objstore.NewBody(tail)))
+		require.NoError(t, f.store.Delete(t.Context(), keys.GetLatestKey(project)))
+
+		f.Instance = maintenancetest.StartInstance(t, objstore.Intercept(f.store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			time.Sleep(50 * time.Millisecond)
+			return send(ctx)
+		}))
+		f.pushCommits(2)
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
+}

@@ -141,6 +141,9 @@ func (s *listingSync) findProvenSlot(ctx context.Context, tail *logstore.Tail, l
 	if tail.GetFrame(lastSlot) == nil || lastSlot <= appliedSlot || listing.Head-lastSlot >= logstore.CheckpointInterval {
 		return 0, nil
 	}
+	if len(listing.Checkpoints) > 0 && listing.Checkpoints[0].Slot > lastSlot { // It may be that of a Reset, which supersedes slots of tail.
+		return 0, nil
+	}
 	if slot := tail.FindListedSlot(listing); slot > 0 {
 		s.hasDigestETags.Store(true)
 		return slot, nil
