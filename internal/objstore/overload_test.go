@@ -3,7 +3,6 @@ package objstore_test
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -95,10 +94,10 @@ func TestSweepsYieldToFetchesOnOtherInstances(t *testing.T) {
 }
 
 // newPeriodicallyThrottledStore throttles one in period attempts, whatever their rate.
-func newPeriodicallyThrottledStore(limiter *objstore.Limiter, period float64, attemptCount *atomic.Int64) objstore.Store {
+func newPeriodicallyThrottledStore(limiter *objstore.Limiter, period int64, attemptCount *atomic.Int64) objstore.Store {
 	return limiter.Wrap(objstore.Intercept(nil, func(context.Context, objstore.Request, objstore.Sender) (objstore.Response, error) {
 		time.Sleep(priorityTestRoundTrip)
-		if math.Mod(float64(attemptCount.Add(1)), period) < 1 {
+		if attemptCount.Add(1)%period == 0 {
 			return objstore.Response{}, objstore.ErrThrottled
 		}
 		return objstore.Response{}, nil
@@ -108,13 +107,13 @@ func newPeriodicallyThrottledStore(limiter *objstore.Limiter, period float64, at
 func TestEachClassIsDelayedOnlyAboveItsThrottledShare(t *testing.T) {
 	for name, test := range map[string]struct {
 		withClass                      func(context.Context) context.Context
-		toleratedPeriod, limitedPeriod float64
+		toleratedPeriod, limitedPeriod int64
 	}{
-		"high":  {func(ctx context.Context) context.Context { return ctx }, 4, 1.5},
+		"high":  {func(ctx context.Context) context.Context { return ctx }, 4, 2},
 		"low":   {admission.Demote, 25, 5},
 		"sweep": {objstore.WithSweepPriority, 100, 25},
 	} {
-		for _, period := range []float64{test.toleratedPeriod, test.limitedPeriod} {
+		for _, period := range []int64{test.toleratedPeriod, test.limitedPeriod} {
 			synctest.Test(t, func(t *testing.T) {
 				limiter := objstore.NewLimiter()
 				store := newPeriodicallyThrottledStore(limiter, period, new(atomic.Int64))
