@@ -36,7 +36,7 @@ func (p *Plan) Execute(ctx context.Context) error {
 	if len(substitutes) == 0 && !p.hasInvalidCheckpoint {
 		return errors.Join(p.markLastReset(ctx), p.deleteCheckpoints(ctx, p.invalidKeys))
 	}
-	reset := &repostate.Reset{}
+	reset := &repostate.Reset{LastErasureSlot: p.stored.lastReset.LastErasureSlot}
 	p.isPackAbsent = map[string]bool{}
 	if reset.Substitutes, err = p.addEarlierSubstitutes(ctx, logs.Open(p.name), substitutes); err != nil {
 		return err

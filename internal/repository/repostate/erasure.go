@@ -49,4 +49,4 @@ func (r *Reset) MayHideVerdict(state *State, window UploadWindow) bool {
 func (o *Operation) IsErasure() bool { return o.Reset != nil && o.Reset.IsErasure }
 
 // ErasesSlot reports whether slot or its predecessor may have been replaced.
-func (s ResetSummary) ErasesSlot(slot uint64) bool { return s.IsErasure && slot < s.Slot }
+func (s ResetSummary) ErasesSlot(slot uint64) bool { return slot < s.LastErasureSlot }

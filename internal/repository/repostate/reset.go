@@ -17,6 +17,8 @@ type Reset struct {
 	PackCopies []PackCopy `cbor:"3,keyasint,omitempty"`
 	// IsErasure means that erasures replace the earlier slots.
 	IsErasure bool `cbor:"4,keyasint,omitempty"`
+	// LastErasureSlot is the slot of the last erasure before a repair, or 0.
+	LastErasureSlot uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // ReserveSlot asks every writer to leave the next slot to a Reset, which a busy log would otherwise
@@ -56,7 +58,8 @@ type ResetSummary struct {
 	Slot uint64 `cbor:"1,keyasint"`
 	// SupersededSlots holds the slots of Reset.Substitutes.
 	SupersededSlots []uint64 `cbor:"2,keyasint,omitempty"`
-	IsErasure       bool     `cbor:"3,keyasint,omitempty"`
+	// LastErasureSlot is the slot of the last erasure up to Slot, or 0.
+	LastErasureSlot uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // SupersedesSlot reports whether the stored content of slot is not part of the history.
@@ -81,7 +84,10 @@ func (r *Reset) NewRecord(actor string, stamp Stamp) *Record {
 
 // GetSummary returns the Metadata.LastReset of the states from r on.
 func (r *Reset) GetSummary() ResetSummary {
-	summary := ResetSummary{Slot: r.State.Metadata.Slot + 1, IsErasure: r.IsErasure}
+	summary := ResetSummary{Slot: r.State.Metadata.Slot + 1, LastErasureSlot: r.LastErasureSlot}
+	if r.IsErasure {
+		summary.LastErasureSlot = summary.Slot
+	}
 	for _, substitute := range r.Substitutes {
 		summary.SupersededSlots = append(summary.SupersededSlots, substitute.Slot)
 	}
