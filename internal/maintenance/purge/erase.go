@@ -70,7 +70,7 @@ func (p *Purger) replaceSlot(ctx context.Context, repo lineage.SyncedRepository,
 	record, err := repostate.DecodeRecord(frame, slot)
 	if err != nil {
 		record = &repostate.Record{Slot: slot}
-	} else if reset := record.GetReset(); reset != nil && reset.IsErasure {
+	} else if record.IsErasure() {
 		return nil
 	}
 	return p.Store.Put(ctx, keys.GetSlotKey(repo.Name, slot), objstore.NewBody(repo.State.EraseRecord(record).Encode()))

@@ -48,5 +48,8 @@ func (r *Reset) MayHideVerdict(state *State, window UploadWindow) bool {
 // IsErasure reports whether the operation replaces the history up to its slot.
 func (o *Operation) IsErasure() bool { return o.Reset != nil && o.Reset.IsErasure }
 
+// IsErasure reports whether the record holds an erasure.
+func (r *Record) IsErasure() bool { return r.GetReset() != nil && r.GetReset().IsErasure }
+
 // ErasesSlot reports whether slot or its predecessor may have been replaced.
 func (s ResetSummary) ErasesSlot(slot uint64) bool { return slot < s.LastErasureSlot }

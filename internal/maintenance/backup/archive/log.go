@@ -29,6 +29,8 @@ type Log struct {
 	// Checkpoint, unless zero, is the state after the first CheckpointBundleCount bundles.
 	Checkpoint            BlobRef `cbor:"5,keyasint,omitzero"`
 	CheckpointBundleCount int     `cbor:"6,keyasint,omitempty"`
+	// UnerasedSlot, unless 0, is the last slot that a running erasure had not yet replaced when it was copied.
+	UnerasedSlot uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Bundle is a blob of consecutive slots.

@@ -153,5 +153,8 @@ func (a *attempt) captureIfChanged(ctx context.Context, entry archive.Entry, lis
 		return entry, err
 	}
 	entry.MarkerDigest, entry.HasPendingUpload = listed.digest, listed.hasPendingUpload(copier.replay.State)
+	if copier.manifest.Log.UnerasedSlot != 0 { // The rest of the erasure may change no marker, so the next snapshot must see a mismatch.
+		entry.MarkerDigest = ^listed.digest
+	}
 	return entry, nil
 }

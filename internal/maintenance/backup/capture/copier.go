@@ -57,6 +57,9 @@ func (c *copier) captureHead(ctx context.Context) (archive.Entry, error) {
 	if err := c.checkHistory(ctx); err != nil {
 		return c.entry, err
 	}
+	if err := c.checkUnerasedSlot(ctx); err != nil {
+		return c.entry, err
+	}
 	listedSlot, err := c.findListedHead(ctx)
 	if err != nil {
 		return c.entry, err
@@ -88,8 +91,28 @@ func (c *copier) checkHistory(ctx context.Context) error {
 		c.warnings.Add(c.entry.Name, fmt.Sprintf("the store has lost or replaced slot %d, which snapshot %d still holds",
 			c.replay.Slot, c.snapshot.Number-1))
 	}
-	c.manifest.Log, c.replay = archive.Log{}, archive.NewReplay(new(repostate.State))
+	c.discardSlots()
 	return nil
+}
+
+// checkUnerasedSlot starts again before the first slot if an erasure has replaced Log.UnerasedSlot.
+func (c *copier) checkUnerasedSlot(ctx context.Context) error {
+	slot := c.manifest.Log.UnerasedSlot
+	if slot == 0 {
+		return nil
+	}
+	data, err := c.readSlot(ctx, slot)
+	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	if record, err := repostate.DecodeRecord(data, slot); err == nil && record.IsErasure() {
+		c.discardSlots()
+	}
+	return nil
+}
+
+func (c *copier) discardSlots() {
+	c.manifest.Log, c.replay = archive.Log{}, archive.NewReplay(new(repostate.State))
 }
 
 func (c *copier) readSlot(ctx context.Context, slot uint64) ([]byte, error) {
@@ -140,6 +163,9 @@ func (c *copier) appendSlot(ctx context.Context, data []byte) error {
 			c.files.addLargeObjects(decision.Operation)
 			c.newRequirements = append(c.newRequirements, listRequirements(previous, decision.Operation)...)
 		}
+	}
+	if record.IsErasure() && previous.LastReset.LastErasureSlot != record.Slot-1 {
+		c.manifest.Log.UnerasedSlot = record.Slot - 1
 	}
 	c.hasNewSlot, c.endsInOldFormat = true, record.LegacyVersion != 0
 	return c.manifest.Log.AppendSlot(ctx, c.writer, data)
