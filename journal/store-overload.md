@@ -81,3 +81,17 @@ Nothing was throttled, and about 2,300 repositories were collected. Without a ra
 
 While fewer than four repositories have been throttled on an instance, the limits spare the others. So an overload of the bucket admits up to three more repositories per instance.
 The queue of uploads is still one for all repositories. The oldest request of a backlog waits longer than in one queue: 38 s against about 27.
+
+## The backlog against one queue
+
+Three alternating runs each on a quiet machine, with 750 pushes a second from second 5 to 10 and 100 otherwise. No push failed. The commits differ in other changes too.
+
+| | One queue (ff83f43b) | New requests first (0d3ae008) |
+|---|---:|---:|
+| Goodput in seconds 10-15 | 219, 192, 209 | 112, 116, 112 |
+| p99 of pushes that start in seconds 15-20, s | 19.6, 19.6, 17.6 | 0.64, 0.82, 0.61 |
+| The same for seconds 25-30 | 11.5, 12.1, 10.2 | 8.2, 0.78, 8.5 |
+| p50 of all pushes, s | 5.6, 5.8, 5.2 | 1.8, 1.6, 1.7 |
+| p99 of all pushes, s | 23.6, 22.9, 21.2 | 33.8, 33.9, 33.8 |
+
+Neither the lower goodput nor the second rise of the p99 is explained.
