@@ -58,6 +58,7 @@ type Harness struct {
 	pushTracer *pushTracer
 	// cleanups run in reverse order.
 	cleanups []func() error
+	logMutex sync.Mutex
 }
 
 // NewHarness returns a harness that logs to progress. It starts nothing until a workload runs.
@@ -88,6 +89,8 @@ func (h *Harness) Close() error {
 }
 
 func (h *Harness) logf(format string, arguments ...any) {
+	h.logMutex.Lock()
+	defer h.logMutex.Unlock()
 	_, _ = fmt.Fprintf(h.progress, "[%5.1f s] %s\n", time.Since(h.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
