@@ -1,6 +1,7 @@
 package advertise_test
 
 import (
+	"context"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 )
@@ -19,7 +22,13 @@ func TestWritableRefsLoadDuringTheSync(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const name, roundTrip = "acme/web", 50 * time.Millisecond
-		server, err := node.New(storetest.NewRecorder(openColdNode(t, name).Store, roundTrip), node.Options{})
+		store := objstore.Intercept(openColdNode(t, name).Store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if _, isTable := keys.ParseRefTableKey(request.Key); !isTable { // Replies of the same instant have a random order.
+				time.Sleep(time.Millisecond)
+			}
+			return send(ctx)
+		})
+		server, err := node.New(storetest.NewRecorder(store, roundTrip), node.Options{})
 		require.NoError(t, err)
 		defer server.Close()
 		repo := server.Repositories.Open(name)
