@@ -1,7 +1,7 @@
 // Package maintenance connects the background jobs of one process: compaction, snapshots,
 // collection, sweeps and purges. Any number of instances may run any step at once,
 // and may pause or crash anywhere: the log decides every change, and clocks
-// decide only when work is attempted. docs/maintenance.md has the rules.
+// decide only when work is attempted. docs/compaction.md has the rules.
 package maintenance
 
 import (

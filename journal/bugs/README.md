@@ -1,7 +1,7 @@
 # Bugs
 
 One entry per bug: who found it, how it showed, its cause, its fix and its test. Models found and fixed them, and the groups by cause are model-labelled.
-The [known issues](../../docs/known-issues.md) are those that remain.
+The [known issues](../../docs/known-issues.md) are those that remain. "Open" in a title is the state when the entry was written.
 
 ## A delayed write was judged by clocks, or not at all
 

@@ -18,7 +18,7 @@ const mutationSeeds = "1-5000"
 // patch replaces the first occurrence of original in a file under internal/.
 type patch struct{ path, original, replacement string }
 
-// mutations breaks each invariant of docs/commit-protocol.md and each rule of docs/maintenance.md.
+// mutations breaks each invariant of docs/commit-protocol.md and each rule of docs/compaction.md.
 var mutations = []struct {
 	name    string
 	patches []patch

@@ -75,7 +75,7 @@ func (v *slotVerifier) confirmSlot(ctx context.Context, applied appliedSlot) err
 		isStored, err = v.refillGap(ctx, applied.slot)
 	}
 	if errors.Is(err, repostate.ErrDamaged) {
-		return fmt.Errorf("%w (run 'packlog verify'; see docs/maintenance.md)", err)
+		return fmt.Errorf("%w (run 'packlog verify'; see docs/recovery.md)", err)
 	}
 	if err != nil || isStored {
 		return err

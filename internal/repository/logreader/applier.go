@@ -97,7 +97,7 @@ func (a *recordApplier) checkNextRecord(ctx context.Context) error {
 		a.applied.publishRecord(&unchecked, 0)
 		return a.applyBlockedRecords(ctx)
 	}
-	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (run 'packlog repair'; see docs/maintenance.md)", a.store.Name, repostate.ErrDamaged, next.Slot, state.Slot)
+	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (run 'packlog repair'; see docs/recovery.md)", a.store.Name, repostate.ErrDamaged, next.Slot, state.Slot)
 	return a.checks.FailLog(err)
 }
 
