@@ -48,3 +48,19 @@ round trip of an incremental fetch, or those of a listing and a write on MinIO. 
 
 With `--memory-limit 512MiB` on a large repository, a tester (a model) measured 1.9 times the time of 0.2.0 for `diff` and `changes` with `merge_base=true`.
 The likely cause, not profiled, is that the search starts again at 4,096 commits and at each fourfold growth, to reserve its memory.
+
+## Every cost of release 0.3.0
+
+- A contended push takes about one more store round trip: 30 ms in the main job.
+- `git push` needs one more TCP and TLS handshake, and each fetch and each later page of the API one more store round trip.
+- On MinIO and a separate versitygw, a write takes three more round trips, because its slot is read back.
+- On MinIO, most log listings take one more round trip, and those of lists and maintenance two more. After a failed store request, an instance reads its last slot again.
+- A merge call merges its first source once more, and with a key takes one more round trip. A Git LFS upload takes one more GET and three more round trips per object.
+- Pushes to a branch wait for up to three attempts of a merge that they keep overtaking, which may take minutes. With a `.gitattributes` file, a push reads its small blobs twice.
+- An instance checks the revocation list with two GETs and a LIST in place of one GET, and opens up to 576 store connections in place of 256.
+- A keyed write on a very busy repository may read the last 11 minutes of its log, once per instance.
+- A clone's first push to a repository without Git LFS objects takes two more round trips per ref, if git-lfs is installed.
+- The strategies `group` and `backoff` write about 7% fewer slots.
+- A push to a quiet repository on a warm instance reads about two earlier slots again, in no more round trips.
+- A purge of a fork reads all of its inherited packs. After a crash or store failure during a Git LFS upload, the purge of a deleted repository waits up to 17 minutes.
+- `repair` reads every live pack, and refuses more often.
