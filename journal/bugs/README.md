@@ -110,6 +110,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`gc` postponed a server's short retention](gc-postpones-short-retention.md)
 - [A Git LFS object in flight outlived a purge](late-lfs-object-outlives-purge.md)
 - [Sweeps never found a paused deletion](lost-due-marker-keeps-deleted-repository.md)
+- [A pruning dropped the batches of a running import](pruning-drops-import-batches.md)
 - [A purge left the multipart upload of a fork](purge-leaves-multipart-upload-of-fork.md)
 - [The purge of a reused name never succeeded](purge-of-reused-name-never-succeeds.md)
 - [A purge missed the fork of a former name](purge-skips-fork-of-former-name.md)

@@ -66,6 +66,9 @@ func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State
 		if operation.Push == nil || operation.Push.Format != state.Format {
 			return
 		}
+		if len(operation.Push.RetainedIDs) > 0 {
+			values, prunedThroughSlot = append(values, operation.Push.RetainedIDs...), slot-1
+		}
 		for _, update := range operation.Push.Updates {
 			if update.MayDiscardObjects() {
 				values, prunedThroughSlot = append(values, update.Old), slot-1

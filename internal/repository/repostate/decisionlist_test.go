@@ -44,7 +44,7 @@ func newBusyRecord(slot uint64) *Record {
 // visitFields calls visit with each exported field below value that is not a struct, or a pointer to or a slice of structs.
 func visitFields(value reflect.Value, visit func(field reflect.Value)) {
 	switch {
-	case value.Type() == reflect.TypeFor[object.ID]():
+	case value.Type() == reflect.TypeFor[object.ID](), value.Type() == reflect.TypeFor[[]object.ID]():
 		visit(value)
 	case value.Kind() == reflect.Pointer && !value.IsNil():
 		visitFields(value.Elem(), visit)

@@ -42,6 +42,8 @@ type Push struct {
 	DependsOnSettings bool `cbor:"5,keyasint,omitempty"`
 	// RefQuota, if not nil, limits the refs that the push may create.
 	RefQuota *RefQuota `cbor:"6,keyasint,omitempty"`
+	// RetainedIDs holds the heads of an import's batches. They count as ref values that this slot discards.
+	RetainedIDs []object.ID `cbor:"7,keyasint,omitempty"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -195,7 +197,7 @@ func (p *Push) apply(state *State, operation *Operation) {
 			state.EmptyMergeSlot = state.Slot
 		}
 	}
-	if len(p.Updates) == 0 && operation.Pack != nil {
+	if len(p.RetainedIDs) > 0 || len(p.Updates) == 0 && operation.Pack != nil {
 		state.recordDiscard() // No ref reaches the copied source of a merge after a squash or a conflict.
 	}
 	if operation.Merges != nil {

@@ -74,9 +74,10 @@ type Request struct {
 	// Updates needs Name, Old and New. Validation computes the other fields. Without updates, the push only adds Pack.
 	Updates []repostate.RefUpdate
 	Options []string
-	// Configure and DependsOnSettings are those of the repostate.Push.
+	// Configure, DependsOnSettings and RetainedIDs are those of the repostate.Push.
 	Configure         *repostate.Configure
 	DependsOnSettings bool
+	RetainedIDs       []object.ID
 	// Merges is that of the repostate.Operation.
 	Merges *repostate.MergeBatch
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.

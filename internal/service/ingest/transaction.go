@@ -179,7 +179,7 @@ func (t *transaction) buildOperation() repostate.Operation {
 		ValidatedAt:  t.basis.state.Slot,
 		Push: &repostate.Push{
 			Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options, Configure: t.request.Configure,
-			DependsOnSettings: t.request.DependsOnSettings, RefQuota: t.getRefQuota(),
+			DependsOnSettings: t.request.DependsOnSettings, RefQuota: t.getRefQuota(), RetainedIDs: t.request.RetainedIDs,
 		},
 	}
 }

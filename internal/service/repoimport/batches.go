@@ -31,8 +31,9 @@ const (
 type batch struct {
 	packMeter
 	spool *pack.Spool
-	// doneCommitCount includes the commits of all earlier batches.
+	// doneCommitCount and headIDs include the commits of all earlier batches.
 	doneCommitCount int
+	headIDs         []object.ID
 }
 
 // pushHistory stores a long new history in batches, oldest first, by pushes that update no ref. So memory does not
@@ -57,7 +58,7 @@ func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, plan
 	})
 	group.Go(func() error {
 		for next := range batches {
-			_, err := i.pushPack(ctx, &plan{}, next.spool, commit.AtSlot(state.Slot))
+			_, err := i.pushPack(ctx, &plan{retainedIDs: next.headIDs}, next.spool, commit.AtSlot(state.Slot))
 			if err = cmp.Or(err, next.spool.Close()); err != nil {
 				return err
 			}
@@ -88,11 +89,11 @@ func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, plann
 				count = 1
 			}
 			heads.addCommits(commits[:count]...)
-			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count}
+			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count, headIDs: heads.listIDs()}
 			if count > 1 {
 				next.limit = i.BatchLimit
 			}
-			err := i.source.writePack(ctx, heads.listIDs(), slices.Concat(planned.haves, stored.listIDs()), io.MultiWriter(next, next.spool, i.Progress))
+			err := i.source.writePack(ctx, next.headIDs, slices.Concat(planned.haves, stored.listIDs()), io.MultiWriter(next, next.spool, i.Progress))
 			if !isRoot {
 				commitCount = next.scaleCommitCount(count, i.BatchLimit)
 			}

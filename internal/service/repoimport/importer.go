@@ -87,6 +87,7 @@ func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spoo
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:             planned.configure,
+		RetainedIDs:           planned.retainedIDs,
 		Precondition:          precondition,
 		OnMalformedObject:     i.OnMalformedObject,
 		OnMissingLargeObjects: i.OnMissingLargeObjects,

@@ -20,6 +20,8 @@ type plan struct {
 	updates []repostate.RefUpdate
 	// configure is the repostate.Push.Configure of the import.
 	configure *repostate.Configure
+	// retainedIDs is the repostate.Push.RetainedIDs of a batch.
+	retainedIDs []object.ID
 	// isPushed holds the updated refs whose value does not come from an import.
 	isPushed     map[string]bool
 	wants, haves []object.ID
