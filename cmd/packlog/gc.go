@@ -43,7 +43,7 @@ type gcCommand struct {
 
 func (*gcCommand) Help() string {
 	return `Servers collect by themselves, so this needs no schedule. With a name, it drops unreachable objects past
-their retention, merges the packs into one, and deletes garbage past its grace period. Without a name,
+their retention, repacks the rest, and deletes garbage past its grace period. Without a name,
 it does the work that is due in each repository. It is safe at any time, with any periods.
 With a name and both periods 0s it is 'packlog purge --all-unreachable --no-wait'.
 

@@ -16,7 +16,7 @@ type collectionFlags struct {
 }
 
 type maintenanceMemoryFlag struct {
-	MaintenanceMemory byteSize `placeholder:"2GiB" positive:"" help:"Memory of all merges and repacks together. A segment holds at most one object per KiB of it. A server's default is at most half of --memory-limit."`
+	MaintenanceMemory byteSize `placeholder:"2GiB" positive:"" help:"Memory of all pack merges and repacks together. A segment holds at most one object per KiB of it. A server's default is at most half of --memory-limit."`
 }
 
 func (f *collectionFlags) getPolicy() maintenance.Policy {
@@ -34,7 +34,7 @@ type maintenanceFlags struct {
 	collectionFlags
 	SweepInterval time.Duration `default:"15m" help:"Time between the collection sweeps that all instances share. 0s turns them off."`
 	SweepRate     int           `default:"250" positive:"" help:"Repositories per second that the sweeps of all instances together visit."`
-	Compaction    bool          `default:"true" negatable:"" help:"Merge packs in the background."`
+	Compaction    bool          `default:"true" negatable:"" help:"Merge packs and repack in the background."`
 }
 
 func (f *maintenanceFlags) checkPeriods() error {

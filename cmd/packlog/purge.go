@@ -22,6 +22,7 @@ type purgeCommand struct {
 func (*purgeCommand) Help() string {
 	return `Rewrite or delete every ref that reaches the object first. With --object, all other former ref values stay
 restorable. It exits with 4 while a ref, a fork or a source holds the object, and can be repeated.
+It deletes the object at once, and then waits 16 minutes for delayed uploads unless --no-wait is given.
 
 Examples:
 

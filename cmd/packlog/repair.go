@@ -31,8 +31,8 @@ type repairCommand struct {
 
 func (*repairCommand) Help() string {
 	return `A store that loses acknowledged writes can leave a gap in a log, and instances then refuse the repository.
-This command copies missing and damaged slots from the tail, or decides them again from the uploads that remain,
-and prints their operations. Run it before collection deletes those.
+This command rebuilds missing and damaged slots from the uploads of their pushes, or from a cached copy in the
+bucket, and prints their operations. Run it within the grace period, before collection deletes those.
 
 It changes no stored slot: it appends one with the repaired state, so instances may keep running.
 Afterwards run 'packlog verify'.
