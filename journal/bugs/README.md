@@ -336,6 +336,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 
 ## Cost grew with something other than the job
 
+- [The committer woke every 12 ms while all its requests were stalled](committer-polls-during-stall.md)
 - [Every fetch of a replaced large file searched for a delta in vain](block-delta-slows-fetch.md)
 - [Responses had delta chains that go-git refuses](deep-delta-chain-in-clone.md)
 - [Event pages exceeded the memory limit after a mass deletion](event-pages-after-mass-deletion.md)

@@ -12,11 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/dev/simulation"
 )
 
 const (
 	defaultSeedCount = 200
+	seedsPerProcess  = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
 	seedsPerGarbageCollection = 8
 )
@@ -50,8 +52,21 @@ func getSeedRange(t *testing.T, defaultCount uint64) (firstSeed, lastSeed uint64
 	return firstSeed, lastSeed
 }
 
+// TestSeeds runs the default seeds in parallel processes, and those of SIMULATION_SEEDS in this one.
 func TestSeeds(t *testing.T) {
 	firstSeed, lastSeed := getSeedRange(t, defaultSeedCount)
+	if os.Getenv("SIMULATION_SEEDS") != "" {
+		checkSeeds(t, firstSeed, lastSeed)
+		return
+	}
+	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
+		t.Run(fmt.Sprint("from_", seed), func(t *testing.T) {
+			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed)) })
+		})
+	}
+}
+
+func checkSeeds(t *testing.T, firstSeed, lastSeed uint64) {
 	counts := map[string]int{}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		result := runSeed(t, seed)

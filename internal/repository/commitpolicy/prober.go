@@ -23,9 +23,7 @@ func (p *prober) chooseProbe(s *step) *Action {
 		p.nextSlot = p.lastSlot + 1
 		dueAt := s.estimateNextSlotTime()
 		if roundAt := getLater(dueAt, p.roundAt.Add(s.getProbeInterval())); s.Now.Before(roundAt) {
-			if !s.awaitsStalledProbes() {
-				s.wakeBy(roundAt)
-			}
+			s.wakeBy(roundAt)
 			return nil
 		}
 		lastSlot := s.estimateHead(dueAt)
@@ -34,19 +32,6 @@ func (p *prober) chooseProbe(s *step) *Action {
 		}
 		p.roundAt, p.nextSlot, p.lastSlot = s.Now, 0, lastSlot
 	}
-}
-
-// awaitsStalledProbes reports whether the first and the last due slot have a probe older than SlotTimeout, and
-// no round would send another. Each slot between them has a probe too, or has been read and waits for the first.
-func (s *step) awaitsStalledProbes() bool {
-	for _, slot := range []uint64{s.Log.Slot + 1, s.Log.Head + 1} {
-		if !slices.ContainsFunc(s.inFlight, func(action *Action) bool {
-			return action.Kind == Probe && action.Slot == slot && !s.isWithin(s.tuning.SlotTimeout, action.startedAt)
-		}) {
-			return false
-		}
-	}
-	return !s.isCombinerActive() && !s.repeatsProbes()
 }
 
 func (s *step) repeatsProbes() bool {
