@@ -3,7 +3,10 @@ package repository
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -62,37 +65,48 @@ type incarnationScan struct {
 	lastRename     Rename
 }
 
+// NameHistory finds the creations, deletions and renames in the log of a name, and caches them.
+type NameHistory struct {
+	name                reponame.Name
+	log                 *repolog.Log
+	scannedIncarnations atomic.Pointer[incarnationScan]
+	// renameCreations maps a Rename to the slot in which it created a repository under this name.
+	renameCreations sync.Map
+	// renameSearches maps the slot of a creation to its last renameSearchResult.
+	renameSearches sync.Map
+}
+
 // LoadIncarnations returns the incarnations up to state, and possibly later ones. It reads every slot up to the
 // last creation or deletion that no earlier call has read, so callers first try to answer from state alone.
-func (r *Repository) LoadIncarnations(ctx context.Context, state *repostate.State) (Incarnations, error) {
+func (h *NameHistory) LoadIncarnations(ctx context.Context, state *repostate.State) (Incarnations, error) {
 	if state.Exists() {
-		return r.scanIncarnations(ctx, state.CreatedSlot)
+		return h.scanIncarnations(ctx, state.CreatedSlot)
 	}
-	return r.scanIncarnations(ctx, state.DeletedSlot)
+	return h.scanIncarnations(ctx, state.DeletedSlot)
 }
 
 // LoadRepositoryIDs is LoadIncarnations for a caller that only attributes slots and sequence numbers to
 // repositories. It stops at the first slot of the last repository, whose deletions it may therefore omit.
-func (r *Repository) LoadRepositoryIDs(ctx context.Context, state *repostate.State) (Incarnations, error) {
-	return r.scanIncarnations(ctx, state.FirstSlot)
+func (h *NameHistory) LoadRepositoryIDs(ctx context.Context, state *repostate.State) (Incarnations, error) {
+	return h.scanIncarnations(ctx, state.FirstSlot)
 }
 
-func (r *Repository) scanIncarnations(ctx context.Context, lastSlot uint64) (Incarnations, error) {
+func (h *NameHistory) scanIncarnations(ctx context.Context, lastSlot uint64) (Incarnations, error) {
 	var scan incarnationScan
-	cached := r.scannedIncarnations.Load()
+	cached := h.scannedIncarnations.Load()
 	if cached != nil {
 		scan = *cached
 		scan.incarnations = slices.Clone(scan.incarnations)
 	}
-	defer r.scannedIncarnations.CompareAndSwap(cached, &scan)
-	for record, err := range r.Log.History.ReadRecords(ctx, scan.slot+1, lastSlot) {
+	defer h.scannedIncarnations.CompareAndSwap(cached, &scan)
+	for record, err := range h.log.History.ReadRecords(ctx, scan.slot+1, lastSlot) {
 		if err != nil {
 			return nil, err
 		}
 		scan.slot = record.Slot
 		for _, decision := range record.Decisions {
 			if decision.Verdict.IsAccepted() {
-				scan.addOperation(r.Name, decision.Operation)
+				scan.addOperation(h.name, decision.Operation)
 			}
 		}
 	}

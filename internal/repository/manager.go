@@ -79,16 +79,23 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	}
 	opened := m.entries[name]
 	if opened == nil || opened.repository.Log.IsOutdated() {
-		log := m.logs.Open(name)
-		opened = &entry{repository: &Repository{
-			Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
-			objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges,
-			finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1), evictExcessStates: m.evictExcessStates,
-		}}
+		opened = &entry{repository: m.newRepository(name)}
 		m.entries[name] = opened
 	}
 	opened.idleTrimCount = 0
 	return opened.repository
+}
+
+func (m *Manager) newRepository(name reponame.Name) *Repository {
+	log := m.logs.Open(name)
+	return &Repository{
+		Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
+		Account:     StateAccount{name: name, log: log, evictExcessStates: m.evictExcessStates},
+		NameHistory: NameHistory{name: name, log: log},
+		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges},
+		Tip:         TipLoader{name: name, log: log, objects: m.objects},
+		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1),
+	}
 }
 
 // Len returns the number of repositories in memory.
@@ -150,7 +157,7 @@ func (m *Manager) evictExcessStates() {
 	defer m.mutex.Unlock()
 	m.evictDownToLimitsLocked(maxMemoryOvershoot*m.options.MemoryLimit, func(cached *entry) bool {
 		log := cached.repository.Log
-		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.Activity.IsBusy() && cached.repository.countRequests() == 0
+		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.Activity.IsBusy() && cached.repository.Account.countRequests() == 0
 	})
 }
 
@@ -172,7 +179,7 @@ func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*e
 			return
 		}
 		// A request that awaits its load may open the name again, and must get the Repository that holds its admission.
-		if isEvictable(oldest) && (!oldest.repository.isCold() || oldest.repository.countRequests() == 0) {
+		if isEvictable(oldest) && (!oldest.repository.Account.isCold() || oldest.repository.Account.countRequests() == 0) {
 			byteCount -= oldest.repository.estimateSize()
 			delete(m.entries, oldest.repository.Name)
 		}

@@ -53,7 +53,7 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 	}
 	state, err := sync(ctx)
 	if err == nil && isLargeState(state) {
-		r.ChargeLoadedRefs()
+		r.Account.ChargeLoadedRefs()
 	}
 	if err == nil && state.Refs.Len() > maxUnreservedRefCount {
 		err = memory.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, state.Refs.EstimateSize()), admission.None)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -26,24 +28,33 @@ const (
 	maxCountedPacks     = 1300
 )
 
+// PackMergeWaiter delays the fetches of a repository that an imminent pack merge would make cheaper.
+type PackMergeWaiter struct {
+	log *repolog.Log
+	// expectsMerges is Options.ExpectsMerges.
+	expectsMerges func() bool
+	// overdueSlot is the last slot for whose packs no merge is awaited any longer.
+	overdueSlot atomic.Uint64
+}
+
 // ShouldAwaitMerges reports whether a fetch of wants may read fewer packs on a later state. It does no I/O.
-func (r *Repository) ShouldAwaitMerges(state *repostate.State, wants []object.ID) bool {
-	return len(wants) >= MinAwaitedPackCount && len(state.Packs) >= MinAwaitedPackCount && r.expectsMerges() &&
-		r.countWantedPacks(state, sortKeys(wants), MinAwaitedPackCount) >= MinAwaitedPackCount
+func (w *PackMergeWaiter) ShouldAwaitMerges(state *repostate.State, wants []object.ID) bool {
+	return len(wants) >= MinAwaitedPackCount && len(state.Packs) >= MinAwaitedPackCount && w.expectsMerges() &&
+		w.countWantedPacks(state, sortKeys(wants), MinAwaitedPackCount) >= MinAwaitedPackCount
 }
 
 // AwaitMerges follows the log from state until fewer than MinAwaitedPackCount small packs hold members of wants, or
 // until their merge is overdue, as after its owner's crash.
-func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
+func (w *PackMergeWaiter) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
 	wantedKeys, startedAt := sortKeys(wants), time.Now()
-	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
+	wantedCount, firstSlot := w.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
 	timeout := minMergeTimeout + time.Duration(wantedCount)*mergeTimeoutPerPack
-	for ; wantedCount >= MinAwaitedPackCount; wantedCount = r.countWantedPacks(state, wantedKeys, MinAwaitedPackCount) {
-		if state, err = r.Log.Reader.PollState(ctx); err != nil {
+	for ; wantedCount >= MinAwaitedPackCount; wantedCount = w.countWantedPacks(state, wantedKeys, MinAwaitedPackCount) {
+		if state, err = w.log.Reader.PollState(ctx); err != nil {
 			return err
 		}
-		if max(time.Since(startedAt), r.Log.Activity.GetQuietTime()) > timeout {
-			r.overdueSlot.Store(firstSlot)
+		if max(time.Since(startedAt), w.log.Activity.GetQuietTime()) > timeout {
+			w.overdueSlot.Store(firstSlot)
 			break
 		}
 	}
@@ -61,8 +72,8 @@ func sortKeys(ids []object.ID) []uint32 {
 }
 
 // countWantedPacks counts, up to limit, the small packs that a merge should replace, and whose filter has one of wantedKeys.
-func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys []uint32, limit int) (count int) {
-	overdueSlot := r.overdueSlot.Load()
+func (w *PackMergeWaiter) countWantedPacks(state *repostate.State, wantedKeys []uint32, limit int) (count int) {
+	overdueSlot := w.overdueSlot.Load()
 	for _, pack := range state.Packs {
 		if count == limit {
 			break

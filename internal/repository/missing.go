@@ -126,3 +126,14 @@ func (r *Repository) unfreezeState(ctx context.Context, frozen *repostate.State)
 	}
 	return state, err
 }
+
+// SyncForPush is SyncCreatable for the advertisement of a push, whose pack often comes to the same instance.
+func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) {
+	r.Log.Activity.ExpectPush()
+	r.Tip.StartTipLoad()
+	state, err := r.SyncCreatable(ctx)
+	if err == nil {
+		r.prefetchTip(ctx, state)
+	}
+	return state, err
+}

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"context"
 	"io"
 	"slices"
 	"time"
@@ -110,4 +111,15 @@ func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack) {
 		r.knownBase.Store(&basePack{pack: base, slot: state.Slot, liveAt: time.Now()})
 	}
 	return base
+}
+
+// prefetchTip starts the reads of a push on top of the default branch if a burst is under way, so that one will soon arrive.
+func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
+	if r.Tip.done.Load() != nil || !r.Log.Activity.HasBurst() {
+		return
+	}
+	wasPrefetched := r.Tip.isPrefetched.Swap(true)
+	if !wasPrefetched {
+		r.OpenHeadObjects(state).ReadAheadTree(ctx, state.GetHeadID())
+	}
 }

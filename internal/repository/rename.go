@@ -2,7 +2,6 @@ package repository
 
 import (
 	"context"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -99,7 +98,7 @@ func (r *Repository) FindSuccessor(ctx context.Context, state *repostate.State) 
 // in createdSlot, whatever the fresh state holds now. The result may be r itself.
 func (r *Repository) LocateRepository(ctx context.Context, state *repostate.State, createdSlot uint64) (Successor, error) {
 	if createdSlot < state.FirstSlot {
-		incarnations, err := r.LoadRepositoryIDs(ctx, state)
+		incarnations, err := r.NameHistory.LoadRepositoryIDs(ctx, state)
 		if err != nil {
 			return Successor{}, err
 		}
@@ -108,7 +107,7 @@ func (r *Repository) LocateRepository(ctx context.Context, state *repostate.Stat
 			createdSlot = state.FirstSlot
 		}
 	}
-	rename, err := r.findNextRename(ctx, state, createdSlot)
+	rename, err := r.NameHistory.findNextRename(ctx, state, createdSlot)
 	if err != nil {
 		return Successor{}, err
 	}
@@ -149,7 +148,7 @@ func (r *Repository) followRename(ctx context.Context, rename Rename) (successor
 		if err != nil {
 			return Successor{}, err
 		}
-		createdSlot, isCurrent, err := target.findRenameCreation(ctx, state, rename)
+		createdSlot, isCurrent, err := target.NameHistory.findRenameCreation(ctx, state, rename)
 		if err != nil {
 			return Successor{}, err
 		}
@@ -162,59 +161,21 @@ func (r *Repository) followRename(ctx context.Context, rename Rename) (successor
 		if isCurrent {
 			successor.Repository, successor.State = target, state
 		}
-		if rename, err = target.findNextRename(ctx, state, createdSlot); err != nil {
+		if rename, err = target.NameHistory.findNextRename(ctx, state, createdSlot); err != nil {
 			return Successor{}, err
 		}
 	}
 	return successor, nil
 }
 
-// findRenameCreation is Rename.FindCreation with a cache. createdSlot is 0 if rename has
-// created no repository under r, and isCurrent reports whether state holds that repository.
-func (r *Repository) findRenameCreation(ctx context.Context, state *repostate.State, rename Rename) (createdSlot uint64, isCurrent bool, _ error) {
-	if createdSlot, found := r.getFormerCreation(state, rename); found {
-		return createdSlot, false, nil
-	}
-	created, err := rename.FindCreation(ctx, r.Log, state)
-	if created == nil {
-		return 0, false, err
-	}
-	if created != state {
-		r.renameCreations.Store(rename, created.CreatedSlot)
-	}
-	return created.CreatedSlot, created == state, nil
-}
-
-// getFormerCreation returns the cached slot of the creation by rename, if a later repository has taken the name in state.
-func (r *Repository) getFormerCreation(state *repostate.State, rename Rename) (createdSlot uint64, found bool) {
-	cached, _ := r.renameCreations.Load(rename)
-	createdSlot, found = cached.(uint64)
-	return createdSlot, found && createdSlot < state.FirstSlot && !rename.IsOriginOf(state.Settings)
-}
-
 // findCompletedVisit returns the target of rename and the next rename, if t.State already includes both.
 // No later slot can change them. Otherwise next is zero, and the caller must read a fresh state.
 func (t RenameTarget) findCompletedVisit(ctx context.Context, rename Rename) (_ RenameTarget, next Rename, err error) {
 	var found bool
-	if t.CreatedSlot, found = t.Repository.getFormerCreation(t.State, rename); found {
-		next, err = t.Repository.findNextRename(ctx, t.State, t.CreatedSlot)
+	if t.CreatedSlot, found = t.Repository.NameHistory.getFormerCreation(t.State, rename); found {
+		next, err = t.Repository.NameHistory.findNextRename(ctx, t.State, t.CreatedSlot)
 	}
 	return t, next, err
-}
-
-// findNextRename returns the rename, if any, that moved the repository that was created or restored in createdSlot.
-func (r *Repository) findNextRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
-	if state.FirstSlot <= createdSlot && state.Status != repostate.Deleted {
-		return getPinnedRename(r.Name, state), nil
-	}
-	// The pin of a rename stays for as long as the repository exists under any name.
-	mayBeOfRename := func(pin repostate.Pin) bool {
-		return pin.Holder != "" && createdSlot <= pin.Slot && pin.Slot <= state.DeletedSlot
-	}
-	if !slices.ContainsFunc(state.Pins, mayBeOfRename) {
-		return Rename{}, nil
-	}
-	return r.findLastRename(ctx, state, createdSlot)
 }
 
 // FinishRename takes the remaining steps of rename, whose source is r, or cancels it. One call per

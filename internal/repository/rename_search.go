@@ -34,31 +34,31 @@ type renameSearchResult struct {
 }
 
 // findLastRename returns the rename, if any, that ended the repository that was created or restored in createdSlot.
-func (r *Repository) findLastRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
-	if r.scannedIncarnations.Load() == nil {
+func (h *NameHistory) findLastRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
+	if h.scannedIncarnations.Load() == nil {
 		lastSlot := max(state.CreatedSlot, state.DeletedSlot)
-		cached, _ := r.renameSearches.Load(createdSlot)
+		cached, _ := h.renameSearches.Load(createdSlot)
 		if result, found := cached.(renameSearchResult); found && result.lastSlot == lastSlot {
 			return result.rename, nil
 		}
-		rename, isConclusive, err := r.searchRename(ctx, state, createdSlot)
+		rename, isConclusive, err := h.searchRename(ctx, state, createdSlot)
 		if isConclusive {
-			r.renameSearches.Store(createdSlot, renameSearchResult{lastSlot, rename})
+			h.renameSearches.Store(createdSlot, renameSearchResult{lastSlot, rename})
 		}
 		if err != nil || isConclusive {
 			return rename, err
 		}
 	}
-	incarnations, err := r.LoadIncarnations(ctx, state)
+	incarnations, err := h.LoadIncarnations(ctx, state)
 	first, _ := incarnations.FindByCreation(createdSlot)
 	latest, _ := incarnations.FindLatest(first.RepositoryID)
 	return latest.Rename, err
 }
 
 // searchRename is findLastRename, but skips the slots between each deletion and its observed slot.
-func (r *Repository) searchRename(ctx context.Context, state *repostate.State, createdSlot uint64) (_ Rename, isConclusive bool, _ error) {
+func (h *NameHistory) searchRename(ctx context.Context, state *repostate.State, createdSlot uint64) (_ Rename, isConclusive bool, _ error) {
 	search := renameSearch{nextSlot: max(state.CreatedSlot, state.DeletedSlot), observedSlot: state.Slot}
-	created, err := r.Log.History.ReadRecord(ctx, createdSlot)
+	created, err := h.log.History.ReadRecord(ctx, createdSlot)
 	if err != nil {
 		return Rename{}, false, err
 	}
@@ -69,7 +69,7 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 	}
 	for batchCount := 0; search.nextSlot > createdSlot; batchCount++ {
 		firstSlot := search.nextSlot - min(search.nextSlot-createdSlot, renameSearchBatchSize) + 1
-		for record, err := range r.Log.History.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
+		for record, err := range h.log.History.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
 			if err != nil {
 				return Rename{}, false, err
 			}
@@ -83,7 +83,7 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 		search.skipPinnedSlots(state)
 	}
 	if search.rename.Target != "" {
-		search.rename.Source = r.Name
+		search.rename.Source = h.name
 	}
 	return search.rename, true, nil
 }
@@ -124,3 +124,41 @@ func (s *renameSearch) skipPinnedSlots(state *repostate.State) {
 }
 
 func (s *renameSearch) needsFreeze() bool { return s.rename.Target != "" && s.rename.FrozenSlot == 0 }
+
+// findRenameCreation is Rename.FindCreation with a cache. createdSlot is 0 if rename has
+// created no repository under r, and isCurrent reports whether state holds that repository.
+func (h *NameHistory) findRenameCreation(ctx context.Context, state *repostate.State, rename Rename) (createdSlot uint64, isCurrent bool, _ error) {
+	if createdSlot, found := h.getFormerCreation(state, rename); found {
+		return createdSlot, false, nil
+	}
+	created, err := rename.FindCreation(ctx, h.log, state)
+	if created == nil {
+		return 0, false, err
+	}
+	if created != state {
+		h.renameCreations.Store(rename, created.CreatedSlot)
+	}
+	return created.CreatedSlot, created == state, nil
+}
+
+// getFormerCreation returns the cached slot of the creation by rename, if a later repository has taken the name in state.
+func (h *NameHistory) getFormerCreation(state *repostate.State, rename Rename) (createdSlot uint64, found bool) {
+	cached, _ := h.renameCreations.Load(rename)
+	createdSlot, found = cached.(uint64)
+	return createdSlot, found && createdSlot < state.FirstSlot && !rename.IsOriginOf(state.Settings)
+}
+
+// findNextRename returns the rename, if any, that moved the repository that was created or restored in createdSlot.
+func (h *NameHistory) findNextRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
+	if state.FirstSlot <= createdSlot && state.Status != repostate.Deleted {
+		return getPinnedRename(h.name, state), nil
+	}
+	// The pin of a rename stays for as long as the repository exists under any name.
+	mayBeOfRename := func(pin repostate.Pin) bool {
+		return pin.Holder != "" && createdSlot <= pin.Slot && pin.Slot <= state.DeletedSlot
+	}
+	if !slices.ContainsFunc(state.Pins, mayBeOfRename) {
+		return Rename{}, nil
+	}
+	return h.findLastRename(ctx, state, createdSlot)
+}

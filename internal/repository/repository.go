@@ -5,7 +5,6 @@ package repository
 import (
 	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"weak"
 
@@ -27,32 +26,23 @@ const (
 // Repository is a name in the bucket, which need not hold a repository yet.
 // It stays usable after the Manager has evicted it.
 type Repository struct {
-	Name      reponame.Name
-	Log       *repolog.Log
-	Committer *commit.Committer
-	objects   *odb.Cache
-	tip       tipLoad
+	Name        reponame.Name
+	Log         *repolog.Log
+	Committer   *commit.Committer
+	Account     StateAccount
+	NameHistory NameHistory
+	PackMerges  PackMergeWaiter
+	Tip         TipLoader
+
+	objects *odb.Cache
 	// openOther is Manager.Open.
-	openOther func(reponame.Name) *Repository
-	// evictExcessStates is Manager.evictExcessStates.
-	evictExcessStates func()
-	// expectsMerges is Options.ExpectsMerges. The merges of the packs up to overdueSlot are no longer awaited.
-	expectsMerges func() bool
-	overdueSlot   atomic.Uint64
-	knownCommits  atomic.Pointer[knownCommits]
+	openOther    func(reponame.Name) *Repository
+	knownCommits atomic.Pointer[knownCommits]
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase atomic.Pointer[basePack]
 	// finishRename is Options.FinishRename.
-	finishRename        func(context.Context, Rename) error
-	renameSemaphore     chan struct{}
-	scannedIncarnations atomic.Pointer[incarnationScan]
-	// renameCreations maps a Rename to the slot in which it created a repository under this name.
-	renameCreations sync.Map
-	// renameSearches maps the slot of a creation to its last renameSearchResult.
-	renameSearches sync.Map
-	// charge is nil while no request runs.
-	charge      *stateCharge
-	chargeMutex sync.Mutex
+	finishRename    func(context.Context, Rename) error
+	renameSemaphore chan struct{}
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.

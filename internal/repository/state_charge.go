@@ -2,9 +2,12 @@ package repository
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 const (
@@ -23,6 +26,18 @@ const (
 	stateChargeInterval   = time.Second
 )
 
+// StateAccount counts the running requests of a repository, and charges the state that they hold to the process's admission.
+type StateAccount struct {
+	name reponame.Name
+	log  *repolog.Log
+	// evictExcessStates is Manager.evictExcessStates.
+	evictExcessStates func()
+
+	mutex sync.Mutex
+	// charge is nil while no request runs.
+	charge *stateCharge
+}
+
 // stateCharge is the admission of a repository that has running requests. Its admission.States ends about a stateChargeInterval
 // after the load, since a long request must not delay other loads. Its admission.Refs ends with the last request.
 type stateCharge struct {
@@ -31,7 +46,7 @@ type stateCharge struct {
 	// capacity is that of admission.Refs.
 	capacity int64
 
-	// Repository.chargeMutex guards the other fields.
+	// StateAccount.mutex guards the other fields.
 	requestCount     int
 	lease, refsLease *admission.Lease
 	timer            *time.Timer
@@ -43,56 +58,56 @@ type stateCharge struct {
 
 // AdmitWrite counts a running request until release is called, which evicts other states if it has loaded a large one.
 // It never waits, because the preconditions of a write refer to the state at its arrival.
-func (r *Repository) AdmitWrite(ctx context.Context) (release func()) {
-	charge := r.openCharge(ctx)
-	return func() { r.closeCharge(charge) }
+func (a *StateAccount) AdmitWrite(ctx context.Context) (release func()) {
+	charge := a.openCharge(ctx)
+	return func() { a.closeCharge(charge) }
 }
 
 // AdmitRead is AdmitWrite, but waits while the store is overloaded, and for room
 // if a large state has yet to be loaded. The caller must hold no admission.Memory.
-func (r *Repository) AdmitRead(ctx context.Context) (release func(), err error) {
-	if err := admission.AwaitStoreCapacity(ctx, string(r.Name)); err != nil {
+func (a *StateAccount) AdmitRead(ctx context.Context) (release func(), err error) {
+	if err := admission.AwaitStoreCapacity(ctx, string(a.name)); err != nil {
 		return nil, err
 	}
-	charge := r.openCharge(ctx)
-	if charge != nil && !r.tryAdmitLoad(charge) {
-		if err := r.awaitLoadAdmission(ctx, charge); err != nil {
-			r.closeCharge(charge)
+	charge := a.openCharge(ctx)
+	if charge != nil && !a.tryAdmitLoad(charge) {
+		if err := a.awaitLoadAdmission(ctx, charge); err != nil {
+			a.closeCharge(charge)
 			return nil, err
 		}
 	}
-	return func() { r.closeCharge(charge) }, nil
+	return func() { a.closeCharge(charge) }, nil
 }
 
-func (r *Repository) isCold() bool { return r.Log.NewCursor().State.Slot == 0 }
+func (a *StateAccount) isCold() bool { return a.log.NewCursor().State.Slot == 0 }
 
 // openCharge returns nil if admission.States has no limit.
-func (r *Repository) openCharge(ctx context.Context) *stateCharge {
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
-	if r.charge == nil {
+func (a *StateAccount) openCharge(ctx context.Context) *stateCharge {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.charge == nil {
 		ctx = admission.WithPriority(ctx, admission.High)
 		lease := admission.OpenEmptyLease(ctx, admission.States)
 		if lease == nil {
 			return nil
 		}
 		charge := &stateCharge{
-			waitPermit: make(chan struct{}, 1), lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: r.isCold(),
+			waitPermit: make(chan struct{}, 1), lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: a.isCold(),
 			capacity: admission.GetUsage(ctx, admission.Refs).Capacity,
 		}
-		r.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { r.updateCharge(charge) })
-		r.chargeStateLocked(charge)
+		a.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { a.updateCharge(charge) })
+		a.chargeStateLocked(charge)
 	}
-	r.charge.requestCount++
-	return r.charge
+	a.charge.requestCount++
+	return a.charge
 }
 
-func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
-	if !r.isCold() {
+func (a *StateAccount) tryAdmitLoad(charge *stateCharge) bool {
+	if !a.isCold() {
 		return true
 	}
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if !charge.isLoadAdmitted && charge.refsLease.TryResize(initialHeldBytes) {
 		if charge.lease.TryResize(stateLoadMemory) {
 			charge.markLoadAdmitted()
@@ -104,8 +119,8 @@ func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
 }
 
 // awaitLoadAdmission spends a listing, so that neither a small or absent repository nor the error of an outage waits in the queue.
-func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge) error {
-	if size, err := r.Log.Store.EstimateLoadSize(); err != nil || size <= maxUnadmittedLoadSize {
+func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateCharge) error {
+	if size, err := a.log.Store.EstimateLoadSize(); err != nil || size <= maxUnadmittedLoadSize {
 		return err
 	}
 	select {
@@ -114,7 +129,7 @@ func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if r.tryAdmitLoad(charge) {
+	if a.tryAdmitLoad(charge) {
 		return nil
 	}
 	ctx = admission.WithPriority(ctx, admission.High)
@@ -127,8 +142,8 @@ func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge
 		refsLease.Release()
 		return err
 	}
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	charge.releaseLeases()
 	charge.lease, charge.refsLease = lease, refsLease
 	charge.markLoadAdmitted()
@@ -146,23 +161,23 @@ func (c *stateCharge) releaseLeases() {
 }
 
 // updateCharge runs once per stateChargeInterval, because requests load blocks of refs at any time.
-func (r *Repository) updateCharge(charge *stateCharge) {
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
+func (a *StateAccount) updateCharge(charge *stateCharge) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if charge.requestCount == 0 {
 		return
 	}
 	charge.timer.Reset(stateChargeInterval)
-	if !r.Log.Reader.IsLoading() {
-		r.chargeStateLocked(charge)
+	if !a.log.Reader.IsLoading() {
+		a.chargeStateLocked(charge)
 		charge.lease.ForceResize(0)
 	}
 }
 
 // chargeStateLocked charges the refs and Git LFS entries that the running requests keep in memory.
-func (r *Repository) chargeStateLocked(charge *stateCharge) {
+func (a *StateAccount) chargeStateLocked(charge *stateCharge) {
 	charge.heldBytes = 0
-	if state := r.Log.NewCursor().State; isLargeState(state) {
+	if state := a.log.NewCursor().State; isLargeState(state) {
 		charge.heldBytes = min(estimateTableSize(state), charge.capacity/maxHeldShare)
 	}
 	charge.refsLease.ForceResize(charge.heldBytes)
@@ -170,35 +185,35 @@ func (r *Repository) chargeStateLocked(charge *stateCharge) {
 
 // ChargeLoadedRefs is called after many refs were loaded. Otherwise the states that a
 // burst of listings loads would stay uncounted until the next timer, however many they are.
-func (r *Repository) ChargeLoadedRefs() {
-	r.chargeMutex.Lock()
-	if r.charge != nil {
-		r.chargeStateLocked(r.charge)
+func (a *StateAccount) ChargeLoadedRefs() {
+	a.mutex.Lock()
+	if a.charge != nil {
+		a.chargeStateLocked(a.charge)
 	}
-	r.chargeMutex.Unlock()
-	r.evictExcessStates()
+	a.mutex.Unlock()
+	a.evictExcessStates()
 }
 
-func (r *Repository) countRequests() int {
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
-	if r.charge == nil {
+func (a *StateAccount) countRequests() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.charge == nil {
 		return 0
 	}
-	return r.charge.requestCount
+	return a.charge.requestCount
 }
 
 // AdmitStream refuses an admitted request without an end, if it would keep too many large states
 // in memory. The request calls it again after each wait, because the state may have grown.
-func (r *Repository) AdmitStream(ctx context.Context) error {
-	r.chargeMutex.Lock()
-	defer r.chargeMutex.Unlock()
-	charge := r.charge
+func (a *StateAccount) AdmitStream(ctx context.Context) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	charge := a.charge
 	if charge == nil {
 		return nil
 	}
 	if charge.streamedBytes == 0 {
-		r.chargeStateLocked(charge)
+		a.chargeStateLocked(charge)
 	}
 	if float64(charge.heldBytes) <= float64(charge.streamedBytes)*streamedGrowthFactor {
 		return nil
@@ -211,23 +226,23 @@ func (r *Repository) AdmitStream(ctx context.Context) error {
 }
 
 // closeCharge makes room in the Manager for a newly loaded state, before the next load is admitted.
-func (r *Repository) closeCharge(charge *stateCharge) {
+func (a *StateAccount) closeCharge(charge *stateCharge) {
 	if charge == nil {
 		return
 	}
-	r.chargeMutex.Lock()
+	a.mutex.Lock()
 	charge.requestCount--
 	isLastRequest := charge.requestCount == 0
 	if isLastRequest {
 		charge.timer.Stop()
-		r.charge = nil
+		a.charge = nil
 	}
-	r.chargeMutex.Unlock()
+	a.mutex.Unlock()
 	if !isLastRequest {
 		return
 	}
-	if charge.wasCold && isLargeState(r.Log.NewCursor().State) {
-		r.evictExcessStates()
+	if charge.wasCold && isLargeState(a.log.NewCursor().State) {
+		a.evictExcessStates()
 	}
 	charge.releaseLeases()
 }

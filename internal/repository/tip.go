@@ -13,6 +13,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/readahead"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
@@ -29,8 +31,11 @@ const tipLoadTimeout = 5 * time.Second
 // tipRetryPeriod ends the retries of that read: a push waits for it, and MinIO fails every read of a damaged hint.
 const tipRetryPeriod = 100 * time.Millisecond
 
-// tipLoad is the one read of the tip hint that a Repository makes, while it is cold.
-type tipLoad struct {
+// TipLoader selects the blocks of a repository's tip hint, and reads the hint once, while the repository is cold.
+type TipLoader struct {
+	name    reponame.Name
+	log     *repolog.Log
+	objects *odb.Cache
 	// done is nil until the read starts, and closed once its blocks are cached or found useless.
 	done atomic.Pointer[chan struct{}]
 	// isPrefetched is set once prefetchTip has started its reads.
@@ -38,16 +43,16 @@ type tipLoad struct {
 }
 
 // FindTipBlocks returns what the hint of kind should hold for state, or nil if there should be none.
-func (r *Repository) FindTipBlocks(state *repostate.State, kind keys.HintKind) []*odb.TipBlocks {
+func (l *TipLoader) FindTipBlocks(state *repostate.State, kind keys.HintKind) []*odb.TipBlocks {
 	base, packs := splitSnapshotPacks(state)
 	if kind == keys.TipHint {
 		packs = base
 	}
 	if HasSnapshot(state) && sumPackSizes(base) > maxHintedBaseBytes {
 		// A push needs a round for its entries anyway, in which it also reads the small packs.
-		return r.objects.OpenTipBlocks(slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return pack.Size <= readahead.MaxSmallLayerBytes }), 0)
+		return l.objects.OpenTipBlocks(slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return pack.Size <= readahead.MaxSmallLayerBytes }), 0)
 	}
-	return r.objects.OpenTipBlocks(packs, sumPackSizes(state.Packs))
+	return l.objects.OpenTipBlocks(packs, sumPackSizes(state.Packs))
 }
 
 func sumPackSizes(packs []*repostate.Pack) (size int64) {
@@ -73,52 +78,30 @@ func splitSnapshotPacks(state *repostate.State) (base, upper []*repostate.Pack) 
 }
 
 // StartTipLoad reads the tip hint beside the first sync. With a cached state the pack itself is as near.
-func (r *Repository) StartTipLoad() {
-	if r.Log.NewCursor().State.Slot > 0 {
+func (l *TipLoader) StartTipLoad() {
+	if l.log.NewCursor().State.Slot > 0 {
 		return
 	}
 	done := make(chan struct{})
-	isFirst := r.tip.done.CompareAndSwap(nil, &done)
+	isFirst := l.done.CompareAndSwap(nil, &done)
 	if isFirst {
-		r.Log.Runtime.StartTask(func(ctx context.Context) {
+		l.log.Runtime.StartTask(func(ctx context.Context) {
 			defer close(done)
 			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
 			defer cancel()
 			var loads sync.WaitGroup
 			for _, kind := range keys.HintKinds {
-				loads.Go(func() { panicguard.RunPrefetch(func() { r.loadTip(ctx, kind) }) })
+				loads.Go(func() { panicguard.RunPrefetch(func() { l.loadTip(ctx, kind) }) })
 			}
 			loads.Wait()
 		})
 	}
 }
 
-// SyncForPush is SyncCreatable for the advertisement of a push, whose pack often comes to the same instance.
-func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) {
-	r.Log.Activity.ExpectPush()
-	r.StartTipLoad()
-	state, err := r.SyncCreatable(ctx)
-	if err == nil {
-		r.prefetchTip(ctx, state)
-	}
-	return state, err
-}
-
-// prefetchTip starts the reads of a push on top of the default branch if a burst is under way, so that one will soon arrive.
-func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
-	if r.tip.done.Load() != nil || !r.Log.Activity.HasBurst() {
-		return
-	}
-	wasPrefetched := r.tip.isPrefetched.Swap(true)
-	if !wasPrefetched {
-		r.OpenHeadObjects(state).ReadAheadTree(ctx, state.GetHeadID())
-	}
-}
-
 // AwaitTip returns when reads of state would no longer repeat those of StartTipLoad.
-func (r *Repository) AwaitTip(ctx context.Context, state *repostate.State) {
-	done := r.tip.done.Load()
-	if done == nil || isClosed(*done) || r.FindTipBlocks(state, keys.TipHint) == nil {
+func (l *TipLoader) AwaitTip(ctx context.Context, state *repostate.State) {
+	done := l.done.Load()
+	if done == nil || isClosed(*done) || l.FindTipBlocks(state, keys.TipHint) == nil {
 		return
 	}
 	select {
@@ -137,33 +120,33 @@ func isClosed(channel <-chan struct{}) bool {
 }
 
 // loadTip ignores every failure, since requests then read the pack.
-func (r *Repository) loadTip(ctx context.Context, kind keys.HintKind) {
+func (l *TipLoader) loadTip(ctx context.Context, kind keys.HintKind) {
 	startedAt := time.Now()
 	readContext := objstore.WithRetryCondition(ctx, func(error) bool { return time.Since(startedAt) < tipRetryPeriod })
-	hint, _ := r.objects.GetStore().Get(readContext, keys.GetHintKey(r.Name, kind), objstore.Range{Length: tipHintReadLength})
+	hint, _ := l.objects.GetStore().Get(readContext, keys.GetHintKey(l.name, kind), objstore.Range{Length: tipHintReadLength})
 	header, err := tiphint.DecodeHeader(hint)
 	if err != nil {
 		return
 	}
-	cursor := r.Log.NewCursor() // The first checkpoint may precede the packs of the hint.
+	cursor := l.log.NewCursor() // The first checkpoint may precede the packs of the hint.
 	err = cursor.AdvanceUntil(ctx, func(state *repostate.State) bool { return state.Slot >= header.Slot })
-	if err != nil || !r.IsTipHintUsable(cursor.State, header) {
+	if err != nil || !l.IsTipHintUsable(cursor.State, header) {
 		return
 	}
 	// A merge of the layers moves packs from one hint to the other.
-	for _, tip := range append(r.FindTipBlocks(cursor.State, keys.TipHint), r.FindTipBlocks(cursor.State, keys.LayersHint)...) {
+	for _, tip := range append(l.FindTipBlocks(cursor.State, keys.TipHint), l.FindTipBlocks(cursor.State, keys.LayersHint)...) {
 		tip.CacheExtents(ctx, header.ListExtents(tip.GetPackKey(), hint))
 	}
 }
 
 // IsTipHintUsable reports whether the repository still has all objects of the hint with header.
-func (r *Repository) IsTipHintUsable(state *repostate.State, header tiphint.Header) bool {
-	return header.Repository == r.Name && header.Slot >= state.ValidationFloor
+func (l *TipLoader) IsTipHintUsable(state *repostate.State, header tiphint.Header) bool {
+	return header.Repository == l.name && header.Slot >= state.ValidationFloor
 }
 
 // ListTipPackKeys returns the keys of the packs of FindTipBlocks.
-func (r *Repository) ListTipPackKeys(state *repostate.State, kind keys.HintKind) (packKeys []string) {
-	for _, tip := range r.FindTipBlocks(state, kind) {
+func (l *TipLoader) ListTipPackKeys(state *repostate.State, kind keys.HintKind) (packKeys []string) {
+	for _, tip := range l.FindTipBlocks(state, kind) {
 		packKeys = append(packKeys, tip.GetPackKey())
 	}
 	return packKeys

@@ -50,7 +50,7 @@ func (r *ValidationReader) Close() {
 
 // ReadAheadBases starts to load what a push needs that builds on the stored commits. Any goroutine may call it.
 func (r *ValidationReader) ReadAheadBases(ctx context.Context, commits []object.ID) {
-	r.repo.AwaitTip(ctx, r.state)
+	r.repo.Tip.AwaitTip(ctx, r.state)
 	// The rows and the graph of the history would be 4 MB for each instance.
 	needsHistory := len(r.uploads) == 0 && !r.GetReader().Packs.HasLayers() &&
 		(r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }))

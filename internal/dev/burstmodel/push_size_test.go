@@ -27,7 +27,7 @@ func TestFetchAwaitsTheMergeOfPushesBelowOneMebibyte(t *testing.T) {
 				for ref := range state.MustViewRefs().All() {
 					tips = append(tips, ref.ID)
 				}
-				assert.Equal(t, isAwaited, repo.ShouldAwaitMerges(state, tips))
+				assert.Equal(t, isAwaited, repo.PackMerges.ShouldAwaitMerges(state, tips))
 			})
 		})
 	}

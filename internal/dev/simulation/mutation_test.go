@@ -62,7 +62,7 @@ var mutations = []struct {
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
-		"t.listExternalTips(), t.externalReferences[lastBatchStart:])", "t.listExternalTips())"}}},
+		"c.listExternalTips(), c.externalReferences[lastBatchStart:])", "c.listExternalTips())"}}},
 	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpointer.go",
 		"name = keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.runtime.DrawRandom()\nname = keys.Checkpoint{Slot: state.Slot,"}}},
 	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > previous.Slot", "false"}}},

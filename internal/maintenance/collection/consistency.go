@@ -161,7 +161,7 @@ func (c *consistencyChecker) checkUnheldPin(ctx context.Context, state *repostat
 	if pin.Slot > state.DeletedSlot || pin.IsLFSOnly {
 		return nil
 	}
-	incarnations, err := c.Repository.LoadIncarnations(ctx, state)
+	incarnations, err := c.Repository.NameHistory.LoadIncarnations(ctx, state)
 	pinned, _ := incarnations.FindBySequence(pin.ID)
 	if err != nil || pinned.Rename.Target != pin.Holder {
 		return err

@@ -40,7 +40,7 @@ func (r SyncedRepository) findSourceAt(ctx context.Context, sequence uint64) (re
 	if !slices.ContainsFunc(r.State.Sources, func(source repostate.Source) bool { return source.AddedAt <= sequence }) {
 		return repostate.Source{}, false, nil
 	}
-	incarnations, err := r.LoadRepositoryIDs(ctx, r.State)
+	incarnations, err := r.NameHistory.LoadRepositoryIDs(ctx, r.State)
 	incarnation, _ := incarnations.FindBySequence(sequence)
 	for _, source := range r.State.Sources {
 		if source.AddedAt == incarnation.RepositoryID {

@@ -45,7 +45,7 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 			return nil, nil, err
 		}
 		segment := LogSegment{SyncedRepository: repo}
-		if segment.Incarnations, err = repo.LoadRepositoryIDs(ctx, repo.State); err != nil {
+		if segment.Incarnations, err = repo.NameHistory.LoadRepositoryIDs(ctx, repo.State); err != nil {
 			return nil, nil, err
 		}
 		segment.Incarnation, _ = segment.Incarnations.FindBySequence(incarnation.Source.PinID)

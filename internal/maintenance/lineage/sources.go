@@ -75,7 +75,7 @@ func listNamesOfLinks(ctx context.Context, env *job.Environment, links []keys.Li
 
 // IsRepositoryKept reports whether the repository of slot exists under some name, or can be restored under this one.
 func (r SyncedRepository) IsRepositoryKept(ctx context.Context, slot uint64) (bool, error) {
-	incarnations, err := r.LoadIncarnations(ctx, r.State)
+	incarnations, err := r.NameHistory.LoadIncarnations(ctx, r.State)
 	if err != nil {
 		return false, err
 	}

@@ -25,7 +25,7 @@ func (p *Purger) loadPurgeScope(ctx context.Context, name reponame.Name) (scope 
 	if err != nil {
 		return nil, err
 	}
-	incarnations, err := repo.LoadRepositoryIDs(ctx, repo.State)
+	incarnations, err := repo.NameHistory.LoadRepositoryIDs(ctx, repo.State)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	}
 	purged.segments, purged.isDeleted = append(purged.segments, segment), successor.Repository == nil
 	for _, target := range successor.Targets {
-		incarnations, err := target.Repository.LoadRepositoryIDs(ctx, target.State)
+		incarnations, err := target.Repository.NameHistory.LoadRepositoryIDs(ctx, target.State)
 		if err != nil {
 			return purged, err
 		}

@@ -38,9 +38,9 @@ func (r *Refresher) repairHint(ctx context.Context, repo *repository.Repository,
 		return fmt.Errorf("read hint %s: %w", key, err)
 	}
 	state := repo.Log.NewCursor().State
-	packKeys := repo.ListTipPackKeys(state, kind)
+	packKeys := repo.Tip.ListTipPackKeys(state, kind)
 	header, err := tiphint.DecodeHeader(stored)
-	if err == nil && repo.IsTipHintUsable(state, header) && header.HoldsExactly(packKeys) || len(stored)+len(packKeys) == 0 {
+	if err == nil && repo.Tip.IsTipHintUsable(state, header) && header.HoldsExactly(packKeys) || len(stored)+len(packKeys) == 0 {
 		return nil
 	}
 	return r.replaceHint(ctx, repo, state, kind)
@@ -49,7 +49,7 @@ func (r *Refresher) repairHint(ctx context.Context, repo *repository.Repository,
 // replaceHint may store the hint after a purge has ended, so it then reads the log and deletes
 // an outdated hint. After a crash between those steps, the due marker leads a sweep to it.
 func (r *Refresher) replaceHint(ctx context.Context, repo *repository.Repository, state *repostate.State, kind keys.HintKind) error {
-	key, tips := keys.GetHintKey(repo.Name, kind), repo.FindTipBlocks(state, kind)
+	key, tips := keys.GetHintKey(repo.Name, kind), repo.Tip.FindTipBlocks(state, kind)
 	if tips == nil {
 		return r.Store.Delete(ctx, key)
 	}
@@ -65,7 +65,7 @@ func (r *Refresher) replaceHint(ctx context.Context, repo *repository.Repository
 			return fmt.Errorf("store hint %s: %w", key, err)
 		}
 		fresh, err := repo.Log.ReadState(ctx, repolog.Fresh)
-		if err == nil && (!repo.IsTipHintUsable(fresh, header) || repo.FindTipBlocks(fresh, kind) == nil) {
+		if err == nil && (!repo.Tip.IsTipHintUsable(fresh, header) || repo.Tip.FindTipBlocks(fresh, kind) == nil) {
 			return r.Store.Delete(ctx, key)
 		}
 		return err
@@ -111,10 +111,10 @@ func (r *Refresher) followHint(ctx context.Context, repo *repository.Repository,
 			return nil
 		}
 		state := repo.Log.NewCursor().State
-		if packKeys := repo.ListTipPackKeys(state, kind); packKeys == nil || slices.Equal(packKeys, repo.ListTipPackKeys(previous, kind)) {
+		if packKeys := repo.Tip.ListTipPackKeys(state, kind); packKeys == nil || slices.Equal(packKeys, repo.Tip.ListTipPackKeys(previous, kind)) {
 			continue
 		}
-		hint, err := buildTipHint(ctx, &tiphint.Header{Repository: repo.Name, Slot: state.Slot}, repo.FindTipBlocks(state, kind))
+		hint, err := buildTipHint(ctx, &tiphint.Header{Repository: repo.Name, Slot: state.Slot}, repo.Tip.FindTipBlocks(state, kind))
 		if err != nil {
 			return job.ClassifyReadError(ctx, repo, state, state.Packs, err)
 		}

@@ -61,7 +61,7 @@ func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, 
 	response := c.Encode(ctx, listing)
 	response.memory = memory
 	if memory.blockBytes+memory.lineBytes > maxUnreservedMemory {
-		repo.ChargeLoadedRefs()
+		repo.Account.ChargeLoadedRefs()
 		if err := response.prepareForSlowClient(ctx, repo); err != nil {
 			response.release()
 			return nil, err

@@ -53,42 +53,41 @@ type sizeClass struct {
 }
 
 // receivePack reads the rest of the request's pack, if it has one, without holding any admission.
-func (t *transaction) receivePack(ctx context.Context) (_ completePack, closePack func() error, err error) {
-	if complete, isComplete := t.request.Pack.(completePack); isComplete || t.request.Pack == nil {
+func (x *packIndexer) receivePack(ctx context.Context) (_ completePack, closePack func() error, err error) {
+	if complete, isComplete := x.request.Pack.(completePack); isComplete || x.request.Pack == nil {
 		return complete, func() error { return nil }, nil
 	}
 	defer trace.StartWait(ctx, trace.PhaseReceive)()
-	spool := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
-	err = pack.Copy(ctx, spool, t.request.Pack, pack.IndexOptions{Format: t.request.Format, Limits: t.options.Limits.Limits, DefersBlobSizeCheck: true})
+	spool := pack.NewRequestSpool(ctx, x.options.SpoolDirectory)
+	err = pack.Copy(ctx, spool, x.request.Pack, pack.IndexOptions{Format: x.request.Format, Limits: x.options.Limits.Limits, DefersBlobSizeCheck: true})
 	return spool, spool.Close, classifyIndexError(err)
 }
 
 // admitAndIndex returns ctx with the priority of the push's class.
-func (t *transaction) admitAndIndex(ctx context.Context) (context.Context, error) {
-	received, closePack, err := t.receivePack(ctx)
+func (x *packIndexer) admitAndIndex(ctx context.Context) (context.Context, error) {
+	received, closePack, err := x.receivePack(ctx)
 	source := &sourcePack{received, closePack}
 	if err != nil {
 		source.close()
 		return nil, err
 	}
-	return t.indexSource(ctx, source)
+	return x.indexSource(ctx, source)
 }
 
 // indexWithAdmission indexes source in the smallest class that suffices.
-func (t *transaction) indexWithAdmission(ctx context.Context, source completePack) (context.Context, error) {
-	for classes := t.listSizeClasses(source); ; {
+func (x *packIndexer) indexWithAdmission(ctx context.Context, source completePack) (context.Context, error) {
+	for classes := x.listSizeClasses(source); ; {
 		class, classContext := &classes[0], admission.Demote(ctx)
 		if class.isSmall && class.extraGraphMemory <= maxSmallGraphMemory {
 			classContext = admission.WithPriority(ctx, admission.High)
 		}
-		t.graph = nil // A waiting push has no memory for it.
-		t.startPhase(ctx, trace.PhaseQueue)
-		t.classMemory = class.memory + class.extraGraphMemory
-		if err := t.reservation.Reserve(classContext, t.classMemory, admission.Pushes); err != nil {
+		x.graph = nil // A waiting push has no memory for it.
+		x.phases.startPhase(ctx, trace.PhaseQueue)
+		if err := x.reservation.Reserve(classContext, class.memory+class.extraGraphMemory, admission.Pushes); err != nil {
 			return nil, err
 		}
-		t.startPhase(ctx, trace.PhaseIndex)
-		err := t.indexPack(classContext, source, *class)
+		x.phases.startPhase(ctx, trace.PhaseIndex)
+		err := x.indexPack(classContext, source, *class)
 		switch exceeded, exceedsLimit := errors.AsType[*pack.LimitError](err); {
 		case errors.Is(err, errGraphMemoryExceeded):
 			class.extraGraphMemory = class.growGraphMemory(ctx)
@@ -100,14 +99,14 @@ func (t *transaction) indexWithAdmission(ctx context.Context, source completePac
 	}
 }
 
-func (t *transaction) listSizeClasses(source completePack) []sizeClass {
-	limits := t.options.Limits.Limits
+func (x *packIndexer) listSizeClasses(source completePack) []sizeClass {
+	limits := x.options.Limits.Limits
 	packSize, objectCount := measurePack(source)
-	itemCount := min(objectCount, limits.MaxObjectCount) + int64(len(t.request.Updates))
+	itemCount := min(objectCount, limits.MaxObjectCount) + int64(len(x.request.Updates))
 
 	large := sizeClass{limits: limits}
-	large.indexMemory = min(max(indexMemoryPerByte*packSize, minIndexMemory), t.options.MaxIndexMemory)
-	large.memory = large.indexMemory + memoryPerItem*itemCount + t.repo.EstimateReadMemory()
+	large.indexMemory = min(max(indexMemoryPerByte*packSize, minIndexMemory), x.options.MaxIndexMemory)
+	large.memory = large.indexMemory + memoryPerItem*itemCount + x.repo.EstimateReadMemory()
 	withHugeTrees := large
 	withHugeTrees.memory += parsedObjectCopyCount * min(limits.MaxParsedObjectSize, math.MaxUint32)
 	large.limits.MaxParsedObjectSize, large.overflow = min(limits.MaxParsedObjectSize, maxUsualParsedSize), pack.LimitParsedObjectSize

@@ -35,7 +35,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	}
 	repo.Log.Reader.ExpectUpload()
 	if request.Pack != nil {
-		repo.StartTipLoad()
+		repo.Tip.StartTipLoad()
 	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
@@ -86,7 +86,7 @@ func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) 
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
 		if b.state.Slot == 0 && !b.assumesAbsence { // The hint may lead to a newer state than the first one that a cold instance has loaded.
-			b.repo.AwaitTip(ctx, b.cursor.State)
+			b.repo.Tip.AwaitTip(ctx, b.cursor.State)
 			b.setState(b.repo.Log.NewCursor().State)
 		}
 		b.setState(b.cursor.State)
@@ -102,4 +102,20 @@ func dependsOnState(err error) bool {
 func isRejection(err error) bool {
 	_, found := errors.AsType[*rejectionError](err)
 	return found
+}
+
+// selectNewObjects returns those of ids that the repository lacks. A client that has not fetched also sends stored objects again.
+func (b *validationBasis) selectNewObjects(ctx context.Context, ids []object.ID) (selected []object.ID, err error) {
+	for batch := range slices.Chunk(ids, maxLookupBatchSize) {
+		infos, err := b.objects.Lookup(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range batch {
+			if infos[index].IsAbsent() {
+				selected = append(selected, id)
+			}
+		}
+	}
+	return selected, nil
 }

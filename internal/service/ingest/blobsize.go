@@ -12,20 +12,20 @@ import (
 )
 
 // checkBlobSizes applies the limits of the credential and of the server to the blobs that the repository lacks.
-func (t *transaction) checkBlobSizes(ctx context.Context) error {
+func (p *pendingPush) checkBlobSizes(ctx context.Context) error {
 	var oversized []object.ID
-	policy, serverLimit := &t.request.Policy, t.options.Limits.MaxObjectSize
-	for _, entry := range t.received.getEntries() {
+	policy, serverLimit := &p.request.Policy, p.options.Limits.MaxObjectSize
+	for _, entry := range p.received.getEntries() {
 		if entry.Type == object.TypeBlob && (entry.Size > serverLimit || policy.CheckBlobSize("", entry.Size) != nil) {
 			oversized = append(oversized, entry.ID)
 		}
 	}
-	oversized, err := t.selectNewObjects(ctx, oversized)
+	oversized, err := p.basis.selectNewObjects(ctx, oversized)
 	if err != nil || len(oversized) == 0 {
 		return err
 	}
-	search := blobSearch{objectReader: t.newObjectReader(), blob: oversized[0], isVisited: map[object.ID]bool{}}
-	description, size := search.describeBlob(ctx), t.received.Entries[search.entryIndexes[search.blob]].Size
+	search := blobSearch{objectReader: p.newObjectReader(), blob: oversized[0], isVisited: map[object.ID]bool{}}
+	description, size := search.describeBlob(ctx), p.received.Entries[search.entryIndexes[search.blob]].Size
 	if err := policy.CheckBlobSize(description, size); err != nil {
 		return newLimitRejection("", err)
 	}

@@ -19,30 +19,37 @@ const maxLookupBatchSize = 16 << 10
 
 const maxImportLookupBatchSize = 1 << 20
 
+// closureCheck looks up the objects that a push refers to.
+type closureCheck struct {
+	*pendingPush
+	// tipTypes holds the type of each new ref value.
+	tipTypes map[object.ID]object.Type
+}
+
 // checkClosure proves that every object that the push refers to is in its pack
-// or in a live pack, with the expected type, and fills t.tipTypes. It returns
+// or in a live pack, with the expected type, and fills c.tipTypes. It returns
 // the objects that the upload must copy, because only condemned packs hold them.
-func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
-	if err := t.checkMalformedTrees(ctx); err != nil {
+func (c *closureCheck) checkClosure(ctx context.Context) ([]object.ID, error) {
+	if err := c.checkMalformedTrees(ctx); err != nil {
 		return nil, err
 	}
-	lastBatchStart := max(len(t.externalReferences)-1, 0) / maxLookupBatchSize * maxLookupBatchSize
-	references := slices.Concat(t.listExternalTips(), t.externalReferences[lastBatchStart:])
+	lastBatchStart := max(len(c.externalReferences)-1, 0) / maxLookupBatchSize * maxLookupBatchSize
+	references := slices.Concat(c.listExternalTips(), c.externalReferences[lastBatchStart:])
 	ids := listIDs(references)
-	for _, base := range t.thinBases {
+	for _, base := range c.thinBases {
 		ids = append(ids, base.ID)
 	}
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	t.basis.objects.ReadAheadBases(ctx, listPossibleCommits(references))
-	infos, err := t.basis.objects.Lookup(ctx, ids)
+	c.basis.objects.ReadAheadBases(ctx, listPossibleCommits(references))
+	infos, err := c.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	condemned, err := t.checkReferences(references, infos)
+	condemned, err := c.checkReferences(references, infos)
 	if err == nil {
-		condemned, err = t.checkReferenceBatches(ctx, t.externalReferences[:lastBatchStart], condemned)
+		condemned, err = c.checkReferenceBatches(ctx, c.externalReferences[:lastBatchStart], condemned)
 	}
 	if err != nil {
 		return nil, err
@@ -50,27 +57,27 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	var unprotectedBases []pack.Entry
 	for index, info := range infos[len(references):] {
 		if info.IsAbsent() || info.Condemned {
-			unprotectedBases = append(unprotectedBases, t.thinBases[index])
+			unprotectedBases = append(unprotectedBases, c.thinBases[index])
 		}
 	}
 	if len(condemned) == 0 && len(unprotectedBases) == 0 {
 		return nil, nil
 	}
-	return t.collectCondemned(ctx, condemned, unprotectedBases)
+	return c.collectCondemned(ctx, condemned, unprotectedBases)
 }
 
 // checkReferenceBatches looks up and checks references, and appends the condemned ones to condemned.
-func (t *transaction) checkReferenceBatches(ctx context.Context, references, condemned []typedID) ([]typedID, error) {
+func (c *closureCheck) checkReferenceBatches(ctx context.Context, references, condemned []typedID) ([]typedID, error) {
 	batchSize := maxLookupBatchSize
-	if slices.Contains(t.request.Options, repostate.ImportOption) { // Each batch reads nearly all rows of a large repository, which exceed the cache.
+	if slices.Contains(c.request.Options, repostate.ImportOption) { // Each batch reads nearly all rows of a large repository, which exceed the cache.
 		batchSize = maxImportLookupBatchSize
 	}
 	for batch := range slices.Chunk(references, batchSize) {
-		infos, err := t.basis.objects.Lookup(ctx, listIDs(batch))
+		infos, err := c.basis.objects.Lookup(ctx, listIDs(batch))
 		if err != nil {
 			return nil, err
 		}
-		found, err := t.checkReferences(batch, infos)
+		found, err := c.checkReferences(batch, infos)
 		if err != nil {
 			return nil, err
 		}
@@ -79,22 +86,22 @@ func (t *transaction) checkReferenceBatches(ctx context.Context, references, con
 	return condemned, nil
 }
 
-// listExternalTips resets t.tipTypes from the received pack, and returns the new ref values outside it.
-func (t *transaction) listExternalTips() []typedID {
-	t.tipTypes = make(map[object.ID]object.Type, len(t.request.Updates))
-	for _, update := range t.request.Updates {
+// listExternalTips resets c.tipTypes from the received pack, and returns the new ref values outside it.
+func (c *closureCheck) listExternalTips() []typedID {
+	c.tipTypes = make(map[object.ID]object.Type, len(c.request.Updates))
+	for _, update := range c.request.Updates {
 		if !update.New.IsZero() {
-			t.tipTypes[update.New] = anyType
+			c.tipTypes[update.New] = anyType
 		}
 	}
-	for _, entry := range t.received.getEntries() {
-		if _, isTip := t.tipTypes[entry.ID]; isTip {
-			t.tipTypes[entry.ID] = entry.Type
+	for _, entry := range c.received.getEntries() {
+		if _, isTip := c.tipTypes[entry.ID]; isTip {
+			c.tipTypes[entry.ID] = entry.Type
 		}
 	}
 	var external []typedID
-	for _, id := range slices.SortedFunc(maps.Keys(t.tipTypes), object.ID.Compare) {
-		if t.tipTypes[id] == anyType {
+	for _, id := range slices.SortedFunc(maps.Keys(c.tipTypes), object.ID.Compare) {
+		if c.tipTypes[id] == anyType {
 			external = append(external, typedID{id, anyType})
 		}
 	}
@@ -102,14 +109,14 @@ func (t *transaction) listExternalTips() []typedID {
 }
 
 // checkReferences compares references with the result of their lookup, and returns the condemned ones.
-func (t *transaction) checkReferences(references []typedID, infos []odb.Info) (condemned []typedID, err error) {
+func (c *closureCheck) checkReferences(references []typedID, infos []odb.Info) (condemned []typedID, err error) {
 	for index, reference := range references {
 		info := infos[index]
 		switch {
 		case info.IsAbsent():
-			return nil, t.newMissingObjectRejection(reference)
+			return nil, c.newMissingObjectRejection(reference)
 		case reference.objectType == anyType:
-			t.tipTypes[reference.id] = info.Type
+			c.tipTypes[reference.id] = info.Type
 		case reference.objectType != info.Type:
 			return nil, newRejection("", "%v", newTypeError(reference, info.Type))
 		}
@@ -120,9 +127,9 @@ func (t *transaction) checkReferences(references []typedID, infos []odb.Info) (c
 	return condemned, nil
 }
 
-func (t *transaction) newMissingObjectRejection(missing typedID) error {
+func (c *closureCheck) newMissingObjectRejection(missing typedID) error {
 	const format = "missing necessary objects: %s %s is neither in the push nor in the repository; %s"
-	for _, update := range t.request.Updates {
+	for _, update := range c.request.Updates {
 		if update.New == missing.id {
 			return newRejection(update.Name, format, "object", missing.id, "fetch, then push again")
 		}
@@ -135,9 +142,9 @@ func (t *transaction) newMissingObjectRejection(missing typedID) error {
 
 // collectCondemned returns roots and what is reachable from them and from bases
 // without passing through an uncondemned pack. It walks one level per lookup.
-func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bases []pack.Entry) ([]object.ID, error) {
+func (c *closureCheck) collectCondemned(ctx context.Context, roots []typedID, bases []pack.Entry) ([]object.ID, error) {
 	isSeen := map[object.ID]bool{}
-	for _, entry := range t.received.getEntries() {
+	for _, entry := range c.received.getEntries() {
 		isSeen[entry.ID] = true
 	}
 	for _, root := range roots {
@@ -151,21 +158,21 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 		return nil
 	}
 	for index := range bases {
-		if err := t.received.visitReferences(&bases[index], addReference); err != nil {
+		if err := c.received.visitReferences(&bases[index], addReference); err != nil {
 			return nil, err
 		}
 	}
 	var collected []object.ID
 	for level := roots; len(level) > 0 || len(references) > 0; references = nil {
 		collected = append(collected, listIDs(level)...)
-		if err := t.visitStoredReferences(ctx, level, addReference); err != nil {
+		if err := c.visitStoredReferences(ctx, level, addReference); err != nil {
 			return nil, err
 		}
-		infos, err := t.basis.objects.Lookup(ctx, listIDs(references))
+		infos, err := c.basis.objects.Lookup(ctx, listIDs(references))
 		if err != nil {
 			return nil, err
 		}
-		if level, err = t.checkReferences(references, infos); err != nil {
+		if level, err = c.checkReferences(references, infos); err != nil {
 			return nil, err
 		}
 	}
@@ -173,17 +180,17 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 }
 
 // visitStoredReferences calls visit for the references of objects of the repository.
-func (t *transaction) visitStoredReferences(ctx context.Context, objects []typedID, visit object.ReferenceVisitor) error {
+func (c *closureCheck) visitStoredReferences(ctx context.Context, objects []typedID, visit object.ReferenceVisitor) error {
 	ids := listIDs(slices.DeleteFunc(slices.Clone(objects), func(o typedID) bool { return o.objectType == object.TypeBlob }))
-	if err := t.basis.objects.Prefetch(ctx, ids); err != nil {
+	if err := c.basis.objects.Prefetch(ctx, ids); err != nil {
 		return err
 	}
 	for _, id := range ids {
-		objectType, content, err := t.basis.objects.ReadObject(ctx, id)
+		objectType, content, err := c.basis.objects.ReadObject(ctx, id)
 		if err != nil {
 			return err
 		}
-		if err := object.VisitReferences(t.request.Format, objectType, content, visit); err != nil {
+		if err := object.VisitReferences(c.request.Format, objectType, content, visit); err != nil {
 			return err
 		}
 	}

@@ -31,21 +31,21 @@ type pathCheck struct {
 }
 
 // checkDeniedPaths requires checkClosure and describeUpdates to have passed.
-func (t *transaction) checkDeniedPaths(ctx context.Context) error {
-	if len(t.request.Policy.DeniedPaths) == 0 {
+func (p *pendingPush) checkDeniedPaths(ctx context.Context) error {
+	if len(p.request.Policy.DeniedPaths) == 0 {
 		return nil
 	}
 	check := pathCheck{
-		deniedPathDiffer: newDeniedPathDiffer(t.request.Format, t.request.Policy.Limits, t.newObjectReader().readObject),
-		history:          newAncestryProver(t.graph.parents, t.basis.objects.GetLive, &t.reservation, 0),
-		repo:             t.repo, state: t.basis.state,
+		deniedPathDiffer: newDeniedPathDiffer(p.request.Format, p.request.Policy.Limits, p.newObjectReader().readObject),
+		history:          newAncestryProver(p.graph.parents, p.basis.objects.GetLive, &p.reservation, 0),
+		repo:             p.repo, state: p.basis.state,
 	}
-	for _, commit := range slices.SortedFunc(maps.Keys(t.graph.parents), object.ID.Compare) {
-		if err := t.excuseStoredCommit(ctx, commit, check.checkCommit(ctx, commit)); err != nil {
+	for _, commit := range slices.SortedFunc(maps.Keys(p.graph.parents), object.ID.Compare) {
+		if err := p.excuseStoredCommit(ctx, commit, check.checkCommit(ctx, commit)); err != nil {
 			return err
 		}
 	}
-	for _, update := range t.request.Updates {
+	for _, update := range p.request.Updates {
 		if err := check.checkUpdate(ctx, update); err != nil {
 			return err
 		}
@@ -83,11 +83,11 @@ func (c pathCheck) isCommit(ctx context.Context, id object.ID) (bool, error) {
 }
 
 // excuseStoredCommit returns checkErr, unless that rejects a commit which the client has only sent again.
-func (t *transaction) excuseStoredCommit(ctx context.Context, commit object.ID, checkErr error) error {
+func (p *pendingPush) excuseStoredCommit(ctx context.Context, commit object.ID, checkErr error) error {
 	if !isRejection(checkErr) {
 		return checkErr
 	}
-	if absent, err := t.selectNewObjects(ctx, []object.ID{commit}); err != nil || len(absent) == 0 {
+	if absent, err := p.basis.selectNewObjects(ctx, []object.ID{commit}); err != nil || len(absent) == 0 {
 		return err
 	}
 	return checkErr

@@ -14,29 +14,32 @@ import (
 // minInflationCost is the size that rebuilding even a tiny delta counts as.
 const minInflationCost = 64 << 10
 
+// gitmodulesCheck validates the .gitmodules files of a push.
+type gitmodulesCheck struct{ *pendingPush }
+
 // checkGitmodules validates each blob that a received tree names .gitmodules.
 // It requires checkClosure to have passed.
-func (t *transaction) checkGitmodules(ctx context.Context) error {
-	ids := slices.Collect(maps.Keys(t.graph.gitmodules))
-	received := selectEntries(t.received.getEntries(), ids)
-	inherited := &inheritedGitmodules{transaction: t}
-	if err := t.checkReceivedGitmodules(ctx, inherited, received); err != nil {
+func (c gitmodulesCheck) checkGitmodules(ctx context.Context) error {
+	ids := slices.Collect(maps.Keys(c.graph.gitmodules))
+	received := selectEntries(c.received.getEntries(), ids)
+	inherited := &inheritedGitmodules{pendingPush: c.pendingPush}
+	if err := c.checkReceivedGitmodules(ctx, inherited, received); err != nil {
 		return err
 	}
 	isReceived := make(map[object.ID]bool, len(received))
 	for _, entry := range received {
 		isReceived[entry.ID] = true
 	}
-	if err := t.checkStoredGitmodules(ctx, inherited, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] })); err != nil {
+	if err := c.checkStoredGitmodules(ctx, inherited, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] })); err != nil {
 		return err
 	}
 	return inherited.checkNewCommits(ctx)
 }
 
-func (t *transaction) checkReceivedGitmodules(ctx context.Context, inherited *inheritedGitmodules, entries []pack.Entry) error {
-	budget := t.options.Limits.MaxInflatedSize
+func (c gitmodulesCheck) checkReceivedGitmodules(ctx context.Context, inherited *inheritedGitmodules, entries []pack.Entry) error {
+	budget := c.options.Limits.MaxInflatedSize
 	for _, entry := range entries {
-		chain := t.received.listDeltaChain(entry)
+		chain := c.received.listDeltaChain(entry)
 		for _, link := range chain {
 			if link.Size > gitmodules.MaxSize {
 				return newGitmodulesSizeRejection(entry.ID)
@@ -44,9 +47,9 @@ func (t *transaction) checkReceivedGitmodules(ctx context.Context, inherited *in
 			budget -= max(link.Size, minInflationCost)
 		}
 		if budget < 0 {
-			return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: t.options.Limits.MaxInflatedSize}}
+			return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: c.options.Limits.MaxInflatedSize}}
 		}
-		content, err := t.received.readDeltaChain(chain)
+		content, err := c.received.readDeltaChain(chain)
 		if err := cmp.Or(err, ctx.Err(), inherited.admitIfInherited(ctx, entry.ID, validateGitmodules(entry.ID, content))); err != nil {
 			return err
 		}
@@ -54,27 +57,27 @@ func (t *transaction) checkReceivedGitmodules(ctx context.Context, inherited *in
 	return nil
 }
 
-func (t *transaction) checkStoredGitmodules(ctx context.Context, inherited *inheritedGitmodules, ids []object.ID) error {
+func (c gitmodulesCheck) checkStoredGitmodules(ctx context.Context, inherited *inheritedGitmodules, ids []object.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	infos, err := t.basis.objects.Lookup(ctx, ids)
+	infos, err := c.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return err
 	}
 	for index, id := range ids {
-		if err := inherited.admitIfInherited(ctx, id, t.checkStoredGitmodulesBlob(ctx, id, infos[index].Size)); err != nil {
+		if err := inherited.admitIfInherited(ctx, id, c.checkStoredGitmodulesBlob(ctx, id, infos[index].Size)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *transaction) checkStoredGitmodulesBlob(ctx context.Context, id object.ID, size int64) error {
+func (c gitmodulesCheck) checkStoredGitmodulesBlob(ctx context.Context, id object.ID, size int64) error {
 	if size > gitmodules.MaxSize {
 		return newGitmodulesSizeRejection(id)
 	}
-	_, content, err := t.basis.objects.ReadObject(ctx, id)
+	_, content, err := c.basis.objects.ReadObject(ctx, id)
 	return cmp.Or(err, validateGitmodules(id, content))
 }
 

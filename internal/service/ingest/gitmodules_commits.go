@@ -29,7 +29,7 @@ func (s *inheritedGitmodules) checkNewCommits(ctx context.Context) error {
 			received = append(received, entry.ID)
 		}
 	}
-	added, err := s.selectNewObjects(ctx, received)
+	added, err := s.basis.selectNewObjects(ctx, received)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ const maxInheritanceSearchCount = 20_000
 // inheritedGitmodules finds, breadth first and only as far as needed, the blobs that the
 // stored commits and parents of a push name .gitmodules. An import may have brought in invalid ones.
 type inheritedGitmodules struct {
-	*transaction
+	*pendingPush
 	reader *objectReader
 	search *gitmodulesSearch
 	// admitted holds the rejection of each invalid blob that search has found.

@@ -26,19 +26,22 @@ const (
 // maxSharedBlobCount bounds the lookups that show that a request is new.
 const maxSharedBlobCount = 16
 
-func (t *transaction) newCopyHints() commit.CopyHints {
-	movesRef := slices.ContainsFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
+// copyFinder tells from the stored objects whether another copy of a push may have been accepted.
+type copyFinder struct{ *pendingPush }
+
+func (f copyFinder) newCopyHints() commit.CopyHints {
+	movesRef := slices.ContainsFunc(f.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
 	hints := commit.CopyHints{
-		MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject, ReadFormerState: t.repo.ReadFormerState,
+		MayLackFingerprint: !movesRef || f.request.CopyKind == SameNames, LacksSharedObject: f.lacksSharedObject, ReadFormerState: f.repo.ReadFormerState,
 	}
-	if t.request.CopyKind == SameUpdates {
-		hints.LacksNewValues = t.lacksNewValues
+	if f.request.CopyKind == SameUpdates {
+		hints.LacksNewValues = f.lacksNewValues
 	}
 	return hints
 }
 
-func (t *transaction) lacksNewValues(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (bool, error) {
-	if state.Format != t.request.Format {
+func (f copyFinder) lacksNewValues(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (bool, error) {
+	if state.Format != f.request.Format {
 		return true, nil
 	}
 	ids := make([]object.ID, len(updates))
@@ -47,27 +50,27 @@ func (t *transaction) lacksNewValues(ctx context.Context, state *repostate.State
 			return false, nil
 		}
 	}
-	infos, err := t.repo.OpenObjects(state).Lookup(ctx, ids)
+	infos, err := f.repo.OpenObjects(state).Lookup(ctx, ids)
 	return err == nil && !slices.ContainsFunc(infos, func(info odb.Info) bool { return !info.IsAbsent() }), err
 }
 
-func (t *transaction) lacksSharedObject(ctx context.Context, state *repostate.State) (bool, error) {
-	if state.Format != t.request.Format {
+func (f copyFinder) lacksSharedObject(ctx context.Context, state *repostate.State) (bool, error) {
+	if state.Format != f.request.Format {
 		return true, nil
 	}
-	infos, err := t.repo.OpenObjects(state).Lookup(ctx, t.listSharedObjects())
+	infos, err := f.repo.OpenObjects(state).Lookup(ctx, f.listSharedObjects())
 	return err == nil && slices.ContainsFunc(infos, odb.Info.IsAbsent), err
 }
 
 // listSharedObjects returns some objects that the repository has after it has accepted any copy of the request.
-func (t *transaction) listSharedObjects() (ids []object.ID) {
-	if t.request.CopyKind == SameUpdates {
-		if index := slices.IndexFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return !update.New.IsZero() }); index >= 0 {
-			return []object.ID{t.request.Updates[index].New}
+func (f copyFinder) listSharedObjects() (ids []object.ID) {
+	if f.request.CopyKind == SameUpdates {
+		if index := slices.IndexFunc(f.request.Updates, func(update repostate.RefUpdate) bool { return !update.New.IsZero() }); index >= 0 {
+			return []object.ID{f.request.Updates[index].New}
 		}
 		return nil
 	}
-	for _, entry := range t.received.getEntries() {
+	for _, entry := range f.received.getEntries() {
 		if entry.Type == object.TypeBlob && len(ids) < maxSharedBlobCount {
 			ids = append(ids, entry.ID)
 		}

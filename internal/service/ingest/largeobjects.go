@@ -23,20 +23,23 @@ const UploadLFSObjectsAdvice = "run 'git lfs fetch --all OLD_URL' and 'git lfs p
 // lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
 var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
 
+// largeObjectCheck compares the Git LFS pointers of a push with the objects of the repository.
+type largeObjectCheck struct{ *pendingPush }
+
 // checkLargeObjects rejects a push that adds a Git LFS pointer whose object the repository lacks. git-lfs uploads
 // nothing that the client's remote-tracking refs reach, even if those describe another repository.
-func (t *transaction) checkLargeObjects(ctx context.Context) error {
-	if !t.request.RequiresLargeObjects && t.request.OnMissingLargeObjects == nil {
+func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
+	if !c.request.RequiresLargeObjects && c.request.OnMissingLargeObjects == nil {
 		return nil
 	}
-	missingOIDs, err := t.listMissingLargeObjects(ctx)
+	missingOIDs, err := c.listMissingLargeObjects(ctx)
 	if err != nil {
 		return err
 	}
-	if t.request.OnMissingLargeObjects != nil {
-		t.request.OnMissingLargeObjects(missingOIDs)
+	if c.request.OnMissingLargeObjects != nil {
+		c.request.OnMissingLargeObjects(missingOIDs)
 	}
-	if len(missingOIDs) == 0 || !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) {
+	if len(missingOIDs) == 0 || !c.request.RequiresLargeObjects || slices.Contains(c.request.Options, AllowMissingLFSOption) {
 		return nil
 	}
 	return newRejection("", "missing Git LFS objects, such as %s; %s, and push again; if they are stored elsewhere or lost, "+
@@ -45,31 +48,31 @@ func (t *transaction) checkLargeObjects(ctx context.Context) error {
 }
 
 // listMissingLargeObjects returns the sorted OIDs of the new pointers that a checkout would fail to resolve at this repository.
-func (t *transaction) listMissingLargeObjects(ctx context.Context) ([]string, error) {
-	if len(t.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
+func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string, error) {
+	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
 		return nil, nil
 	}
 	oidByPointer := map[object.ID]string{}
-	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
+	err := c.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
 		oid := lfspointer.ParseOID(content)
-		if _, exists := t.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
+		if _, exists := c.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
 			oidByPointer[id] = oid
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	pointers, err := t.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
+	pointers, err := c.basis.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
 	if len(pointers) == 0 {
 		return nil, err
 	}
-	if isAllowed, err := t.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
+	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
 		return nil, err
 	}
-	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
+	if hasURL, err := c.hasLFSServerURL(ctx); hasURL || err != nil {
 		return nil, err
 	}
-	pointers, err = t.selectFilteredPointers(ctx, pointers)
+	pointers, err = c.selectFilteredPointers(ctx, pointers)
 	var oids []string
 	for _, pointer := range pointers {
 		oids = append(oids, oidByPointer[pointer])
@@ -79,20 +82,20 @@ func (t *transaction) listMissingLargeObjects(ctx context.Context) ([]string, er
 }
 
 // allowsMissingLargeObjects confirms that setting on fresh state, since the log does not check it again.
-func (t *transaction) allowsMissingLargeObjects(ctx context.Context) (bool, error) {
-	if t.basis.state.MissingLFSObjects != repostate.AllowMissingLFS { // runCheck repeats a rejection on a fresh basis.
+func (c largeObjectCheck) allowsMissingLargeObjects(ctx context.Context) (bool, error) {
+	if c.basis.state.MissingLFSObjects != repostate.AllowMissingLFS { // runCheck repeats a rejection on a fresh basis.
 		return false, nil
 	}
-	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
+	state, err := c.repo.Log.ReadState(ctx, repolog.Fresh)
 	return err == nil && state.Exists() && state.MissingLFSObjects == repostate.AllowMissingLFS, err
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.
-func (t *transaction) hasLFSServerURL(ctx context.Context) (bool, error) {
-	reader := t.newObjectReader()
-	for _, update := range t.request.Updates {
+func (c largeObjectCheck) hasLFSServerURL(ctx context.Context) (bool, error) {
+	reader := c.newObjectReader()
+	for _, update := range c.request.Updates {
 		tip := cmp.Or(update.Peeled, update.New)
-		if _, isReceivedCommit := t.graph.parents[tip]; !isReceivedCommit {
+		if _, isReceivedCommit := c.graph.parents[tip]; !isReceivedCommit {
 			continue
 		}
 		treeID, err := reader.readRootTreeID(ctx, tip)
@@ -103,7 +106,7 @@ func (t *transaction) hasLFSServerURL(ctx context.Context) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if entry := object.FindTreeEntry(t.request.Format, tree, ".lfsconfig"); isBlobEntry(entry) {
+		if entry := object.FindTreeEntry(c.request.Format, tree, ".lfsconfig"); isBlobEntry(entry) {
 			if content, err := reader.readConfigBlob(ctx, entry.ID); err != nil || lfsURLSyntax.Match(content) {
 				return err == nil, err
 			}

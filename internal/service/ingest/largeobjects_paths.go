@@ -45,9 +45,9 @@ type pointerSearch struct {
 
 // selectFilteredPointers returns those of the new blobs pointers that a received commit has at a path with filter=lfs.
 // No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
-func (t *transaction) selectFilteredPointers(ctx context.Context, pointers []object.ID) ([]object.ID, error) {
+func (c largeObjectCheck) selectFilteredPointers(ctx context.Context, pointers []object.ID) ([]object.ID, error) {
 	search := &pointerSearch{
-		objectReader: t.newObjectReader(), candidates: map[object.ID]bool{},
+		objectReader: c.newObjectReader(), candidates: map[object.ID]bool{},
 		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{},
 	}
 	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)

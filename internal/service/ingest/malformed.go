@@ -57,28 +57,28 @@ func isMalformedTree(format object.Format, content []byte) bool {
 }
 
 // admitMalformed passes the rejection of an object's content to Request.OnMalformedObject, or else adds the hint to it.
-func (t *transaction) admitMalformed(err error) error {
+func (p *pendingPush) admitMalformed(err error) error {
 	switch {
 	case !isRejection(err):
 		return err
-	case t.request.OnMalformedObject == nil:
+	case p.request.OnMalformedObject == nil:
 		return newRejection("", "%v; %s", err, malformedHistoryHint)
 	}
-	t.request.OnMalformedObject(err)
+	p.request.OnMalformedObject(err)
 	return nil
 }
 
 // checkMalformedTrees refuses a malformed tree unless the repository stores it, because a client that has not fetched sends old history again.
-func (t *transaction) checkMalformedTrees(ctx context.Context) error {
+func (p *pendingPush) checkMalformedTrees(ctx context.Context) error {
 	var ids []object.ID
-	for id := range t.graph.unadmittedTrees.Range {
+	for id := range p.graph.unadmittedTrees.Range {
 		ids = append(ids, id.(object.ID))
 	}
-	added, err := t.selectNewObjects(ctx, ids)
+	added, err := p.basis.selectNewObjects(ctx, ids)
 	if len(added) == 0 {
 		return err
 	}
-	cause, _ := t.graph.unadmittedTrees.Load(slices.MinFunc(added, object.ID.Compare))
+	cause, _ := p.graph.unadmittedTrees.Load(slices.MinFunc(added, object.ID.Compare))
 	return &PackError{absentTreeError{cause.(error)}}
 }
 

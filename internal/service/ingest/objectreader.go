@@ -14,15 +14,15 @@ const maxConfigSize = 1 << 20
 
 // objectReader reads the objects of a push from its pack, or else from the repository. It requires checkClosure to have passed.
 type objectReader struct {
-	*transaction
+	*pendingPush
 	entryIndexes map[object.ID]int
 	// remainingBytes bounds the work of all reads.
 	remainingBytes int64
 }
 
-func (t *transaction) newObjectReader() *objectReader {
-	reader := &objectReader{transaction: t, entryIndexes: map[object.ID]int{}, remainingBytes: t.options.Limits.MaxInflatedSize}
-	for index, entry := range t.received.getEntries() {
+func (p *pendingPush) newObjectReader() *objectReader {
+	reader := &objectReader{pendingPush: p, entryIndexes: map[object.ID]int{}, remainingBytes: p.options.Limits.MaxInflatedSize}
+	for index, entry := range p.received.getEntries() {
 		reader.entryIndexes[entry.ID] = index
 	}
 	return reader
@@ -77,20 +77,4 @@ func (r *objectReader) readRootTreeID(ctx context.Context, id object.ID) (object
 	}
 	commit, err := object.ParseCommit(r.request.Format, content)
 	return commit.Tree, err
-}
-
-// selectNewObjects returns those of ids that the repository lacks. A client that has not fetched also sends stored objects again.
-func (t *transaction) selectNewObjects(ctx context.Context, ids []object.ID) (selected []object.ID, err error) {
-	for batch := range slices.Chunk(ids, maxLookupBatchSize) {
-		infos, err := t.basis.objects.Lookup(ctx, batch)
-		if err != nil {
-			return nil, err
-		}
-		for index, id := range batch {
-			if infos[index].IsAbsent() {
-				selected = append(selected, id)
-			}
-		}
-	}
-	return selected, nil
 }

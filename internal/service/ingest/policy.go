@@ -38,43 +38,36 @@ func attributePackSizeError(err error, policy writelimit.Policy) error {
 }
 
 // checkCreation rejects a push that would create the repository after state, and may not.
-func (t *transaction) checkCreation(state *repostate.State) error {
+func (p *pendingPush) checkCreation(state *repostate.State) error {
 	switch {
 	case state.Status != repostate.Absent && state.Status != repostate.Deleted:
 		return nil
-	case t.request.RequiresRepository:
+	case p.request.RequiresRepository:
 		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
 	default:
-		return newLimitRejection("", t.request.Policy.CheckCreation(string(t.repo.Name)))
+		return newLimitRejection("", p.request.Policy.CheckCreation(string(p.repo.Name)))
 	}
-}
-
-func (t *transaction) checkRefsAndPaths(ctx context.Context) error {
-	if err := t.checkRefCount(ctx); err != nil {
-		return err
-	}
-	return t.checkDeniedPaths(ctx)
 }
 
 // getRefQuota returns nil unless the push creates more refs than it deletes, so that other pushes store no quota.
-func (t *transaction) getRefQuota() *repostate.RefQuota {
-	if repostate.CountAddedRefs(t.request.Updates) <= 0 {
+func (p *pendingPush) getRefQuota() *repostate.RefQuota {
+	if repostate.CountAddedRefs(p.request.Updates) <= 0 {
 		return nil
 	}
-	return t.request.Policy.GetRefQuota()
+	return p.request.Policy.GetRefQuota()
 }
 
 // checkRefCount counts every ref of a recent state. The log repeats the check with a bounded scan.
-func (t *transaction) checkRefCount(ctx context.Context) error {
-	quota := t.getRefQuota()
+func (p *pendingPush) checkRefCount(ctx context.Context) error {
+	quota := p.getRefQuota()
 	if quota == nil {
 		return nil
 	}
-	if err := t.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
+	if err := p.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
 		return err
 	}
 	var verdict repostate.Verdict
-	err := t.repo.Log.ReadRefs(ctx, t.basis.cursor.State, func(refs repostate.RefView) { verdict = quota.CheckUpdates(refs, t.request.Updates, math.MaxInt) })
+	err := p.repo.Log.ReadRefs(ctx, p.basis.cursor.State, func(refs repostate.RefView) { verdict = quota.CheckUpdates(refs, p.request.Updates, math.MaxInt) })
 	if err != nil || verdict.IsAccepted() {
 		return err
 	}

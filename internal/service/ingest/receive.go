@@ -15,35 +15,45 @@ import (
 // maxPrefetchSize bounds the thin bases that are loaded in parallel, in inflated bytes.
 const maxPrefetchSize = 16 << 20
 
+// packIndexer admits a push, and sets its indexedPack.
+type packIndexer struct {
+	*pendingPush
+	phases  *phaseTimer
+	uploads *uploadBuilder
+	// baseIDs holds the thin bases of every type, and baseSlot the slot of the oldest state that supplied one.
+	baseIDs  []object.ID
+	baseSlot uint64
+}
+
 // indexPack indexes the request's pack, completes it if it is thin, and
 // records what the closure check has to find in the repository.
-func (t *transaction) indexPack(ctx context.Context, source completePack, class sizeClass) error {
-	t.setUpload(nil)
-	t.received.close()
-	t.received, t.baseIDs, t.baseSlot = nil, nil, 0
+func (x *packIndexer) indexPack(ctx context.Context, source completePack, class sizeClass) error {
+	x.uploads.setUpload(nil)
+	x.received.close()
+	x.received, x.baseIDs, x.baseSlot = nil, nil, 0
 	_, objectCount := measurePack(source)
-	t.graph = newObjectGraph(&t.request, t.options.Limits.MaxObjectCount)
-	t.graph.remainingMemory.Store(minGraphMemory + memoryPerItem*objectCount + class.extraGraphMemory)
+	x.graph = newObjectGraph(&x.request, x.options.Limits.MaxObjectCount)
+	x.graph.remainingMemory.Store(minGraphMemory + memoryPerItem*objectCount + class.extraGraphMemory)
 	if source == nil {
 		return nil
 	}
 	var referringBaseIDs []object.ID
 	indexed, err := pack.Index(ctx, io.NewSectionReader(source, 0, source.Size()), pack.IndexOptions{
-		Format:              t.request.Format,
+		Format:              x.request.Format,
 		Limits:              class.limits,
-		SpoolDirectory:      t.options.SpoolDirectory,
+		SpoolDirectory:      x.options.SpoolDirectory,
 		DefersBlobSizeCheck: true,
 		ReservesDisk:        true,
 		MemoryLimit:         class.indexMemory,
-		OpenLargeBase:       t.openLargeBase,
-		NewVisitor:          func() pack.ObjectVisitor { return t.graph.addObject },
+		OpenLargeBase:       x.openLargeBase,
+		NewVisitor:          func() pack.ObjectVisitor { return x.graph.addObject },
 		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
-			return t.readBases(ctx, ids, class.limits, func(id object.ID, objectType object.Type, content []byte) error {
-				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {
+			return x.readBases(ctx, ids, class.limits, func(id object.ID, objectType object.Type, content []byte) error {
+				if x.baseIDs = append(x.baseIDs, id); objectType != object.TypeBlob {
 					referringBaseIDs = append(referringBaseIDs, id)
 				}
 				if objectType == object.TypeTree {
-					if err := t.graph.addThinBase(id, content); err != nil {
+					if err := x.graph.addThinBase(id, content); err != nil {
 						return err
 					}
 				}
@@ -52,25 +62,25 @@ func (t *transaction) indexPack(ctx context.Context, source completePack, class 
 		},
 	})
 	if err != nil {
-		t.graph.indexErr = classifyIndexError(err)
-		return t.graph.indexErr
+		x.graph.indexErr = classifyIndexError(err)
+		return x.graph.indexErr
 	}
-	t.received = newSpooledPack(t.request.Format, indexed)
+	x.received = newSpooledPack(x.request.Format, indexed)
 	// An entry that is a delta was received and validated, although the repository has it too.
-	t.thinBases = slices.DeleteFunc(selectEntries(indexed.Entries, referringBaseIDs), func(entry pack.Entry) bool { return entry.BaseOffset != 0 })
-	t.externalReferences, err = t.graph.takeExternalReferences(indexed.Entries)
+	x.thinBases = slices.DeleteFunc(selectEntries(indexed.Entries, referringBaseIDs), func(entry pack.Entry) bool { return entry.BaseOffset != 0 })
+	x.externalReferences, err = x.graph.takeExternalReferences(indexed.Entries)
 	return err
 }
 
 type baseConsumer = func(id object.ID, objectType object.Type, content []byte) error
 
 // readBases implements pack.BaseReader. It checks the limits before it reads, and leaves large blobs to openLargeBase.
-func (t *transaction) readBases(ctx context.Context, ids []object.ID, limits pack.Limits, yield baseConsumer) error {
-	infos, err := t.lookUpBases(ctx, ids)
+func (x *packIndexer) readBases(ctx context.Context, ids []object.ID, limits pack.Limits, yield baseConsumer) error {
+	infos, err := x.lookUpBases(ctx, ids)
 	if err != nil {
 		return &baseReadError{err}
 	}
-	t.baseSlot = cmp.Or(t.baseSlot, t.basis.state.Slot)
+	x.baseSlot = cmp.Or(x.baseSlot, x.basis.state.Slot)
 	var totalSize int64
 	for index, info := range infos {
 		totalSize += info.Size
@@ -83,12 +93,12 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, limits pac
 			infos[index] = odb.Info{}
 		}
 	}
-	return t.readStoredObjects(ctx, ids, infos, yield)
+	return x.readStoredObjects(ctx, ids, infos, yield)
 }
 
 // openLargeBase implements pack.IndexOptions.OpenLargeBase.
-func (t *transaction) openLargeBase(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
-	info, content, err := t.basis.objects.OpenObject(ctx, id)
+func (x *packIndexer) openLargeBase(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
+	info, content, err := x.basis.objects.OpenObject(ctx, id)
 	if errors.Is(err, odb.ErrNotFound) {
 		return 0, nil, nil
 	} else if err != nil {
@@ -97,7 +107,7 @@ func (t *transaction) openLargeBase(ctx context.Context, id object.ID) (int64, i
 	if !pack.IsLargeBlob(info.Type, info.Size) { // It was absent for readBases, and the snapshot has moved since.
 		return 0, nil, content.Close()
 	}
-	t.baseIDs = append(t.baseIDs, id)
+	x.baseIDs = append(x.baseIDs, id)
 	return info.Size, baseStream{content}, nil
 }
 
@@ -113,13 +123,13 @@ func (s baseStream) Read(buffer []byte) (int, error) {
 }
 
 // readStoredObjects yields those of ids that are present according to infos.
-func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, infos []odb.Info, yield baseConsumer) error {
+func (x *packIndexer) readStoredObjects(ctx context.Context, ids []object.ID, infos []odb.Info, yield baseConsumer) error {
 	for _, batch := range splitIntoBatches(ids, infos) {
-		if err := t.basis.objects.Prefetch(ctx, batch); err != nil {
+		if err := x.basis.objects.Prefetch(ctx, batch); err != nil {
 			return &baseReadError{err}
 		}
 		for _, id := range batch {
-			objectType, content, err := t.basis.objects.ReadObject(ctx, id)
+			objectType, content, err := x.basis.objects.ReadObject(ctx, id)
 			if err != nil {
 				return &baseReadError{err}
 			}
@@ -133,17 +143,17 @@ func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, in
 
 // lookUpBases returns an Info for each of ids. It first rejects a stale push, which then reads no base.
 // The lookup includes the pushed commits' parents, so that the closure check finds their index blocks loaded.
-func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
-	parents := t.graph.listExternalParents()
-	if err := t.basis.catchUpWith(ctx, parents); err != nil {
+func (x *packIndexer) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
+	parents := x.graph.listExternalParents()
+	if err := x.basis.catchUpWith(ctx, parents); err != nil {
 		return nil, err
 	}
-	err = t.basis.runCheck(ctx, func() error {
-		if err := t.evaluateOnBasis(); err != nil {
+	err = x.basis.runCheck(ctx, func() error {
+		if err := x.evaluateOnBasis(); err != nil {
 			return err
 		}
-		t.basis.objects.ReadAheadBases(ctx, parents)
-		if infos, err = t.basis.objects.LookupForReading(ctx, slices.Concat(ids, parents)); err != nil {
+		x.basis.objects.ReadAheadBases(ctx, parents)
+		if infos, err = x.basis.objects.LookupForReading(ctx, slices.Concat(ids, parents)); err != nil {
 			return err
 		}
 		infos = infos[:len(ids)]

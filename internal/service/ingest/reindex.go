@@ -9,36 +9,36 @@ import (
 )
 
 // hasOutdatedBases reports whether thin bases came from a state before a deletion or a pruning.
-func (t *transaction) hasOutdatedBases() bool {
-	return t.baseSlot != 0 && t.baseSlot < t.basis.state.ValidationFloor
+func (x *packIndexer) hasOutdatedBases() bool {
+	return x.baseSlot != 0 && x.baseSlot < x.basis.state.ValidationFloor
 }
 
 // indexAndConfirm is indexWithAdmission, except that no error describes a thin base that the repository no longer has.
-func (t *transaction) indexAndConfirm(ctx context.Context, source completePack) (context.Context, error) {
-	classContext, indexErr := t.indexWithAdmission(ctx, source)
-	if indexErr == nil || t.baseSlot == 0 {
+func (x *packIndexer) indexAndConfirm(ctx context.Context, source completePack) (context.Context, error) {
+	classContext, indexErr := x.indexWithAdmission(ctx, source)
+	if indexErr == nil || x.baseSlot == 0 {
 		return classContext, indexErr
 	}
-	if err := t.basis.cursor.Advance(ctx, repolog.Fresh); err != nil {
+	if err := x.basis.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return nil, err
 	}
-	if t.basis.setState(t.basis.cursor.State); !t.hasOutdatedBases() {
+	if x.basis.setState(x.basis.cursor.State); !x.hasOutdatedBases() {
 		return nil, indexErr
 	}
-	return t.indexWithAdmission(ctx, source)
+	return x.indexWithAdmission(ctx, source)
 }
 
 // checkBasesExist indexes the pack again if one of its thin bases has been removed, since its upload
 // would bring that into the current repository. That succeeds if the pack itself holds the base.
-func (t *transaction) checkBasesExist(ctx context.Context) error {
-	if t.graph.indexErr != nil || len(t.baseIDs) == 0 || !t.hasOutdatedBases() {
-		return t.graph.indexErr
+func (x *packIndexer) checkBasesExist(ctx context.Context) error {
+	if x.graph.indexErr != nil || len(x.baseIDs) == 0 || !x.hasOutdatedBases() {
+		return x.graph.indexErr
 	}
-	infos, err := t.basis.objects.Lookup(ctx, t.baseIDs)
+	infos, err := x.basis.objects.Lookup(ctx, x.baseIDs)
 	if err == nil && slices.ContainsFunc(infos, odb.Info.IsAbsent) {
-		source := t.received.source
-		t.received.source = nil
-		_, err = t.indexSource(ctx, source)
+		source := x.received.source
+		x.received.source = nil
+		_, err = x.indexSource(ctx, source)
 	}
 	return err
 }
@@ -55,11 +55,11 @@ func (s *sourcePack) close() {
 	}
 }
 
-// indexSource takes ownership of source, and retains it in t.received if checkBasesExist may need it.
-func (t *transaction) indexSource(ctx context.Context, source *sourcePack) (context.Context, error) {
-	classContext, err := t.indexAndConfirm(ctx, source.completePack)
-	if err == nil && len(t.baseIDs) > 0 {
-		t.received.source = source
+// indexSource takes ownership of source, and retains it in x.received if checkBasesExist may need it.
+func (x *packIndexer) indexSource(ctx context.Context, source *sourcePack) (context.Context, error) {
+	classContext, err := x.indexAndConfirm(ctx, source.completePack)
+	if err == nil && len(x.baseIDs) > 0 {
+		x.received.source = source
 	} else {
 		source.close()
 	}

@@ -19,12 +19,12 @@ const (
 
 // waitForReservedRefs delays the validated push while a merge has reserved one of its refs. It rejects the push as stale
 // once the merge has moved that ref, or after reservationTimeout. Without such a reservation it sends no store request.
-func (t *transaction) waitForReservedRefs(ctx context.Context) error {
+func (p *pendingPush) waitForReservedRefs(ctx context.Context) error {
 	var previous repostate.Reservation
 	for startedAt, deadline := time.Now(), time.Now(); ; {
-		current := t.findReservation()
+		current := p.findReservation()
 		if current != previous {
-			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(t.repo.Log.Reader.GetState().Time.ToTime()))
+			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(p.repo.Log.Reader.GetState().Time.ToTime()))
 		}
 		// The expiry may come from a fast clock, so a reservation without renewals also ends on the monotonic one.
 		if current.Ref == "" || time.Now().After(deadline) {
@@ -34,27 +34,27 @@ func (t *transaction) waitForReservedRefs(ctx context.Context) error {
 			message := fmt.Sprintf("a merge into the ref is still in progress after %s", reservationTimeout)
 			return &rejectionError{repostate.Verdict{Code: repostate.Stale, Ref: current.Ref, Message: message}}
 		}
-		t.reservation.ReleaseCount() // The merge may need this admission.
+		p.reservation.ReleaseCount() // The merge may need this admission.
 		ctxtime.Sleep(ctx, reservationPollInterval)
-		state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
+		state, err := p.repo.Log.ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return err
 		}
-		t.basis.setState(state)
-		if err := t.evaluateOnBasis(); err != nil {
+		p.basis.setState(state)
+		if err := p.evaluateOnBasis(); err != nil {
 			return err
 		}
 	}
 }
 
 // findReservation returns an unexpired reservation of a ref of the push in the cached state, or the zero value.
-func (t *transaction) findReservation() repostate.Reservation {
-	if t.request.Merges != nil { // Their queue orders merges.
+func (p *pendingPush) findReservation() repostate.Reservation {
+	if p.request.Merges != nil { // Their queue orders merges.
 		return repostate.Reservation{}
 	}
-	for _, reservation := range t.repo.Log.NewCursor().State.Reservations {
+	for _, reservation := range p.repo.Log.NewCursor().State.Reservations {
 		isUpdated := func(update repostate.RefUpdate) bool { return update.Name == reservation.Ref }
-		if t.options.Clock.ReadTime().Before(reservation.ExpiresAt.ToTime()) && slices.ContainsFunc(t.request.Updates, isUpdated) {
+		if p.options.Clock.ReadTime().Before(reservation.ExpiresAt.ToTime()) && slices.ContainsFunc(p.request.Updates, isUpdated) {
 			return reservation
 		}
 	}

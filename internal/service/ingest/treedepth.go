@@ -9,29 +9,32 @@ import (
 // maxReplacedLevelCount bounds the levels of replaced trees that are read to avoid a walk.
 const maxReplacedLevelCount = 32
 
+// treeDepthCheck limits the nesting of the trees of a push.
+type treeDepthCheck struct{ *pendingPush }
+
 // checkTreeDepth proves that no received tree nests trees deeper than object.MaxTreeDepth.
 // Every stored tree has passed this check, so a stored subtree is within the limit at any
 // depth at which a stored tree holds it. The thin bases usually show that with no read.
 // It requires checkClosure to have passed. See journal/git-limits.md.
-func (t *transaction) checkTreeDepth(ctx context.Context) error {
-	parents := t.graph.listExternalParents()
+func (c treeDepthCheck) checkTreeDepth(ctx context.Context) error {
+	parents := c.graph.listExternalParents()
 	for levelCount := 0; ; levelCount++ {
-		analysis, err := t.graph.trees.analyzeDepths(ctx)
+		analysis, err := c.graph.trees.analyzeDepths(ctx)
 		if err != nil || len(analysis.unproven) == 0 {
 			return err
 		}
 		replaced := analysis.replaced
 		if len(replaced) == 0 {
-			if replaced, err = t.listReferencedTrees(ctx, parents); err != nil {
+			if replaced, err = c.listReferencedTrees(ctx, parents); err != nil {
 				return err
 			}
 			parents = nil
 		}
 		if len(replaced) == 0 || levelCount == maxReplacedLevelCount {
-			return t.walkStoredTrees(ctx, analysis.unproven)
+			return c.walkStoredTrees(ctx, analysis.unproven)
 		}
-		err = t.visitStoredObjects(ctx, replaced, func(id object.ID, _ object.Type, content []byte) error {
-			t.graph.trees.addStoredTree(id, content)
+		err = c.visitStoredObjects(ctx, replaced, func(id object.ID, _ object.Type, content []byte) error {
+			c.graph.trees.addStoredTree(id, content)
 			return nil
 		})
 		if err != nil {
@@ -41,9 +44,9 @@ func (t *transaction) checkTreeDepth(ctx context.Context) error {
 }
 
 // walkStoredTrees descends from rootsByDepth to the leaves, one level per batch of reads.
-func (t *transaction) walkStoredTrees(ctx context.Context, rootsByDepth [][]object.ID) (err error) {
+func (c treeDepthCheck) walkStoredTrees(ctx context.Context, rootsByDepth [][]object.ID) (err error) {
 	var level []object.ID
-	remainingVisits := t.options.Limits.MaxObjectCount
+	remainingVisits := c.options.Limits.MaxObjectCount
 	for depth := 0; depth < len(rootsByDepth) || len(level) > 0; depth++ {
 		if depth < len(rootsByDepth) {
 			level = append(level, rootsByDepth[depth]...)
@@ -53,9 +56,9 @@ func (t *transaction) walkStoredTrees(ctx context.Context, rootsByDepth [][]obje
 		}
 		remainingVisits -= int64(len(level))
 		if remainingVisits < 0 {
-			return newRejection("", "count of moved trees exceeds the limit of %d at tree %s", t.options.Limits.MaxObjectCount, level[0])
+			return newRejection("", "count of moved trees exceeds the limit of %d at tree %s", c.options.Limits.MaxObjectCount, level[0])
 		}
-		if level, err = t.listReferencedTrees(ctx, level); err != nil {
+		if level, err = c.listReferencedTrees(ctx, level); err != nil {
 			return err
 		}
 	}
@@ -63,10 +66,10 @@ func (t *transaction) walkStoredTrees(ctx context.Context, rootsByDepth [][]obje
 }
 
 // listReferencedTrees returns the distinct trees that the stored objects ids refer to.
-func (t *transaction) listReferencedTrees(ctx context.Context, ids []object.ID) (trees []object.ID, err error) {
+func (c treeDepthCheck) listReferencedTrees(ctx context.Context, ids []object.ID) (trees []object.ID, err error) {
 	isListed := map[object.ID]bool{}
-	err = t.visitStoredObjects(ctx, ids, func(_ object.ID, objectType object.Type, content []byte) error {
-		return object.VisitReferences(t.request.Format, objectType, content, func(id object.ID, expectedType object.Type) error {
+	err = c.visitStoredObjects(ctx, ids, func(_ object.ID, objectType object.Type, content []byte) error {
+		return object.VisitReferences(c.request.Format, objectType, content, func(id object.ID, expectedType object.Type) error {
 			if expectedType == object.TypeTree && !isListed[id] {
 				isListed[id], trees = true, append(trees, id)
 			}
@@ -77,11 +80,11 @@ func (t *transaction) listReferencedTrees(ctx context.Context, ids []object.ID) 
 }
 
 // visitStoredObjects calls visit at least once for the commits and trees among ids that the repository has.
-func (t *transaction) visitStoredObjects(ctx context.Context, ids []object.ID, visit baseConsumer) error {
+func (c treeDepthCheck) visitStoredObjects(ctx context.Context, ids []object.ID, visit baseConsumer) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	infos, err := t.basis.objects.Lookup(ctx, ids)
+	infos, err := c.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ func (t *transaction) visitStoredObjects(ctx context.Context, ids []object.ID, v
 				selected = append(selected, ids[index])
 			}
 		}
-		err := t.basis.objects.VisitObjects(ctx, selected, objectType, func(index int, content []byte) error { return visit(selected[index], objectType, content) })
+		err := c.basis.objects.VisitObjects(ctx, selected, objectType, func(index int, content []byte) error { return visit(selected[index], objectType, content) })
 		if err != nil {
 			return err
 		}

@@ -8,32 +8,39 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// updateDescriber completes the ref updates of a push whose closureCheck has passed.
+type updateDescriber struct {
+	*pendingPush
+	// tipTypes is that of the closureCheck.
+	tipTypes map[object.ID]object.Type
+}
+
 // describeUpdates checks the types of the new ref values, and sets the Peeled
 // and Ancestry of each update.
-func (t *transaction) describeUpdates(ctx context.Context) error {
-	if err := t.prefetchStoredTags(ctx); err != nil {
+func (d updateDescriber) describeUpdates(ctx context.Context) error {
+	if err := d.prefetchStoredTags(ctx); err != nil {
 		return err
 	}
-	prover := newAncestryProver(t.graph.parents, t.basis.objects.GetLive, &t.reservation, len(t.request.Updates))
-	for index := range t.request.Updates {
-		update := &t.request.Updates[index]
+	prover := newAncestryProver(d.graph.parents, d.basis.objects.GetLive, &d.reservation, len(d.request.Updates))
+	for index := range d.request.Updates {
+		update := &d.request.Updates[index]
 		if update.New.IsZero() {
 			continue
 		}
-		tipType := t.tipTypes[update.New]
+		tipType := d.tipTypes[update.New]
 		if tipType != object.TypeCommit && strings.HasPrefix(update.Name, "refs/heads/") {
 			return newRejection(update.Name, "a branch must point to a commit, but %s is a %s", update.New, tipType)
 		}
 		var err error
 		if tipType == object.TypeTag {
-			if update.Peeled, err = t.peelTag(ctx, update.New); err != nil {
+			if update.Peeled, err = d.peelTag(ctx, update.New); err != nil {
 				return err
 			}
 		}
-		if update.Ancestry, err = t.findAncestry(ctx, prover, update); err != nil {
+		if update.Ancestry, err = d.findAncestry(ctx, prover, update); err != nil {
 			return err
 		}
-		if update.MayDiscardObjects() && t.requiresFastForward(update.Name) {
+		if update.MayDiscardObjects() && d.requiresFastForward(update.Name) {
 			return &rejectionError{repostate.Verdict{
 				Code: repostate.Stale, Ref: update.Name, Message: "the update would discard pushed commits; merge them into the source, or pass --force",
 			}}
@@ -42,27 +49,27 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 	return prover.markForcedTags(ctx)
 }
 
-func (t *transaction) requiresFastForward(refName string) bool {
-	return t.request.RequiresFastForward != nil && t.request.RequiresFastForward(refName)
+func (d updateDescriber) requiresFastForward(refName string) bool {
+	return d.request.RequiresFastForward != nil && d.request.RequiresFastForward(refName)
 }
 
-func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {
+func (d updateDescriber) findAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {
 	switch {
 	case update.Old.IsZero() || update.Old == update.New:
 		return repostate.AncestryUnknown, nil
-	case t.tipTypes[update.New] != object.TypeCommit:
+	case d.tipTypes[update.New] != object.TypeCommit:
 		return repostate.Forced, nil // Git requires --force for these.
 	case strings.HasPrefix(update.Name, "refs/tags/"):
-		if t.basis.state.IsProtected(update.Name) {
+		if d.basis.state.IsProtected(update.Name) {
 			return repostate.Forced, nil
 		}
 		if prover.searchPush(update.Old, update.New) != repostate.FastForward {
 			prover.movedTags = append(prover.movedTags, update)
 		}
 		return repostate.AncestryUnknown, nil
-	case t.basis.state.IsProtected(update.Name) || t.requiresFastForward(update.Name):
+	case d.basis.state.IsProtected(update.Name) || d.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
-	case update.Name == t.basis.state.Head: // Its snapshot and its former values last only through proven fast-forwards.
+	case update.Name == d.basis.state.Head: // Its snapshot and its former values last only through proven fast-forwards.
 		if ancestry, err := prover.searchHistory(ctx, update.Old, update.New); err == nil {
 			return ancestry, nil
 		}
@@ -72,24 +79,24 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 	}
 }
 
-func (t *transaction) prefetchStoredTags(ctx context.Context) error {
+func (d updateDescriber) prefetchStoredTags(ctx context.Context) error {
 	var ids []object.ID
-	for _, update := range t.request.Updates {
-		if _, isReceived := t.graph.tagTargets[update.New]; !isReceived && t.tipTypes[update.New] == object.TypeTag {
+	for _, update := range d.request.Updates {
+		if _, isReceived := d.graph.tagTargets[update.New]; !isReceived && d.tipTypes[update.New] == object.TypeTag {
 			ids = append(ids, update.New)
 		}
 	}
 	if len(ids) == 0 {
 		return nil
 	}
-	return t.basis.objects.Prefetch(ctx, ids)
+	return d.basis.objects.Prefetch(ctx, ids)
 }
 
 // peelTag returns the first object that is not a tag in the chain that starts at id.
-func (t *transaction) peelTag(ctx context.Context, id object.ID) (object.ID, error) {
+func (d updateDescriber) peelTag(ctx context.Context, id object.ID) (object.ID, error) {
 	const maxTagDepth = 1000
 	for range maxTagDepth {
-		target, err := t.readTagTarget(ctx, id)
+		target, err := d.readTagTarget(ctx, id)
 		if err != nil || target.objectType != object.TypeTag {
 			return target.id, err
 		}
@@ -98,14 +105,14 @@ func (t *transaction) peelTag(ctx context.Context, id object.ID) (object.ID, err
 	return object.ID{}, newRejection("", "depth of nested tags exceeds the limit of %d", maxTagDepth)
 }
 
-func (t *transaction) readTagTarget(ctx context.Context, id object.ID) (typedID, error) {
-	if target, isReceived := t.graph.tagTargets[id]; isReceived {
+func (d updateDescriber) readTagTarget(ctx context.Context, id object.ID) (typedID, error) {
+	if target, isReceived := d.graph.tagTargets[id]; isReceived {
 		return target, nil
 	}
-	_, content, err := t.basis.objects.ReadObject(ctx, id)
+	_, content, err := d.basis.objects.ReadObject(ctx, id)
 	if err != nil {
 		return typedID{}, err
 	}
-	tag, err := object.ParseTag(t.request.Format, content)
+	tag, err := object.ParseTag(d.request.Format, content)
 	return typedID{tag.Target, tag.TargetType}, err
 }

@@ -30,7 +30,7 @@ func (s *Service) describePage(ctx context.Context, names []reponame.Name, next 
 	entries, err := parallel.Map(ctx, pool, names, func(ctx context.Context, name reponame.Name) (listEntry, error) {
 		ctx = admission.WithRepository(ctx, string(names[0])) // A queue per name would outnumber those of other requests.
 		if name == names[0] {
-			defer s.openRepository(name).AdmitWrite(ctx)()
+			defer s.openRepository(name).Account.AdmitWrite(ctx)()
 			return s.loadListEntry(ctx, name)
 		}
 		if hasTimedOut.Load() {
@@ -38,7 +38,7 @@ func (s *Service) describePage(ctx context.Context, names []reponame.Name, next 
 		}
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		release, err := s.openRepository(name).AdmitRead(waitContext)
+		release, err := s.openRepository(name).Account.AdmitRead(waitContext)
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			hasTimedOut.Store(true)
 			return listEntry{isDeferred: true}, nil

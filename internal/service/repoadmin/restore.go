@@ -77,7 +77,7 @@ func findDeletion(ctx context.Context, repo *repository.Repository, state *repos
 	isSelected := func(pin repostate.Pin) bool { return pin.Slot == state.DeletedSlot || pin.Slot > state.CreatedSlot }
 	switch isFormer := options.Slot != 0 && options.Slot < firstSlot; {
 	case isFormer && options.IncludesFormerRepositories:
-		incarnations, err := repo.LoadIncarnations(ctx, state)
+		incarnations, err := repo.NameHistory.LoadIncarnations(ctx, state)
 		if err != nil {
 			return repostate.Pin{}, err
 		}

@@ -11,10 +11,10 @@ import (
 // awaitMerges moves to a state in which few unmerged uploads hold members of wants. A lazy
 // fetch would wait in vain: each new upload has copies of the blobs that are its delta bases.
 func (f *fetch) awaitMerges(ctx context.Context, wants []object.ID) error {
-	if !f.repo.ShouldAwaitMerges(f.state, wants) || f.isLazy(wants) {
+	if !f.repo.PackMerges.ShouldAwaitMerges(f.state, wants) || f.isLazy(wants) {
 		return nil
 	}
-	if err := f.repo.AwaitMerges(ctx, f.state, wants); err != nil {
+	if err := f.repo.PackMerges.AwaitMerges(ctx, f.state, wants); err != nil {
 		return err
 	}
 	f.cursor.State = f.repo.Log.NewCursor().State
@@ -24,7 +24,7 @@ func (f *fetch) awaitMerges(ctx context.Context, wants []object.ID) error {
 // skipReplacedPacks is awaitMerges for a state that need not be fresh. The packs
 // of an old state of a busy repository have probably been merged since.
 func (f *fetch) skipReplacedPacks(ctx context.Context, wants []object.ID) error {
-	if len(wants) >= repository.MinAwaitedPackCount && f.repo.Log.Activity.IsBusy() || f.repo.ShouldAwaitMerges(f.state, wants) {
+	if len(wants) >= repository.MinAwaitedPackCount && f.repo.Log.Activity.IsBusy() || f.repo.PackMerges.ShouldAwaitMerges(f.state, wants) {
 		if err := f.refreshState(ctx); err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (s *source) setState(ctx context.Context, state *repostate.State) {
 	} else {
 		s.objects = s.repo.OpenObjects(state)
 	}
-	s.repo.AwaitTip(ctx, state)
+	s.repo.Tip.AwaitTip(ctx, state)
 	s.objects.ReadAheadCommit(ctx, state.GetHeadID())
 	s.walker = revwalk.NewWalker(s.objects)
 }

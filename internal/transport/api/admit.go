@@ -35,7 +35,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 		}
 		defer endRequest()
 		if c.repo != nil {
-			release, err := c.repo.AdmitRead(c.ctx)
+			release, err := c.repo.Account.AdmitRead(c.ctx)
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 		}
 	}
 	if c.repo != nil {
-		defer c.repo.AdmitWrite(c.ctx)()
+		defer c.repo.Account.AdmitWrite(c.ctx)()
 	}
 	if err := c.receiveBody(); err != nil {
 		return err

@@ -78,7 +78,7 @@ func streamEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.repo.AdmitStream(c.ctx); err != nil {
+	if err := c.repo.Account.AdmitStream(c.ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -154,7 +154,7 @@ func (s *eventStream) awaitNextState(ctx context.Context, state *repostate.State
 	if s.repo = s.Repositories.Open(previous.Name); s.repo != previous {
 		return s.readFeedState(ctx)
 	}
-	if isAdmitted := s.repo.AdmitStream(ctx) == nil; !isAdmitted {
+	if isAdmitted := s.repo.Account.AdmitStream(ctx) == nil; !isAdmitted {
 		return nil, nil
 	}
 	if hasMore {

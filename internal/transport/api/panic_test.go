@@ -38,7 +38,7 @@ func TestPanicInAGoroutineOfARequestFailsAtMostThatRequest(t *testing.T) {
 				}
 				return send(ctx)
 			}))
-			instance.Open(testRepository).StartTipLoad()
+			instance.Open(testRepository).Tip.StartTipLoad()
 			require.Equal(t, test.expectedStatus, sendRequest(t.Context(), instance, http.MethodPost, test.path, test.body).Code)
 			require.True(t, hasPanicked.Load())
 			isRepaired.Store(true)

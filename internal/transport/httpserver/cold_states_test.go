@@ -91,7 +91,7 @@ func TestLongRequestBlocksNoLoad(t *testing.T) {
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
 			admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: 1 << 30},
 		}})
-		release, err := instance.Open("acme/large").AdmitRead(budget.NewContext(t.Context(), "acme/large", admission.High))
+		release, err := instance.Open("acme/large").Account.AdmitRead(budget.NewContext(t.Context(), "acme/large", admission.High))
 		require.NoError(t, err)
 		defer release()
 		state := instance.Sync("acme/large")
@@ -115,7 +115,7 @@ func TestColdReadWaitsWhileRefsInUseExceedTheirShare(t *testing.T) {
 		others := admission.OpenEmptyLease(admission.WithRepository(ctx, "acme/others"), admission.Refs)
 		others.ForceResize(64 << 20)
 
-		releaseWarm, err := warm.Open("acme/large").AdmitRead(admission.WithRepository(ctx, "acme/warm"))
+		releaseWarm, err := warm.Open("acme/large").Account.AdmitRead(admission.WithRepository(ctx, "acme/warm"))
 		require.NoError(t, err)
 		assert.Equal(t, 64<<20+refBytes, refs.GetUsage().Held, "a cached state is charged at once, beyond the capacity")
 		server := newAnonymousServer(t, cold.Node)
@@ -142,7 +142,7 @@ func TestRepositoryInUseIsChargedUpToItsShare(t *testing.T) {
 		time.Sleep(time.Minute) // The checkpoints are written in the background.
 		for capacity, expectedBytes := range map[int64]int64{1 << 30: instance.Sync("acme/huge").Refs.EstimateSize(), 32 << 20: 2 << 20} {
 			ctx := newContextWithHeldRefs(t, capacity, 0)
-			release, err := instance.Open("acme/huge").AdmitRead(ctx)
+			release, err := instance.Open("acme/huge").Account.AdmitRead(ctx)
 			require.NoError(t, err)
 			assert.Equal(t, expectedBytes, admission.GetUsage(ctx, admission.Refs).Held)
 			release()

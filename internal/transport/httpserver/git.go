@@ -181,11 +181,11 @@ func admitRequest(selected *route, request gitRequest) (release func(), err erro
 	case selected == &advertiseFetchRoute || selected == &fetchRoute:
 		ctx, cancel := uploadpack.WithSilentWaitTimeout(ctx)
 		defer cancel()
-		return request.repository.AdmitRead(ctx)
+		return request.repository.Account.AdmitRead(ctx)
 	case request.Method == http.MethodGet || request.endpoint == lfsBatchPath:
-		return request.repository.AdmitRead(ctx)
+		return request.repository.Account.AdmitRead(ctx)
 	default:
-		return request.repository.AdmitWrite(ctx), nil
+		return request.repository.Account.AdmitWrite(ctx), nil
 	}
 }
 

@@ -49,7 +49,7 @@ func startManager(t *testing.T, store objstore.Store, memoryLimit int64) *reposi
 }
 
 func loadAdmittedState(ctx context.Context, t *testing.T, repo *repository.Repository) (release func()) {
-	release, err := repo.AdmitRead(ctx)
+	release, err := repo.Account.AdmitRead(ctx)
 	require.NoError(t, err)
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	require.NoError(t, err)
@@ -76,7 +76,7 @@ func TestRepositoryIsNotEvictedBetweenItsAdmissionAndItsLoad(t *testing.T) {
 		manager := startManager(t, createLFSRepositories(t, 2000, names...), 400_000)
 		ctx, _ := admissiontest.NewContext(t, admission.States, 1<<30)
 		admitted := manager.Open("acme/waiting")
-		defer admitted.AdmitWrite(ctx)()
+		defer admitted.Account.AdmitWrite(ctx)()
 		for _, name := range names {
 			loadAdmittedState(ctx, t, manager.Open(name))()
 		}

@@ -110,7 +110,7 @@ func syncRenameTarget(request Request, operation string) (*repostate.State, erro
 	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeRead); err != nil {
 		return nil, err
 	}
-	release, err := request.Repository.AdmitRead(request.Context())
+	release, err := request.Repository.Account.AdmitRead(request.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name 
 		return s.options.Repositories.Open(target)
 	}
 	source := s.options.Repositories.Open(name)
-	release, err := source.AdmitRead(ctx)
+	release, err := source.Account.AdmitRead(ctx)
 	if err != nil {
 		return s.reportError(err)
 	}
@@ -117,7 +117,7 @@ func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name 
 
 func (s *session) servePush(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
 	target := s.options.Repositories.Open(name)
-	release, err := target.AdmitRead(ctx)
+	release, err := target.Account.AdmitRead(ctx)
 	if err != nil {
 		return s.reportError(err)
 	}
