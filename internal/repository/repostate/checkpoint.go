@@ -96,7 +96,7 @@ func listChangedEntries[T Entry](entries Map[T], baseSlot uint64) []*T {
 // before it and not before its BaseSlot. The result shares with s every pack and, for
 // a delta, every run of refs that did not change, so caches keyed by their addresses stay valid.
 func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
-	next := &State{Metadata: checkpoint.Metadata, decided: decidedSet{newDecidedGroup(checkpoint.Decided)}}
+	next := draftState{&State{Metadata: checkpoint.Metadata, decided: decidedSet{newDecidedGroup(checkpoint.Decided)}}}
 	next.Packs = reusePacks(next.Packs, s.Packs)
 	sharedSlot := uint64(0)
 	if s.Slot >= next.DeltaHorizon {
@@ -112,11 +112,11 @@ func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 		head, _ := checkpoint.parseHead() // Decoding has checked it.
 		next.pinHead(head)
 	}
-	return next
+	return next.State
 }
 
-// applyRefDelta sets the refs of the unpublished s to those of previous with the changes in checkpoint.
-func (s *State) applyRefDelta(previous *State, checkpoint *Checkpoint) {
+// applyRefDelta sets the refs of s to those of previous with the changes in checkpoint.
+func (s draftState) applyRefDelta(previous *State, checkpoint *Checkpoint) {
 	s.Refs = previous.Refs
 	for _, tombstone := range s.Tombstones {
 		if tombstone.Slot > previous.Slot {

@@ -33,7 +33,7 @@ func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload) *R
 }
 
 // applyErasure dates every change to the current slot, so that no earlier precondition holds.
-func (s *State) applyErasure() {
+func (s draftState) applyErasure() {
 	s.CreatedSlot, s.FirstSlot, s.DeletedSlot, s.ConfiguredSlot, s.PrunedThroughSlot = s.Slot, s.Slot, s.Slot, s.Slot, s.Slot
 }
 

@@ -7,7 +7,7 @@ import (
 
 // chooseHead returns the default branch after push, in a repository that has no explicit one. A
 // ref-limited token must not choose it, so the branches of earlier pushes count only under a conventional name.
-func (s *State) chooseHead(push *Push, operation *Operation) string {
+func (s draftState) chooseHead(push *Push, operation *Operation) string {
 	if _, exists := s.Refs.get(s.Head); exists {
 		return s.Head
 	}
@@ -22,7 +22,7 @@ func (s *State) chooseHead(push *Push, operation *Operation) string {
 	return cmp.Or(push.findFirstBranch(), DefaultHead)
 }
 
-func (s *State) setHead(name string) {
+func (s draftState) setHead(name string) {
 	if name != s.Head {
 		head, _ := s.Refs.get(name)
 		s.Head = name
@@ -31,7 +31,7 @@ func (s *State) setHead(name string) {
 }
 
 // pinHead keeps head, the value of the default branch, among the changed refs, so that GetHeadID needs no block.
-func (s *State) pinHead(head Ref) {
+func (s draftState) pinHead(head Ref) {
 	if s.Head != "" {
 		head.Name = s.Head
 		s.Refs.override(s.Slot, head)

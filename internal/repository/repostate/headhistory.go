@@ -54,7 +54,7 @@ func (s *State) ListHeadUploads() (uploads []*Pack) {
 }
 
 // recordHeadChange follows the effect of operation, before which the default branch had the value oldID.
-func (s *State) recordHeadChange(operation *Operation, oldID object.ID) {
+func (s draftState) recordHeadChange(operation *Operation, oldID object.ID) {
 	history := &s.HeadHistory
 	switch {
 	case s.isLegacy():

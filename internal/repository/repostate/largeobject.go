@@ -26,7 +26,7 @@ func (*AddLargeObjects) evaluateOperation(state *State, operation *Operation) Ve
 	return getFirstRejection(state.checkActive(), state.checkValidation(operation))
 }
 
-func (a *AddLargeObjects) apply(state *State, _ *Operation) {
+func (a *AddLargeObjects) apply(state draftState, _ *Operation) {
 	state.addLargeObjects(a.Objects)
 	for _, largeObject := range a.Objects {
 		if !slices.ContainsFunc(state.LFSPrefixes, func(lfsPrefix *Pack) bool { return lfsPrefix.Key == largeObject.LFSPrefix }) {
@@ -35,7 +35,7 @@ func (a *AddLargeObjects) apply(state *State, _ *Operation) {
 	}
 }
 
-func (s *State) addLargeObjects(largeObjects []LargeObject) {
+func (s draftState) addLargeObjects(largeObjects []LargeObject) {
 	for _, largeObject := range largeObjects {
 		largeObject.Slot = s.Slot
 		s.LargeObjects.set(s.Slot, &largeObject)

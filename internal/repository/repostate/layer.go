@@ -95,7 +95,7 @@ func (r *ReplaceLayers) evaluateOperation(state *State, operation *Operation) Ve
 	return getFirstRejection(state.checkActive(), state.checkValidation(operation))
 }
 
-func (r *ReplaceLayers) apply(state *State, operation *Operation) {
+func (r *ReplaceLayers) apply(state draftState, operation *Operation) {
 	history := &state.HeadHistory
 	first, end, _ := r.findRange(history.Layers)
 	layers := slices.Concat(history.Layers[:first])

@@ -90,7 +90,7 @@ func (m *Metadata) completeVersion1() {
 // version1Push is a Push with the effect that it has in version 1.
 type version1Push struct{ *Push }
 
-func (p version1Push) apply(state *State, _ *Operation) {
+func (p version1Push) apply(state draftState, _ *Operation) {
 	state.activateForPush(p.Format)
 	for index := range p.Updates {
 		state.applyUpdate(&p.Updates[index], Ref{})

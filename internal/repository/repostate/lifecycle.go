@@ -51,7 +51,7 @@ func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
 	return getFirstRejection(checkSettings(c.Settings.Head, c.Settings.Protected), state.checkValidation(operation))
 }
 
-func (c *Create) apply(state *State, _ *Operation) {
+func (c *Create) apply(state draftState, _ *Operation) {
 	// Without a pin, Slot is 0.
 	if deletion, _ := state.GetPin(c.RestoredPinID); deletion.Slot <= state.CreatedSlot {
 		state.FirstSlot = state.Slot
@@ -79,7 +79,7 @@ func (c *Create) apply(state *State, _ *Operation) {
 	}
 }
 
-func (s *State) activate(settings Settings) {
+func (s draftState) activate(settings Settings) {
 	settings.Head = cmp.Or(settings.Head, DefaultHead)
 	s.Status, s.Settings, s.CreatedSlot, s.CreatedAt = Active, settings, s.Slot, s.Time
 	s.RenameTarget, s.FrozenSlot = "", 0
@@ -106,7 +106,7 @@ func (d *Delete) evaluateOperation(state *State, operation *Operation) Verdict {
 	}
 }
 
-func (d *Delete) apply(state *State, _ *Operation) {
+func (d *Delete) apply(state draftState, _ *Operation) {
 	if state.Status == Active {
 		state.addPin(Pin{Kind: DeletionPin})
 	}
@@ -137,7 +137,7 @@ func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkActive()
 }
 
-func (f *Freeze) apply(state *State, _ *Operation) {
+func (f *Freeze) apply(state draftState, _ *Operation) {
 	state.ConfiguredSlot, state.RenameTargetSlot, state.Reservations = state.Slot, f.TargetSlot, nil
 	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
 	if f.Target == "" {
@@ -152,7 +152,7 @@ type JoinRename struct {
 
 func (*JoinRename) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (*JoinRename) apply(*State, *Operation) {}
+func (*JoinRename) apply(draftState, *Operation) {}
 
 // checkSameFreeze stops a paused renamer from ending or canceling a later rename.
 func (s *State) checkSameFreeze(operation *Operation) Verdict {
@@ -179,7 +179,7 @@ func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
 	return getFirstRejection(state.checkActive(), checkSettings(c.Head, c.Protect), state.checkRefRules(c.RefRules))
 }
 
-func (c *Configure) apply(state *State, _ *Operation) {
+func (c *Configure) apply(state draftState, _ *Operation) {
 	state.ConfiguredSlot = state.Slot
 	if c.Head != "" {
 		state.setHead(c.Head)

@@ -39,7 +39,7 @@ func (r *Replace) evaluateOperation(state *State, operation *Operation) Verdict 
 	return Verdict{}
 }
 
-func (r *Replace) apply(state *State, _ *Operation) {
+func (r *Replace) apply(state draftState, _ *Operation) {
 	// Each input is live once, and is usually among the oldest of many packs.
 	isInput, remainingCount := newKeyMatcher(r.Inputs), len(r.Inputs)
 	state.Packs = state.removePacks(state.Packs, func(pack *Pack) bool {
@@ -61,7 +61,7 @@ type Fence struct {
 
 func (*Fence) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (f *Fence) apply(state *State, _ *Operation) {
+func (f *Fence) apply(state draftState, _ *Operation) {
 	state.Floor = max(state.Floor, min(f.Floor, state.Slot))
 	state.ValidationFloor = max(state.ValidationFloor, min(f.ValidationFloor, state.Slot))
 }
@@ -91,7 +91,7 @@ func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict 
 	return getFirstRejection(state.checkExists(), state.checkValidation(operation))
 }
 
-func (c *Condemn) apply(state *State, _ *Operation) {
+func (c *Condemn) apply(state draftState, _ *Operation) {
 	state.StagedSegmentCount = max(state.StagedSegmentCount, c.SegmentNumber)
 	liveInputCount := state.setCondemned(newKeyMatcher(c.Inputs), true)
 	if liveInputCount > 0 {
@@ -107,7 +107,7 @@ func (c *Condemn) apply(state *State, _ *Operation) {
 }
 
 // setCondemned sets Pack.Condemned in the live packs that match, and returns their count.
-func (s *State) setCondemned(matches func(*Pack) bool, value bool) (matchCount int) {
+func (s draftState) setCondemned(matches func(*Pack) bool, value bool) (matchCount int) {
 	s.Packs = slices.Clone(s.Packs)
 	for index, pack := range s.Packs {
 		if matches(pack) {
@@ -120,7 +120,7 @@ func (s *State) setCondemned(matches func(*Pack) bool, value bool) (matchCount i
 }
 
 // recordDiscard notes that the current slot may have made objects unreachable.
-func (s *State) recordDiscard() {
+func (s draftState) recordDiscard() {
 	if s.LastDiscardSlot <= s.PrunedThroughSlot {
 		s.PrunedThroughSlot = s.Slot - 1
 	}
@@ -143,7 +143,7 @@ func (*Retire) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkValidation(operation)
 }
 
-func (r *Retire) apply(state *State, _ *Operation) {
+func (r *Retire) apply(state draftState, _ *Operation) {
 	if !r.IsCancellation {
 		state.Packs = state.removePacks(state.Packs, isCondemned)
 		return

@@ -54,8 +54,8 @@ type Operation struct {
 type change interface {
 	// evaluateOperation decides the operation. It does not modify state.
 	evaluateOperation(state *State, operation *Operation) Verdict
-	// apply makes the effect of an accepted operation on an unpublished state.
-	apply(state *State, operation *Operation)
+	// apply makes the effect of an accepted operation.
+	apply(state draftState, operation *Operation)
 }
 
 // getChange returns the field that is set and its name, or a nil change.

@@ -66,7 +66,7 @@ func NewKeySet(packs []*Pack) map[string]bool {
 }
 
 // addPack makes a copy of pack live, as a pack or as an LFS prefix, and returns that copy.
-func (s *State) addPack(pack *Pack, addedAt uint64) *Pack {
+func (s draftState) addPack(pack *Pack, addedAt uint64) *Pack {
 	added := *pack
 	added.Condemned, added.AddedAt, added.Slot, added.RestoredAt = false, addedAt, s.Slot, 0
 	if addedAt < s.Sequence {
@@ -83,7 +83,7 @@ func (s *State) addPack(pack *Pack, addedAt uint64) *Pack {
 }
 
 // removePacks returns packs without those that match, and retains the pinned ones among them.
-func (s *State) removePacks(packs []*Pack, matches func(*Pack) bool) []*Pack {
+func (s draftState) removePacks(packs []*Pack, matches func(*Pack) bool) []*Pack {
 	return copyWithout(packs, func(pack *Pack) bool {
 		if !matches(pack) {
 			return false

@@ -88,14 +88,14 @@ func (s *State) isPinned(retained RetainedPack) bool {
 	return false
 }
 
-func (s *State) addPin(pin Pin) {
+func (s draftState) addPin(pin Pin) {
 	pin.ID, pin.Slot, pin.Time = s.Sequence, s.Slot, s.Time
 	s.Pins = append(s.Pins, pin)
 }
 
-func (s *State) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(s, nil) }
+func (s draftState) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(s, nil) }
 
-func (s *State) dropUnpinned() {
+func (s draftState) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
 }
 
@@ -115,7 +115,7 @@ func (a *AddPin) evaluateOperation(state *State, _ *Operation) Verdict {
 	return state.checkExists()
 }
 
-func (a *AddPin) apply(state *State, _ *Operation) {
+func (a *AddPin) apply(state draftState, _ *Operation) {
 	state.addPin(Pin{Kind: a.Kind, Holder: a.Holder, HolderSlot: a.HolderSlot, SourceAddedAt: a.SourceAddedAt})
 }
 
@@ -128,7 +128,7 @@ type Unpin struct {
 
 func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (u *Unpin) apply(state *State, _ *Operation) {
+func (u *Unpin) apply(state draftState, _ *Operation) {
 	isReleased := make(map[uint64]bool, len(u.PinIDs))
 	for _, id := range u.PinIDs {
 		isReleased[id] = true

@@ -69,7 +69,7 @@ func (r *Record) FollowsState(state *State) bool {
 
 // FollowsRecord is FollowsState for the state after predecessor.
 func (r *Record) FollowsRecord(predecessor *Record) bool {
-	return r.FollowsState(new(State).beginSlot(predecessor.Slot, predecessor.Stamp, predecessor.getStateHash()))
+	return r.FollowsState(new(State).beginSlot(predecessor.Slot, predecessor.Stamp, predecessor.getStateHash()).State)
 }
 
 // getStateHash returns the Metadata.Hash of the state after r.

@@ -23,24 +23,24 @@ func (o *Operation) SetObservedSlot(slot uint64) {
 }
 
 func (s *State) checkPreconditions(operation *Operation) Verdict {
-	observedSlot := operation.GetObservedSlot()
+	check := preconditionCheck{s, operation.GetObservedSlot()}
 	switch {
 	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.JoinRename != nil:
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
-		return s.checkNotCreated(observedSlot)
-	case operation.Push != nil && operation.Push.DependsOnSettings && s.ConfiguredSlot > observedSlot:
+		return check.checkNotCreated()
+	case operation.Push != nil && operation.Push.DependsOnSettings && s.ConfiguredSlot > check.observedSlot:
 		return Verdict{Code: Stale, ChangedSlot: s.ConfiguredSlot, Message: "the settings changed during the request"}
 	case operation.Push != nil && operation.Push.Configure != nil:
-		return getFirstRejection(s.checkSameRepository(observedSlot), s.checkRefsUnchanged(operation.Push, observedSlot), s.checkSettingsUnchanged(observedSlot))
+		return getFirstRejection(check.checkSameRepository(), check.checkRefsUnchanged(operation.Push), check.checkSettingsUnchanged())
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
-		return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkMergesUnchanged(operation), s.checkRefsUnchanged(operation.Push, observedSlot))
+		return getFirstRejection(check.checkNotDeleted(), s.checkMergesUnchanged(operation), check.checkRefsUnchanged(operation.Push))
 	case operation.AddLargeObjects != nil: // So do uploads of Git LFS objects.
-		return s.checkNotDeleted(observedSlot)
+		return check.checkNotDeleted()
 	case operation.Configure != nil, operation.Freeze != nil && operation.Freeze.Target != "":
-		return getFirstRejection(s.checkSameRepository(observedSlot), s.checkSettingsUnchanged(observedSlot))
+		return getFirstRejection(check.checkSameRepository(), check.checkSettingsUnchanged())
 	default: // Within one repository, the key of a pack determines its content and its origin.
-		return s.checkSameRepository(observedSlot)
+		return check.checkSameRepository()
 	}
 }
 
@@ -56,47 +56,53 @@ func (s *State) CheckEffect(operation *Operation, slot uint64) Verdict {
 		return Verdict{}
 	}
 	if s.DeletedSlot >= slot && operation.Delete == nil {
-		return s.checkNotDeleted(slot - 1)
+		return preconditionCheck{s, slot - 1}.checkNotDeleted()
 	}
 	later := *operation
 	later.SetObservedSlot(slot)
 	return s.checkPreconditions(&later)
 }
 
-func (s *State) checkSameRepository(observedSlot uint64) Verdict {
-	return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkNotCreated(observedSlot))
+// preconditionCheck finds the changes of a State after observedSlot.
+type preconditionCheck struct {
+	*State
+	observedSlot uint64
 }
 
-func (s *State) checkNotCreated(observedSlot uint64) Verdict {
-	if s.CreatedSlot > observedSlot {
-		return Verdict{Code: AlreadyExists, ChangedSlot: s.CreatedSlot, Message: "another repository took the name during the request"}
+func (c preconditionCheck) checkSameRepository() Verdict {
+	return getFirstRejection(c.checkNotDeleted(), c.checkNotCreated())
+}
+
+func (c preconditionCheck) checkNotCreated() Verdict {
+	if c.CreatedSlot > c.observedSlot {
+		return Verdict{Code: AlreadyExists, ChangedSlot: c.CreatedSlot, Message: "another repository took the name during the request"}
 	}
 	return Verdict{}
 }
 
-func (s *State) checkNotDeleted(observedSlot uint64) Verdict {
-	if s.DeletedSlot > observedSlot {
-		return Verdict{Code: NotFound, ChangedSlot: s.DeletedSlot, Message: "repository was deleted or renamed during the request"}
+func (c preconditionCheck) checkNotDeleted() Verdict {
+	if c.DeletedSlot > c.observedSlot {
+		return Verdict{Code: NotFound, ChangedSlot: c.DeletedSlot, Message: "repository was deleted or renamed during the request"}
 	}
 	return Verdict{}
 }
 
-func (s *State) checkSettingsUnchanged(observedSlot uint64) Verdict {
-	if s.ConfiguredSlot > observedSlot {
-		return reject(Unverified, "observed at slot %d, and some setting changed in slot %d", observedSlot, s.ConfiguredSlot)
+func (c preconditionCheck) checkSettingsUnchanged() Verdict {
+	if c.ConfiguredSlot > c.observedSlot {
+		return reject(Unverified, "observed at slot %d, and some setting changed in slot %d", c.observedSlot, c.ConfiguredSlot)
 	}
 	return Verdict{}
 }
 
-func (s *State) checkRefsUnchanged(push *Push, observedSlot uint64) (verdict Verdict) {
+func (c preconditionCheck) checkRefsUnchanged(push *Push) (verdict Verdict) {
 	for index := range push.Updates {
 		name := push.Updates[index].Name
-		ref, isKnown := s.findLastChange(name, observedSlot)
-		if ref.Slot > observedSlot {
+		ref, isKnown := c.findLastChange(name, c.observedSlot)
+		if ref.Slot > c.observedSlot {
 			return rejectChangedRef(name, ref.Slot)
 		}
-		if !isKnown && s.DeltaHorizon > observedSlot {
-			verdict = reject(Unverified, "observed at slot %d, and ref deletions through slot %d are forgotten", observedSlot, s.DeltaHorizon)
+		if !isKnown && c.DeltaHorizon > c.observedSlot {
+			verdict = reject(Unverified, "observed at slot %d, and ref deletions through slot %d are forgotten", c.observedSlot, c.DeltaHorizon)
 		}
 	}
 	return verdict

@@ -183,7 +183,7 @@ func (s *State) checkProtection(update *RefUpdate, requiredHead string) Verdict 
 	}
 }
 
-func (p *Push) apply(state *State, operation *Operation) {
+func (p *Push) apply(state draftState, operation *Operation) {
 	isImporting := len(p.Updates) == 0 && (state.IsImporting || !state.Exists() && slices.Contains(p.Options, ImportOption))
 	state.activateForPush(p.Format)
 	state.IsImporting = isImporting
@@ -212,7 +212,7 @@ func (p *Push) apply(state *State, operation *Operation) {
 }
 
 // activateForPush creates the repository if the name is free, and fixes its object format.
-func (s *State) activateForPush(format object.Format) {
+func (s draftState) activateForPush(format object.Format) {
 	if !s.Exists() {
 		s.FirstSlot = s.Slot
 		s.activate(Settings{})
@@ -221,7 +221,7 @@ func (s *State) activateForPush(format object.Format) {
 }
 
 // newRefEntry returns the fields that describe operation in the refs that it updates.
-func (s *State) newRefEntry(operation *Operation) Ref {
+func (s draftState) newRefEntry(operation *Operation) Ref {
 	entry := Ref{RequestIDs: operation.RequestID.getFingerprint()}
 	if !s.isLegacy() {
 		entry.UpdatedAt, entry.UpdatedBy = s.Time, operation.Actor
@@ -233,7 +233,7 @@ func (s *State) newRefEntry(operation *Operation) Ref {
 }
 
 // applyUpdate completes and stores ref, a result of newRefEntry.
-func (s *State) applyUpdate(update *RefUpdate, ref Ref) {
+func (s draftState) applyUpdate(update *RefUpdate, ref Ref) {
 	if update.MayDiscardObjects() {
 		s.recordDiscard()
 	}

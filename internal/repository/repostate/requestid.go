@@ -117,7 +117,7 @@ func NewRefusal(verdict Verdict, updates []RefUpdate) *Refusal {
 
 func (r *Refusal) evaluateOperation(*State, *Operation) Verdict { return r.Verdict }
 
-func (*Refusal) apply(*State, *Operation) {}
+func (*Refusal) apply(draftState, *Operation) {}
 
 // findMarkedUpdate returns the update whose ref remembers the request, or the zero value if there is none.
 func findMarkedUpdate(updates []RefUpdate) RefUpdate {

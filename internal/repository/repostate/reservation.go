@@ -27,7 +27,7 @@ type Reservation struct {
 
 func (*ReserveRef) evaluateOperation(state *State, _ *Operation) Verdict { return state.checkActive() }
 
-func (r *ReserveRef) apply(state *State, _ *Operation) {
+func (r *ReserveRef) apply(state draftState, _ *Operation) {
 	added := Reservation{r.Ref, r.Holder, NewTimestamp(state.Time.ToTime().Add(time.Duration(r.LifetimeSeconds) * time.Second))}
 	reservations := slices.Clone(state.Reservations)
 	isRenewed := func(other Reservation) bool { return other.Ref == r.Ref && other.Holder == r.Holder }
@@ -46,18 +46,18 @@ func (r *ReserveRef) apply(state *State, _ *Operation) {
 	}
 }
 
-func (s *State) dropExpiredReservations() {
+func (s draftState) dropExpiredReservations() {
 	s.dropReservations(func(reservation Reservation) bool { return reservation.ExpiresAt <= s.Time })
 }
 
 // dropDecidedReservations drops the reservations of the merge requests that batch decides.
-func (s *State) dropDecidedReservations(batch *MergeBatch) {
+func (s draftState) dropDecidedReservations(batch *MergeBatch) {
 	for _, outcome := range batch.Outcomes {
 		s.dropReservations(func(reservation Reservation) bool { return reservation.Holder == outcome.RequestID })
 	}
 }
 
-func (s *State) dropReservations(matches func(Reservation) bool) {
+func (s draftState) dropReservations(matches func(Reservation) bool) {
 	if slices.ContainsFunc(s.Reservations, matches) {
 		s.Reservations = copyWithout(s.Reservations, matches)
 	}

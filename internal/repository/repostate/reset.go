@@ -30,7 +30,7 @@ type ReserveSlot struct {
 
 func (*ReserveSlot) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (r *ReserveSlot) apply(state *State, _ *Operation) {
+func (r *ReserveSlot) apply(state draftState, _ *Operation) {
 	state.SlotReservationSeconds = r.LifetimeSeconds
 }
 
@@ -110,7 +110,7 @@ func (*Reset) evaluateOperation(*State, *Operation) Verdict {
 }
 
 // apply raises both floors to its own slot, which no floor of a lost slot exceeds. No delta checkpoint spans it.
-func (r *Reset) apply(state *State, _ *Operation) {
+func (r *Reset) apply(state draftState, _ *Operation) {
 	next := new(State).ApplyCheckpoint(r.State).beginSlot(state.Slot, state.Stamp, state.Hash)
 	next.Sequence++
 	next.Floor, next.ValidationFloor, next.DeltaHorizon = next.Slot, next.Slot, next.Slot
@@ -119,11 +119,11 @@ func (r *Reset) apply(state *State, _ *Operation) {
 	if r.IsErasure {
 		next.applyErasure()
 	}
-	*state = *next
+	*state.State = *next.State
 }
 
 // replaceWithCopies keeps the order of the live packs, and retains the pinned sources for the forks that name them.
-func (s *State) replaceWithCopies(copies []PackCopy) {
+func (s draftState) replaceWithCopies(copies []PackCopy) {
 	copiesBySource := make(map[string]*PackCopy, len(copies))
 	for index := range copies {
 		copiesBySource[copies[index].SourceKey] = &copies[index]

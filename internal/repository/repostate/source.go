@@ -51,7 +51,7 @@ func (r *ReleaseSource) evaluateOperation(state *State, _ *Operation) Verdict {
 	return Verdict{}
 }
 
-func (r *ReleaseSource) apply(state *State, _ *Operation) {
+func (r *ReleaseSource) apply(state draftState, _ *Operation) {
 	isReleased := func(source Source) bool { return source.AddedAt == r.Source.AddedAt }
 	if !r.KeepsLFSPrefixes {
 		state.Sources = copyWithout(state.Sources, isReleased)

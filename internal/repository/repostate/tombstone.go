@@ -13,7 +13,7 @@ type Tombstone struct {
 }
 
 // removeRef deletes the existing ref name for the request with fingerprint, which may be empty.
-func (s *State) removeRef(name, fingerprint string) {
+func (s draftState) removeRef(name, fingerprint string) {
 	ref, _ := s.Refs.get(name)
 	s.Refs.remove(s.Slot, name)
 	s.Tombstones = append(s.Tombstones, Tombstone{Name: name, Slot: s.Slot, RequestIDs: joinRequestIDs(fingerprint, ref.RequestIDs)})

@@ -1,0 +1,48 @@
+package repostate
+
+import "slices"
+
+// draftState is a State that is not published yet. Only it has methods that modify the state.
+type draftState struct{ *State }
+
+// beginSlot returns a copy of s whose appends cannot reach s.
+func (s *State) beginSlot(slot uint64, stamp Stamp, hash SlotHash) draftState {
+	next := draftState{new(*s)}
+	next.Slot, next.Stamp, next.Hash = slot, stamp, hash
+	next.HasUploadShards = s.HasUploadShards || stamp.LastShardedSlot > 0
+	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
+	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
+	next.Receipts = s.Receipts.clip()
+	next.SlotReservationSeconds = 0
+	next.dropExpiredReservations()
+	return next
+}
+
+func (s draftState) applyDecision(decision Decision) {
+	if decision.EndsRequest() {
+		s.Receipts.addDecision(s.Slot, decision)
+	}
+	if !decision.Verdict.IsAccepted() {
+		return
+	}
+	s.Sequence++
+	change, _ := decision.Operation.getChange()
+	contents := s.getContentRange(decision.Operation)
+	if !s.isPushToOtherRefs(decision.Operation) {
+		defer s.recordHeadChange(decision.Operation, s.GetHeadID())
+	}
+	change.apply(s, decision.Operation)
+	if pack := decision.Operation.Pack; pack != nil {
+		if decision.Operation.Push == nil {
+			// Two instances may build the same bytes on the same base, and so under one key.
+			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
+		}
+		s.addPack(pack, s.Sequence).Contents = contents
+	}
+}
+
+// isPushToOtherRefs reports whether operation leaves an existing default branch unchanged, without a lookup of that ref.
+func (s draftState) isPushToOtherRefs(operation *Operation) bool {
+	push := operation.Push
+	return push != nil && push.Configure == nil && s.Exists() && !slices.ContainsFunc(push.Updates, func(update RefUpdate) bool { return update.Name == s.Head })
+}
