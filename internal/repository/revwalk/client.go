@@ -20,22 +20,22 @@ const (
 
 // findClientObjects returns objects of the client that are likely to be among candidates, or to be their delta
 // bases. That is its whole history if bitmaps nearly cover it, and otherwise its versions of the changed paths.
-func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory, candidates *reach.Set) (*reach.Set, error) {
-	objects := reach.NewSet(w.objects)
+func (s objectSelector) findClientObjects(ctx context.Context, query *Query, history *missingHistory, candidates *reach.Set) (*reach.Set, error) {
+	objects := reach.NewSet(s.objects)
 	if query.Filter.omitsTreesAndBlobs() || len(history.clientCommits) == 0 {
 		return objects, nil
 	}
 	haveIDs := query.listExaminedHaves()
-	if w.usesCommitPacks() {
-		haveIDs = w.listHaveTips(query)
+	if s.usesCommitPacks() {
+		haveIDs = s.listHaveTips(query)
 	}
-	haves, err := w.readCommits(ctx, haveIDs)
+	haves, err := s.readCommits(ctx, haveIDs)
 	if err != nil {
 		return nil, err
 	}
 	commits, maxObjectCount := slices.Concat(history.clientCommits, haves), minSearchedObjectCount+searchedObjectRatio*candidates.Len()
 	// A bitmap would also cover the history below a shallow commit.
-	if len(query.ClientShallow) == 0 && !w.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
+	if len(query.ClientShallow) == 0 && !s.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
 		indexed := slices.DeleteFunc(slices.Clone(commits), func(commit *Commit) bool { return !commit.hasGeneration() })
 		isAdded, err := objects.TryAddHistory(ctx, getCommitIDs(indexed), maxObjectCount)
 		if err != nil || isAdded && len(indexed) == len(commits) {
@@ -49,7 +49,7 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 	if err := prefetchSelectedTrees(ctx, candidates); err != nil {
 		return nil, err
 	}
-	walk := pathWalk{objects: w.objects, isRelevant: search.isCandidate, visit: search.visitPath}
+	walk := pathWalk{objects: s.objects, isRelevant: search.isCandidate, visit: search.visitPath}
 	if err := walk.walkTrees(ctx, getTreeIDs(commits), append(getTreeIDs(history.listTipsAndNewest(0)), query.Wants.Trees...)); err != nil {
 		return nil, err
 	}
@@ -84,9 +84,9 @@ func (s *clientSearch) visitPath(path *pathVersions) (isEntered bool) {
 }
 
 // addMissingTrees adds to objects trees and everything below them, except what clientCommits have at the same paths.
-func (w *Walker) addMissingTrees(ctx context.Context, objects *reach.Set, trees []object.ID, clientCommits []*Commit, filter Filter) error {
+func (s objectSelector) addMissingTrees(ctx context.Context, objects *reach.Set, trees []object.ID, clientCommits []*Commit, filter Filter) error {
 	var changed, addedTrees []object.ID
-	walk := pathWalk{objects: w.objects, visit: func(path *pathVersions) bool {
+	walk := pathWalk{objects: s.objects, visit: func(path *pathVersions) bool {
 		if path.isDeleted = false; path.isTree && len(path.client) == 0 {
 			addedTrees = append(addedTrees, path.missing...)
 			return false
@@ -107,14 +107,14 @@ func (w *Walker) addMissingTrees(ctx context.Context, objects *reach.Set, trees 
 
 // findDeltaBases returns the bases for the deltas of a thin pack. A client lacks the members of
 // clientObjects below the depth limit of filter, and would fetch such a base with all its subtrees.
-func (w *Walker) findDeltaBases(ctx context.Context, filter Filter, history *missingHistory, clientObjects *reach.Set) (*reach.Set, error) {
+func (s objectSelector) findDeltaBases(ctx context.Context, filter Filter, history *missingHistory, clientObjects *reach.Set) (*reach.Set, error) {
 	if filter.treeDepthLimit == 0 {
 		return clientObjects, nil
 	}
-	ids, err := w.listUpperLevels(ctx, getTreeIDs(history.clientCommits), nil, filter)
+	ids, err := s.listUpperLevels(ctx, getTreeIDs(history.clientCommits), nil, filter)
 	if err != nil {
 		return nil, err
 	}
-	bases := reach.NewSet(w.objects)
+	bases := reach.NewSet(s.objects)
 	return bases, bases.Add(ctx, append(ids, getCommitIDs(history.clientCommits)...)...)
 }

@@ -30,7 +30,7 @@ const maxFallbackCommits = 10
 const maxEncodedBytes = 1 << 20
 
 // chooseDeltaHints returns the hints for the objects of selection.
-func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *missingHistory, selection *Selection) (hints packgen.DeltaHints, err error) {
+func (s objectSelector) chooseDeltaHints(ctx context.Context, query *Query, history *missingHistory, selection *Selection) (hints packgen.DeltaHints, err error) {
 	var forwardDeltas []storedpack.ForwardDelta
 	objects, isThin := selection.Objects, selection.ClientObjects != nil
 	if isThin {
@@ -38,7 +38,7 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 			return hints, err
 		}
 	}
-	needsNewDeltas := query.isShallow() || query.HasHistoryLimit || w.usesCommitPacks() && len(history.commits) <= MaxSegmentCommitCount
+	needsNewDeltas := query.isShallow() || query.HasHistoryLimit || s.usesCommitPacks() && len(history.commits) <= MaxSegmentCommitCount
 	canGain := needsNewDeltas
 	if !canGain && len(history.commits) <= maxDeltaBaseCommits { // Among more commits, most stored deltas have their bases.
 		canGain, err = packgen.CanGainFromHints(ctx, objects, selection.ClientObjects)
@@ -47,9 +47,9 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 	case !canGain || err != nil:
 	case isThin:
 		// A tree with a forward delta may lead to a blob without one.
-		hints, err = w.findThinDeltaHints(ctx, history, selection.Objects)
+		hints, err = s.findThinDeltaHints(ctx, history, selection.Objects)
 	default:
-		hints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
+		hints, err = s.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		hints.ClientVersions = nil
 	}
 	if !needsNewDeltas {
@@ -62,16 +62,16 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 // findThinDeltaHints takes the client's version of a path from the base tree of
 // its commit or, failing that, from another commit of the client: a merge may
 // have brought the path from there.
-func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *reach.Set) (packgen.DeltaHints, error) {
-	hints, err := w.findDeltaHints(ctx, history, history.findBaseTrees(), selected)
+func (s objectSelector) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *reach.Set) (packgen.DeltaHints, error) {
+	hints, err := s.findDeltaHints(ctx, history, history.findBaseTrees(), selected)
 	if err != nil || len(history.clientCommits) == 1 {
 		return hints, err
 	}
-	return hints, w.addFallbackVersions(ctx, hints, history.clientCommits[:min(len(history.clientCommits), maxFallbackCommits)])
+	return hints, s.addFallbackVersions(ctx, hints, history.clientCommits[:min(len(history.clientCommits), maxFallbackCommits)])
 }
 
 // addFallbackVersions looks up, in clientCommits, the paths of the objects whose client version is the zero ID.
-func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHints, clientCommits []*Commit) error {
+func (s objectSelector) addFallbackVersions(ctx context.Context, hints packgen.DeltaHints, clientCommits []*Commit) error {
 	unmatched, isAncestor := map[string][]object.ID{}, map[string]bool{}
 	for id, version := range hints.ClientVersions {
 		if version.IsZero() {
@@ -89,7 +89,7 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 		roots = append(roots, Change{OldMode: object.ModeTree, OldID: tree})
 	}
 	isVisited := idSet{}
-	return treeDiffer{objects: w.objects, isApproximate: true}.walkChanges(ctx, roots, func(entry Change) (bool, error) {
+	return treeDiffer{objects: s.objects, isApproximate: true}.walkChanges(ctx, roots, func(entry Change) (bool, error) {
 		if entry.OldMode == object.ModeSubmodule {
 			return false, nil
 		}
@@ -121,7 +121,7 @@ type hintCollector struct {
 
 // findDeltaHints compares the tree of each commit with its member of baseTrees,
 // whose versions of the changed paths become the ClientVersions. An added path has the zero ID.
-func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *reach.Set) (packgen.DeltaHints, error) {
+func (s objectSelector) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *reach.Set) (packgen.DeltaHints, error) {
 	collector := hintCollector{
 		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
 		selected:   selected, entersEveryTree: history.hasOnlyBlobs, hasOldVersion: map[object.ID]bool{},
@@ -132,7 +132,7 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 			return packgen.DeltaHints{}, err
 		}
 	}
-	differ := treeDiffer{objects: w.objects, isApproximate: true, isSkipped: collector.isRedundant}
+	differ := treeDiffer{objects: s.objects, isApproximate: true, isSkipped: collector.isRedundant}
 	collector.pending = pairs
 	err := collector.addPendingChanges(ctx)
 	for err == nil && len(collector.directories) > 0 {

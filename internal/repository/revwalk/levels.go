@@ -10,33 +10,33 @@ import (
 // listUpperLevels returns the trees and blobs above the filter's depth limit.
 // Depth 0 holds commitTrees and, as in git, the entries of wantedTrees. An
 // object counts at the smallest depth at which it occurs.
-func (w *Walker) listUpperLevels(ctx context.Context, commitTrees, wantedTrees []object.ID, filter Filter) ([]object.ID, error) {
+func (s objectSelector) listUpperLevels(ctx context.Context, commitTrees, wantedTrees []object.ID, filter Filter) ([]object.ID, error) {
 	if filter.omitsTreesAndBlobs() {
 		return nil, nil
 	}
 	seen := newIDSet(wantedTrees)
-	trees, selected, err := w.listEntries(ctx, wantedTrees, seen)
+	trees, selected, err := s.listEntries(ctx, wantedTrees, seen)
 	trees = append(trees, removeSeenIDs(slices.Clone(commitTrees), seen)...)
 	selected = append(selected, trees...)
 	for depth := int64(1); err == nil && depth < filter.treeDepthLimit && len(trees) > 0; depth++ {
 		var blobs []object.ID
-		trees, blobs, err = w.listEntries(ctx, trees, seen)
+		trees, blobs, err = s.listEntries(ctx, trees, seen)
 		selected = append(append(selected, trees...), blobs...)
 	}
 	return selected, err
 }
 
 // listEntries returns the entries of parents that are not in seen, and adds them to it.
-func (w *Walker) listEntries(ctx context.Context, parents []object.ID, seen idSet) (trees, blobs []object.ID, err error) {
-	if err := w.objects.Prefetch(ctx, parents); err != nil {
+func (s objectSelector) listEntries(ctx context.Context, parents []object.ID, seen idSet) (trees, blobs []object.ID, err error) {
+	if err := s.objects.Prefetch(ctx, parents); err != nil {
 		return nil, nil, err
 	}
 	for _, parent := range parents {
-		content, err := w.objects.ReadTypedObject(ctx, parent, object.TypeTree)
+		content, err := s.objects.ReadTypedObject(ctx, parent, object.TypeTree)
 		if err != nil {
 			return nil, nil, err
 		}
-		scanner := object.NewTreeScanner(w.objects.GetFormat(), content)
+		scanner := object.NewTreeScanner(s.objects.GetFormat(), content)
 		for scanner.Scan() {
 			id, entryType := scanner.Entry.ID, scanner.Entry.Mode.GetType()
 			if entryType == object.TypeCommit || seen[id] {

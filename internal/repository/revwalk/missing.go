@@ -21,8 +21,8 @@ type missingHistory struct {
 	hasOnlyBlobs bool
 }
 
-func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missingHistory, error) {
-	unshallowed, err := w.readCommits(ctx, query.ShallowUpdate.Unshallow)
+func (s objectSelector) findMissingHistory(ctx context.Context, query *Query) (*missingHistory, error) {
+	unshallowed, err := s.readCommits(ctx, query.ShallowUpdate.Unshallow)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missing
 		bounds.included = append(bounds.included, commit.Parents...)
 	}
 	history := &missingHistory{cuts: bounds.includedCuts, hasOnlyBlobs: query.Filter.omitsType(object.TypeTree) && !query.Filter.omitsType(object.TypeBlob)}
-	if history.commits, err = w.listRange(ctx, bounds); err != nil {
+	if history.commits, err = s.listRange(ctx, bounds); err != nil {
 		return nil, err
 	}
 	isMissing := newIDSet(getCommitIDs(history.commits))
@@ -55,6 +55,6 @@ func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missing
 		// So is a tagged tree, although the client usually has most of it.
 		clientIDs = append(clientIDs, query.Haves[:min(len(query.Haves), maxExaminedHaves)]...)
 	}
-	history.clientCommits, err = w.readCommits(ctx, removeSeenIDs(clientIDs, isMissing))
+	history.clientCommits, err = s.readCommits(ctx, removeSeenIDs(clientIDs, isMissing))
 	return history, err
 }

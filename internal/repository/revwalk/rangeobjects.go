@@ -20,16 +20,16 @@ const (
 
 // openRangeObjects returns the snapshot in which to find the trees and blobs of history, also after an error.
 // The pack of a push also holds the client's versions, as the bases of its deltas.
-func (w *Walker) openRangeObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.Snapshot, error) {
-	commitCount, reader := len(history.commits), w.objects.GetReader()
+func (s objectSelector) openRangeObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.Snapshot, error) {
+	commitCount, reader := len(history.commits), s.objects.GetReader()
 	if query.OpenCommitPacks == nil || len(history.clientCommits) == 0 || commitCount > MaxRecentCommitCount {
-		return w.objects, nil
+		return s.objects, nil
 	}
-	ids := append(getCommitIDs(slices.Concat(history.commits, history.clientCommits)), w.listHaveTips(query)...)
+	ids := append(getCommitIDs(slices.Concat(history.commits, history.clientCommits)), s.listHaveTips(query)...)
 	slices.Reverse(ids[:commitCount]) // An object is a delta in the push that added it, and whole in a later one that it completed.
 	locations, err := reader.Commits.RequireAll(ctx, ids)
 	if err != nil {
-		return w.objects, err
+		return s.objects, err
 	}
 	var packs []*repostate.Pack
 	recentOrdinals := reader.Packs.ListRecentPacks()
@@ -38,7 +38,7 @@ func (w *Walker) openRangeObjects(ctx context.Context, query *Query, history *mi
 		pack, isMissing := reader.Packs.Ordered[ordinal], index < commitCount
 		switch isOld := odb.IsOptimized(pack) && !slices.Contains(recentOrdinals, ordinal); {
 		case pack.Condemned || len(packs) > maxCommitPackCount || isOld && isMissing && commitCount > MaxSegmentCommitCount:
-			return w.objects, nil
+			return s.objects, nil
 		case !slices.Contains(packs, pack) && (isMissing || !isOld):
 			packs = append(packs, pack)
 		}
@@ -46,11 +46,11 @@ func (w *Walker) openRangeObjects(ctx context.Context, query *Query, history *mi
 	return query.OpenCommitPacks(packs), nil
 }
 
-func (w *Walker) usesCommitPacks() bool { return w.objects != w.graph.objects }
+func (s objectSelector) usesCommitPacks() bool { return s.objects != s.graph.objects }
 
 // listHaveTips returns the examined haves that are not the parents of others.
-func (w *Walker) listHaveTips(query *Query) []object.ID {
-	return w.RemoveKnownParents(slices.Clone(query.listExaminedHaves()))
+func (s objectSelector) listHaveTips(query *Query) []object.ID {
+	return s.RemoveKnownParents(slices.Clone(query.listExaminedHaves()))
 }
 
 func (q *Query) listExaminedHaves() []object.ID { return q.Haves[:min(len(q.Haves), maxExaminedHaves)] }

@@ -44,8 +44,9 @@ type Selection struct {
 // the filter does not apply to query.Wants themselves. Call it inside
 // odb.Snapshot.Retry.
 func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
-	if len(query.Haves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || w.needsLimitedWalk(query.Filter) {
-		return w.selectRange(ctx, &query)
+	selector := objectSelector{w}
+	if len(query.Haves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || selector.needsLimitedWalk(query.Filter) {
+		return selector.selectRange(ctx, &query)
 	}
 	objects := reach.NewSet(w.objects)
 	if err := objects.AddHistory(ctx, query.Wants.Commits); err != nil {
@@ -61,11 +62,14 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 	return Selection{Objects: objects}, applyFilter(ctx, objects, &query, omittedWants)
 }
 
+// objectSelector finds the objects of a fetch, and their delta bases, by walking commits and trees.
+type objectSelector struct{ *Walker }
+
 // needsLimitedWalk reports whether filtering all of the history would be wrong
 // (a set has no depths) or would read trees only to omit them.
-func (w *Walker) needsLimitedWalk(filter Filter) bool {
+func (s objectSelector) needsLimitedWalk(filter Filter) bool {
 	if filter.omitsTreesAndBlobs() {
-		return !w.objects.IsOptimized()
+		return !s.objects.IsOptimized()
 	}
 	return filter.limitsTreeWalk()
 }
@@ -82,20 +86,20 @@ func applyFilter(ctx context.Context, objects *reach.Set, query *Query, wantedCo
 
 // selectRange selects commits first and then their content, so that its cost
 // follows the size of the answer and not that of the history.
-func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, error) {
-	history, err := w.findMissingHistory(ctx, query)
+func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selection, error) {
+	history, err := s.findMissingHistory(ctx, query)
 	if err != nil {
 		return Selection{}, err
 	}
-	if w.objects, err = w.openRangeObjects(ctx, query, history); err != nil {
+	if s.objects, err = s.openRangeObjects(ctx, query, history); err != nil {
 		return Selection{}, err
 	}
-	defer func() { w.objects = w.graph.objects }()
-	objects, err := w.findContent(ctx, query, history)
+	defer func() { s.objects = s.graph.objects }()
+	objects, err := s.findContent(ctx, query, history)
 	if err != nil {
 		return Selection{}, err
 	}
-	clientObjects, err := w.findClientObjects(ctx, query, history, objects)
+	clientObjects, err := s.findClientObjects(ctx, query, history, objects)
 	if err != nil {
 		return Selection{}, err
 	}
@@ -108,27 +112,27 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	}
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
-		if selection.ClientObjects, err = w.findDeltaBases(ctx, query.Filter, history, clientObjects); err != nil {
+		if selection.ClientObjects, err = s.findDeltaBases(ctx, query.Filter, history, clientObjects); err != nil {
 			return Selection{}, err
 		}
 	}
-	selection.DeltaHints, err = w.chooseDeltaHints(ctx, query, history, &selection)
+	selection.DeltaHints, err = s.chooseDeltaHints(ctx, query, history, &selection)
 	return selection, err
 }
 
 // findContent returns the missing commits, and the trees and blobs of those
 // and of the wanted trees. It may include objects that the client has.
-func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory) (*reach.Set, error) {
-	objects := reach.NewSet(w.objects)
+func (s objectSelector) findContent(ctx context.Context, query *Query, history *missingHistory) (*reach.Set, error) {
+	objects := reach.NewSet(s.objects)
 	if query.Filter.limitsTreeWalk() {
-		ids, err := w.listUpperLevels(ctx, getTreeIDs(history.commits), query.Wants.Trees, query.Filter)
+		ids, err := s.listUpperLevels(ctx, getTreeIDs(history.commits), query.Wants.Trees, query.Filter)
 		if err != nil {
 			return nil, err
 		}
 		return objects, objects.Add(ctx, append(ids, getCommitIDs(history.commits)...)...)
 	}
 	if commits := history.commits; len(commits) == 1 && len(history.clientCommits)+len(query.Wants.Trees)+len(query.Wants.Blobs) == 0 {
-		objects, err := reach.NewCheckoutSet(ctx, w.objects, commits[0].Tree, query.Filter.omitsType(object.TypeBlob))
+		objects, err := reach.NewCheckoutSet(ctx, s.objects, commits[0].Tree, query.Filter.omitsType(object.TypeBlob))
 		if err == nil {
 			err = objects.RemoveDuplicates(ctx)
 		}
@@ -146,7 +150,7 @@ func (w *Walker) findContent(ctx context.Context, query *Query, history *missing
 			others = append(others, commit)
 		}
 	}
-	if err := w.addMissingTrees(ctx, objects, append(getTreeIDs(shallow), query.Wants.Trees...), history.clientCommits, query.Filter); err != nil {
+	if err := s.addMissingTrees(ctx, objects, append(getTreeIDs(shallow), query.Wants.Trees...), history.clientCommits, query.Filter); err != nil {
 		return nil, err
 	}
 	if err := objects.AddChanges(ctx, getCommitIDs(others)); err != nil {

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -199,6 +200,23 @@ func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
 		span.File.markRead(index)
 		start := index * BlockSize
 		visit(block[max(span.Offset-start, 0):min(span.GetEnd()-start, int64(len(block)))])
+	}
+	return nil
+}
+
+// DrainQueue calls process for each item of queue, to which process may append. It leaves
+// the deferred items in queue for the next round, and returns ErrDeferred if there are any.
+func DrainQueue[T any](access *Access, queue *[]T, process func(*Access, T) error) error {
+	var deferred []T
+	for ; len(*queue) > 0; *queue = (*queue)[1:] {
+		if err := process(access, (*queue)[0]); errors.Is(err, ErrDeferred) {
+			deferred = append(deferred, (*queue)[0])
+		} else if err := cmp.Or(err, access.GetContext().Err()); err != nil {
+			return err
+		}
+	}
+	if *queue = deferred; len(deferred) > 0 {
+		return ErrDeferred
 	}
 	return nil
 }

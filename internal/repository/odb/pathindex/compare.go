@@ -38,18 +38,7 @@ type comparison struct {
 }
 
 func (c *comparison) comparePending(access *blockcache.Access) error {
-	var deferred []changedDirectory
-	for ; len(c.pending) > 0; c.pending = c.pending[1:] {
-		if err := c.compareDirectory(access, c.pending[0]); errors.Is(err, blockcache.ErrDeferred) {
-			deferred = append(deferred, c.pending[0])
-		} else if err := cmp.Or(err, access.GetContext().Err()); err != nil {
-			return err
-		}
-	}
-	if c.pending = deferred; len(deferred) > 0 {
-		return blockcache.ErrDeferred
-	}
-	return nil
+	return blockcache.DrainQueue(access, &c.pending, c.compareDirectory)
 }
 
 func (c *comparison) compareDirectory(access *blockcache.Access, directory changedDirectory) error {

@@ -145,18 +145,7 @@ func (c *commitComparison) queueTree(tree object.ID, parentTrees []object.ID) {
 
 // comparePending returns ErrDeferred unless the change list is finished.
 func (c *commitComparison) comparePending(access *blockcache.Access) error {
-	var deferred [][]object.ID
-	for ; len(c.pending) > 0; c.pending = c.pending[1:] {
-		if err := c.compareTrees(access, c.pending[0]); errors.Is(err, blockcache.ErrDeferred) {
-			deferred = append(deferred, c.pending[0])
-		} else if err := cmp.Or(err, access.GetContext().Err()); err != nil {
-			return err
-		}
-	}
-	if c.pending = deferred; len(deferred) > 0 {
-		return blockcache.ErrDeferred
-	}
-	return nil
+	return blockcache.DrainQueue(access, &c.pending, c.compareTrees)
 }
 
 // compareTrees holds the content of two trees at a time.
