@@ -62,7 +62,8 @@ func (w *Mixed) Run(ctx context.Context, h *Harness) error {
 	if w.scaleCount(w.Agents) < w.PushGenerators {
 		return fmt.Errorf("--agents and --scale give %d agents, fewer than --push-generators", w.scaleCount(w.Agents))
 	}
-	repository, err := h.setUp(ctx, w.scaleCount(defaultInstanceCount), "default")
+	// In the 1,500 files of the shape "default", most concurrent branches conflict.
+	repository, err := h.setUp(ctx, w.scaleCount(defaultInstanceCount), "monorepo")
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/dev/bench/repogen"
 	"github.com/veltrane/packlog/internal/dev/bench/report"
@@ -124,9 +125,7 @@ func (t *mainTraffic) sendTraffic(ctx context.Context, results *recorder) {
 	runLoads(results, func(results *recorder) {
 		t.runArrivals(ctx, results, mergeStream, t.MergeRate, func(next arrival) {
 			ctxtime.SleepUntil(ctx, next.scheduledAt)
-			if branch, found := t.takeNewestBranch(); found {
-				results.recordFailure(t.mergeBranch(ctx, results, next, branch))
-			}
+			results.recordFailure(t.mergeNextBranch(ctx, results, next.scheduledAt))
 		})
 	}, func(results *recorder) {
 		t.runArrivals(ctx, results, checkoutStream, t.CheckoutRate, func(next arrival) {
@@ -136,20 +135,31 @@ func (t *mainTraffic) sendTraffic(ctx context.Context, results *recorder) {
 	})
 }
 
-// mergeBranch returns only the error of a wrong answer.
-func (t *mainTraffic) mergeBranch(ctx context.Context, results *recorder, next arrival, branch finishedBranch) error {
-	var answer mergeResult
-	err := t.retryOperation(ctx, results, func(ctx context.Context) (err error) {
-		answer, err = t.busiest.mergeBranch(ctx, t.busiest.client.WithIdempotencyKey(branch.tip.ID.String()), branch.name)
-		return err
-	})
-	if answer.Status == "conflict" {
-		results.recordOperation("merge, conflict", next.scheduledAt, err)
-		return t.checkConflict(ctx, results, branch)
+// mergeNextBranch merges the newest finished branch that has no conflict, so that
+// conflicts do not lower the rate of merges. It returns only the error of a wrong answer.
+func (t *mainTraffic) mergeNextBranch(ctx context.Context, results *recorder, scheduledAt time.Time) error {
+	for branch, found := t.takeNewestBranch(); found; branch, found = t.takeNewestBranch() {
+		var answer mergeResult
+		err := t.retryOperation(ctx, results, func(ctx context.Context) (err error) {
+			answer, err = t.busiest.mergeBranch(ctx, t.busiest.client.WithIdempotencyKey(branch.tip.ID.String()), branch.name)
+			return err
+		})
+		if answer.Status != "conflict" {
+			if results.recordOperation("merge", scheduledAt, err); err != nil {
+				return nil //nolint:nilerr // It is recorded.
+			}
+			return t.checkMerge(ctx, results, branch, answer)
+		}
+		results.recordOperation("merge, conflict", scheduledAt, err)
+		if err := t.checkConflict(ctx, results, branch); err != nil {
+			return err
+		}
+		scheduledAt = time.Now()
 	}
-	if results.recordOperation("merge", next.scheduledAt, err); err != nil {
-		return nil //nolint:nilerr // It is recorded.
-	}
+	return nil
+}
+
+func (t *mainTraffic) checkMerge(ctx context.Context, results *recorder, branch finishedBranch, answer mergeResult) error {
 	id, err := object.SHA1.ParseID(answer.ID)
 	if err != nil || answer.Status != "merged" {
 		return fmt.Errorf("merge of %s gave %+v", branch.name, answer)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 // samplingTimeout keeps a paused instance from delaying the sample of a window.
 const samplingTimeout = 3 * time.Second
 
-// sampleResources adds the state of the cluster after each window to timeline. A figure that cannot be read stays 0.
+// sampleResources adds the state of the cluster after each window to timeline, and logs it. A figure that cannot be read stays 0.
 func (m *mixedRun) sampleResources(ctx context.Context, results *recorder, timeline *report.Timeline) {
 	cluster := m.harness.cluster
 	previous, _ := cluster.ReadCounters(ctx)
@@ -37,7 +38,22 @@ func (m *mixedRun) sampleResources(ctx context.Context, results *recorder, timel
 		}
 		addResourceUse(timeline, index, previous, current)
 		previous = current
+		m.harness.logf("window %d: %s; %s", index+1, timeline.FormatWindow(index), results.formatWindow(index))
 	}
+}
+
+// formatWindow returns the count, p50 and p99 of each operation that has ended in the window at index.
+func (r *recorder) formatWindow(index int) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var fields []string
+	for _, operation := range slices.Sorted(maps.Keys(r.histograms)) {
+		if histogram := r.histograms[operation][index]; !histogram.IsEmpty() {
+			summary := histogram.Summarize(operation, r.windowLength)
+			fields = append(fields, fmt.Sprintf("%s: %d, p50 %.0f ms, p99 %.0f ms", operation, summary.Count, summary.P50, summary.P99))
+		}
+	}
+	return strings.Join(fields, "; ")
 }
 
 func addResourceUse(timeline *report.Timeline, index int, previous, current target.Counters) {

@@ -41,6 +41,15 @@ func (t *Timeline) GetValues(name string) []float64 {
 	return nil
 }
 
+// FormatWindow returns the figures of the window at index as one line.
+func (t *Timeline) FormatWindow(index int) string {
+	var fields []string
+	for _, series := range t.Series {
+		fields = append(fields, fmt.Sprintf("%s: %.0f", series.Name, series.Values[index]))
+	}
+	return strings.Join(fields, "; ")
+}
+
 func (t *Timeline) appendTables(text *bytes.Buffer) {
 	for start := 0; start < len(t.Failures); start += windowsPerTable {
 		formatRow := func(name string, formatCell func(index int) string) string {
