@@ -11,6 +11,8 @@ const (
 	minHeadroom = 64 << 20
 	// maxLivePerHeadroom bounds the cost of sweeping, which follows the whole heap.
 	maxLivePerHeadroom = 8
+	// headroomPerScannedByte applies while the heap goal stays below half of the memory limit.
+	headroomPerScannedByte = 4
 	// The runtime's heap goal is at least runtimeMinHeap at defaultPercent, and scales with the percentage.
 	runtimeMinHeap = 4 << 20
 	defaultPercent = 100
@@ -22,15 +24,18 @@ func adjustAfterEachCollection(ctx context.Context) {
 		return
 	}
 	stackBytes := readMetric("/gc/scan/stack:bytes")
-	debug.SetGCPercent(computePercent(readMetric("/gc/heap/live:bytes")+stackBytes, readMetric("/gc/scan/heap:bytes")+stackBytes))
+	liveBytes, scannedBytes := readMetric("/gc/heap/live:bytes")+stackBytes, readMetric("/gc/scan/heap:bytes")+stackBytes
+	debug.SetGCPercent(computePercent(liveBytes, scannedBytes, readMetric("/gc/gomemlimit:bytes")))
 	// The next collection frees this object. A pointer keeps it out of the tiny allocator.
 	runtime.AddCleanup(new(*byte), adjustAfterEachCollection, ctx)
 }
 
 // computePercent returns the GOGC value for a heap of liveBytes, of which
-// scannedBytes hold pointers. Marking costs time only for those, so only they
-// need the default's headroom of 100%.
-func computePercent(liveBytes, scannedBytes uint64) int {
-	headroom := max(minHeadroom, min(scannedBytes, liveBytes), liveBytes/maxLivePerHeadroom)
+// scannedBytes hold pointers. Marking costs time only for those, so the headroom
+// follows them, up to the default of 100%.
+func computePercent(liveBytes, scannedBytes, memoryLimit uint64) int {
+	spareBytes := max(memoryLimit/2, liveBytes) - liveBytes
+	markingHeadroom := max(scannedBytes, min(headroomPerScannedByte*scannedBytes, spareBytes))
+	headroom := max(minHeadroom, min(markingHeadroom, liveBytes), liveBytes/maxLivePerHeadroom)
 	return int(100 * headroom / max(liveBytes, runtimeMinHeap))
 }

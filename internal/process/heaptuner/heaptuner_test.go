@@ -55,3 +55,10 @@ func TestReleaseKeepsTheProcessorCount(t *testing.T) {
 	releaseMemory()
 	assert.Equal(t, 3, runtime.GOMAXPROCS(expected))
 }
+
+func TestHeadroomExceedsTheScannedBytesOnlyBelowHalfOfTheMemoryLimit(t *testing.T) {
+	const liveBytes, scannedBytes = 1000 << 20, 200 << 20
+	for memoryLimit, expectedPercent := range map[uint64]int{1000 << 20: 20, 2400 << 20: 20, 3000 << 20: 50, 3600 << 20: 80, 1 << 62: 80} {
+		assert.Equal(t, expectedPercent, computePercent(liveBytes, scannedBytes, memoryLimit), "memoryLimit %d", memoryLimit)
+	}
+}
