@@ -25,6 +25,8 @@ type Clock struct {
 
 type clockSample struct {
 	storeTime time.Time
+	// minStoreTime is a lower bound of the store's time at takenAt.
+	minStoreTime time.Time
 	// takenAt has a monotonic reading, so a step of the system clock does not move the estimate.
 	takenAt time.Time
 	sentAt  time.Time
@@ -34,6 +36,9 @@ type clockSample struct {
 func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 	if time.Since(sentAt) <= maxClockSampleAge {
 		sample := &clockSample{storeTime: storeTime, takenAt: time.Now(), sentAt: sentAt}
+		// The previous sample shows how much of the request's duration has passed since storeTime, as in a pause of the process.
+		elapsed := c.GetMinStoreTime(sample.takenAt).Sub(storeTime)
+		sample.minStoreTime = storeTime.Add(max(0, min(elapsed, sample.takenAt.Sub(sentAt))))
 		c.firstSample.CompareAndSwap(nil, sample)
 		c.sample.Store(sample)
 	}
@@ -71,7 +76,7 @@ func (c *Clock) GetMinStoreTime(instant time.Time) time.Time {
 	if sample == nil {
 		return time.Time{}
 	}
-	return sample.storeTime.Add(instant.Sub(sample.takenAt))
+	return sample.minStoreTime.Add(instant.Sub(sample.takenAt))
 }
 
 // GetStartTime returns the store's time at the first sampled request, or the zero time before that.

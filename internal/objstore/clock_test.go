@@ -42,3 +42,20 @@ func TestStartTimeIsNotBeforeTheFirstRequestOnTheStoreClock(t *testing.T) {
 		})
 	}
 }
+
+// A response that is read after a pause of the process has a Date from before that pause.
+func TestDelayedResponseDoesNotLowerTheMinimumStoreTime(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 10 * time.Second, 11 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var clock objstore.Clock
+			sentAt := time.Now()
+			clock.AddSample(sentAt, sentAt)
+			time.Sleep(delay)
+			clock.AddSample(sentAt, sentAt)
+			assert.Zero(t, time.Since(clock.GetMinStoreTime(time.Now())), delay)
+
+			clock.AddSample(time.Now().Add(-time.Second), time.Now())
+			assert.Equal(t, time.Second, time.Since(clock.GetMinStoreTime(time.Now())), "a step of the store's clock")
+		})
+	}
+}
