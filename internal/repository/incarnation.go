@@ -120,6 +120,8 @@ func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.
 	switch {
 	case operation.IsErasure():
 		*s = incarnationScan{slot: s.slot, sequence: operation.Reset.State.Metadata.Sequence + 1}
+	case operation.Reset != nil: // The scan cannot count the operations of a lost slot.
+		s.sequence = operation.Reset.State.Metadata.Sequence + 1
 	case !exists && (operation.Create != nil || operation.Push != nil):
 		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence}
 		if create := operation.Create; create != nil && create.RestoredPinID != 0 {

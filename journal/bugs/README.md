@@ -14,6 +14,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The only writer of a branch failed after a stall, above 16,384 refs](own-branch-unordered.md)
 - [After a stall, an earlier rollback failed the deletion of its branch](own-rollback-fails-push-after-stall.md)
 - [A push on a partitioned instance reverted a rollback](partitioned-body-reverts-rollback.md)
+- [A response that was read after a pause widened the margin of late writes](paused-clock-sample-widens-margin.md)
 - [A deletion at a paused instance deleted a later repository](paused-lifecycle-call-applies-late.md)
 - [A delayed merge undid the rollback of a part of its source](paused-merge-undoes-rollback-of-rebased-source.md)
 - [A delayed merge undid the rollback of a file that its source had renamed (partly open)](paused-merge-undoes-rollback-of-renamed-file.md)
@@ -65,6 +66,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A keyed push applied again after a rename](rename-forgets-idempotency-keys.md)
 - [Repeating a protection of 501 patterns got 400](repeated-protection-is-invalid.md)
 - [Git printed [remote rejected] for an applied push](resent-push-is-rejected.md)
+- [A resent push with an idempotency key created an erased repository again](resent-push-recreates-erased-repository.md)
 - [Open: behind a keep-alive proxy, one git push can apply twice](resent-push-reverts-rollback.md)
 
 ## A name was taken for the identity of a repository
@@ -120,6 +122,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Repeated purges left thousands of due markers](repeated-purges-accumulate-markers.md)
 - [Frequent collections with zero grace starved a slow upload](short-grace-starves-slow-push.md)
 - [Sweeps skipped repositories that they had never visited](sweeps-skip-unvisited-repositories.md)
+- [A push stored erased slots in the tail again](tail-restores-erased-slots.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -232,6 +235,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The truncated upload of an abandoned push blocked `repair`](damaged-orphan-blocks-repair.md)
 - [`repair` prescribed a deletion after which it still refused](discarded-slot-cannot-be-rebuilt.md)
 - [The write that detected a repair was decided on the old state](first-write-after-repair-uses-old-state.md)
+- [After `repair --force`, a lost slot counted as an empty one](lost-slot-reads-as-empty.md)
 - [`repair` committed an upload of a lost history](repair-adopts-foreign-upload.md)
 - [`repair` advised deleting the only copy of a push](repair-advises-deleting-live-pack.md)
 - [`repair` applied a push that a protection had rejected](repair-applies-rejected-push.md)

@@ -178,6 +178,9 @@ func (p *Plan) catchUp(ctx context.Context, log *repolog.Log) error {
 		}
 		p.state = p.state.Apply(record)
 	}
+	if len(p.Records) > 0 && p.Records[0].IsLost && needsHistory(p.state, p.Records[0].Slot) {
+		return fmt.Errorf("%w: %s was deleted or renamed", ErrPlanOutdated, p.name)
+	}
 	return nil
 }
 

@@ -25,9 +25,7 @@ func (e *LostHistoryError) Error() string {
 // reportLostHistory returns a LostHistoryError, or cause if no checkpoint can replace the missing slots.
 func (p *Plan) reportLostHistory(t *tail, cause error) error {
 	state := t.replayFromLastCheckpoint()
-	// The restore of a deleted repository replays the log up to the deletion.
-	needsHistory := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot > t.start.Slot }
-	if state == nil || slices.ContainsFunc(state.Pins, needsHistory) {
+	if state == nil || needsHistory(state, t.missingSlots[0]) {
 		return cause
 	}
 	plan := *p
@@ -36,6 +34,12 @@ func (p *Plan) reportLostHistory(t *tail, cause error) error {
 		plan.Records = append(plan.Records, &repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: t.getLatestTime(slot)}, IsLost: true})
 	}
 	return &LostHistoryError{Plan: &plan}
+}
+
+// needsHistory reports whether a creation, deletion or rename up to state is in or after lostSlot. A restore replays
+// the log up to its deletion, and a purge attributes packs and forks to repositories by the operations up to each of those.
+func needsHistory(state *repostate.State, lostSlot uint64) bool {
+	return max(state.CreatedSlot, state.DeletedSlot, state.FrozenSlot) >= lostSlot
 }
 
 // replayFromLastCheckpoint returns the state after the head, or nil unless the hash chain links the newest checkpoint to it.

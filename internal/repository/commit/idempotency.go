@@ -170,6 +170,9 @@ func (w *Write) isExpired(record *repostate.Record) bool {
 func markOutcomeUnknown(err error) error { return fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, err) }
 
 func appendRequestID(ids []uint64, operation *repostate.Operation) []uint64 {
+	for _, id := range operation.ListErasedRequests() {
+		ids = append(ids, uint64(id))
+	}
 	if operation.RequestID == 0 {
 		return ids
 	}

@@ -145,8 +145,8 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 		afterSlot = order.lastEarlierSlot
 	}
 	for record, err := range w.log.History.ReadRecordsBackward(ctx, afterSlot+1, lastSlot) {
-		hasConflict := false
-		if err == nil {
+		hasConflict := true
+		if err == nil && !record.IsLost {
 			hasConflict, err = isConflict(record)
 		}
 		switch {

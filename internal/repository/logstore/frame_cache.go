@@ -41,11 +41,11 @@ func (c *FrameCache) GetFrame(slot uint64) []byte {
 	return c.frames[slot]
 }
 
-// ListFramesBefore returns the frames that directly precede slot, newest first.
-func (c *FrameCache) ListFramesBefore(slot uint64) (frames [][]byte) {
+// ListFramesBefore returns the frames from firstSlot on that directly precede slot, newest first.
+func (c *FrameCache) ListFramesBefore(slot, firstSlot uint64) (frames [][]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for ; c.frames[slot-1] != nil; slot-- {
+	for ; slot > firstSlot && c.frames[slot-1] != nil; slot-- {
 		frames = append(frames, c.frames[slot-1])
 	}
 	return frames

@@ -40,6 +40,8 @@ type tailWriter struct {
 	// proposal is the last proposed record, and proposalFrame its encoding.
 	proposal      *repostate.Record
 	proposalFrame []byte
+	// lastErasureSlot is that of the state before proposal. The cached frames before it may hold erased content.
+	lastErasureSlot uint64
 	// isDeferred means that the tail of proposal is stored once that has won its slot.
 	isDeferred bool
 	writeCount int
@@ -72,6 +74,7 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.proposal, w.proposalFrame, w.isDeferred = record, frame, needsTail && isContested
+	w.lastErasureSlot = current.State.LastReset.LastErasureSlot
 	if needsTail && !isContested {
 		w.startWriteLocked(0)
 	}
@@ -81,7 +84,7 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 func (w *tailWriter) startWriteLocked(delay time.Duration) {
 	if w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
 		w.writeCount++
-		tail := logstore.Tail{LastSlot: w.proposal.Slot, Frames: append([][]byte{w.proposalFrame}, w.store.Frames.ListFramesBefore(w.proposal.Slot)...)}
+		tail := logstore.Tail{LastSlot: w.proposal.Slot, Frames: append([][]byte{w.proposalFrame}, w.store.Frames.ListFramesBefore(w.proposal.Slot, w.lastErasureSlot)...)}
 		w.runtime.StartTask(func(ctx context.Context) {
 			ctxtime.Sleep(ctx, delay)
 			w.writeTail(ctx, tail)

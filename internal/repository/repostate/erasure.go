@@ -12,21 +12,27 @@ func (s *State) IsErasable() bool {
 
 // NewErasure returns the erasure for the slot after s, which must be erasable.
 func (s *State) NewErasure(stamp Stamp) *Record {
-	return s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot))
+	return s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot), s.Receipts)
 }
 
-// EraseRecord returns the erasure that replaces record, an earlier slot of the log of s. It keeps the stamp and the
-// upload IDs, by which a running instance recognizes that the slot is not lost, and that it has decided an upload.
+// EraseRecord returns the erasure that replaces record, an earlier slot of the log of s. It keeps the stamp and the IDs of
+// uploads and requests, by which an instance recognizes that the slot is not lost, and that it has decided those.
 func (s *State) EraseRecord(record *Record) *Record {
 	if reset := record.GetReset(); reset != nil {
-		return s.newErasure(record.Slot, record.Stamp, reset.State.Decided)
+		return s.newErasure(record.Slot, record.Stamp, reset.State.Decided, reset.State.Metadata.Receipts)
 	}
-	return s.newErasure(record.Slot, record.Stamp, decidedSet{}.add(0, record.Decisions).listUnexpired(0))
+	var receipts Receipts
+	for _, decision := range record.Decisions {
+		if decision.Verdict.IsAccepted() && decision.EndsRequest() {
+			receipts.Others = append(receipts.Others, Receipt{RequestID: decision.Operation.RequestID, Slot: record.Slot})
+		}
+	}
+	return s.newErasure(record.Slot, record.Stamp, decidedSet{}.add(0, record.Decisions).listUnexpired(0), receipts)
 }
 
-func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload) *Record {
+func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload, receipts Receipts) *Record {
 	// The IDs of pins are sequence numbers, and are never reused.
-	erased := State{Metadata: Metadata{Slot: slot - 1, Sequence: s.Sequence, Status: Deleted, HasUploadShards: s.HasUploadShards}}
+	erased := State{Metadata: Metadata{Slot: slot - 1, Sequence: s.Sequence, Status: Deleted, HasUploadShards: s.HasUploadShards, Receipts: receipts}}
 	reset := &Reset{State: erased.NewCheckpoint(0), IsErasure: true}
 	reset.State.Decided = decided
 	return reset.NewRecord("", stamp)
@@ -47,6 +53,19 @@ func (r *Reset) MayHideVerdict(state *State, window UploadWindow) bool {
 
 // IsErasure reports whether the operation replaces the history up to its slot.
 func (o *Operation) IsErasure() bool { return o.Reset != nil && o.Reset.IsErasure }
+
+// ListErasedRequests returns the accepted requests of the slot that the operation has replaced, if it is an erasure.
+func (o *Operation) ListErasedRequests() (ids []RequestID) {
+	if !o.IsErasure() {
+		return nil
+	}
+	for _, receipt := range o.Reset.State.Metadata.Receipts.Others {
+		if receipt.Slot > o.Reset.State.Metadata.Slot {
+			ids = append(ids, receipt.RequestID)
+		}
+	}
+	return ids
+}
 
 // IsErasure reports whether the record holds an erasure.
 func (r *Record) IsErasure() bool { return r.GetReset() != nil && r.GetReset().IsErasure }

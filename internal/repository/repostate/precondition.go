@@ -129,8 +129,11 @@ func rejectChangedRef(name string, slot uint64) Verdict {
 }
 
 // CheckRecord resolves an Unverified verdict. It rejects the operation if record, which
-// follows its observed slot, changes one of its refs or settings.
+// follows its observed slot, may change one of its refs or settings.
 func (o *Operation) CheckRecord(record *Record) Verdict {
+	if record.IsLost {
+		return Verdict{Code: Stale, ChangedSlot: record.Slot, Message: "stale info: the history after the observed slot is lost"}
+	}
 	for _, decision := range record.Decisions {
 		switch other := decision.Operation; {
 		case !decision.Verdict.IsAccepted():

@@ -57,6 +57,10 @@ func runWithRepository(t *testing.T, test func(*testing.T, objstore.Store, *main
 
 func requireErased(t *testing.T, store objstore.Store) {
 	require.Empty(t, maintenancetest.ListKeys(t, store, keys.UploadsRoot+"globex/"))
+	requireNoPersonalText(t, store)
+}
+
+func requireNoPersonalText(t *testing.T, store objstore.Store) {
 	for _, key := range maintenancetest.ListKeys(t, store, "") {
 		content, err := store.Get(t.Context(), key, objstore.Range{})
 		require.NoError(t, err)
