@@ -56,7 +56,7 @@ func (f *fixture) requireMaintainable(expectedRefs []string) {
 	f.RequireCollect(project, maintenance.Policy{Retention: time.Hour})
 	f.deleteAndRestore()
 	restored := f.Sync(project)
-	incarnations, err := f.Open(project).LoadIncarnations(f.t.Context(), restored)
+	incarnations, err := f.Open(project).NameHistory.LoadIncarnations(f.t.Context(), restored)
 	require.NoError(f.t, err)
 	require.Equal(f.t, restored.FirstSlot, incarnations[0].CreatedSlot)
 	require.Equal(f.t, repository.Incarnation{RepositoryID: 1, CreatedSlot: restored.Slot, CreatedSequence: restored.Sequence}, incarnations[len(incarnations)-1])
@@ -135,7 +135,8 @@ func TestForcedRepairCanCrashOrPauseAtEveryRequest(t *testing.T) {
 					f.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
 				}
 				pause.Resume()
-				if <-done; event == "deletion" {
+				<-done
+				if event == "deletion" {
 					_, err := f.startInstance().Node.Admin.Restore(t.Context(), "admin", project, repoadmin.RestoreOptions{})
 					require.NoError(t, err)
 					require.Equal(t, expectedRefs, f.listRefValues())
