@@ -15,7 +15,7 @@ const idleTimeDivisor = 256
 type eventQueue struct {
 	// signal has a value if something has changed since the last runPending.
 	signal chan struct{}
-	// idleSince is the start of the first of the consecutive waits that reached their deadline, or zero.
+	// idleSince is the start of the first wait after the last signal or change, if that wait reached its deadline.
 	idleSince time.Time
 
 	mutex   sync.Mutex
@@ -42,6 +42,7 @@ func (q *eventQueue) endWait() {
 func (q *eventQueue) runPending() {
 	select {
 	case <-q.signal:
+		q.idleSince = time.Time{}
 	default:
 	}
 	q.mutex.Lock()

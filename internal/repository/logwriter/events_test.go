@@ -30,3 +30,17 @@ func TestWakeupsGrowWithTheLogarithmOfAStall(t *testing.T) {
 		require.Equal(t, probeInterval, measureWait(), "the first wait after the stall")
 	})
 }
+
+func TestWaitAfterAnIdlePeriodEndsAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newEventQueue()
+		queue.waitUntil(t.Context(), time.Now().Add(time.Millisecond), nil)
+		time.Sleep(time.Hour)
+		queue.endWait()
+		queue.runPending()
+
+		deadline := time.Now().Add(time.Millisecond)
+		queue.waitUntil(t.Context(), deadline, nil)
+		require.Equal(t, deadline, time.Now())
+	})
+}
