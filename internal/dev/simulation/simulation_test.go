@@ -21,6 +21,8 @@ const (
 	seedsPerProcess  = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
 	seedsPerGarbageCollection = 8
+	// maxUncollectedBytes starts the collector in a seed that allocates far more than usual.
+	maxUncollectedBytes = 2 << 30
 )
 
 // TestMain removes the runtime's sources of reordering: parallelism and garbage collection.
@@ -28,6 +30,7 @@ func TestMain(m *testing.M) {
 	_ = os.Setenv("GODEBUG", "tracebacklabels=1,"+os.Getenv("GODEBUG")) // The name is valid.
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(maxUncollectedBytes)
 	os.Exit(m.Run())
 }
 
