@@ -44,3 +44,14 @@ issuers a fingerprint convention. There is no `nbf` claim, so an instance with a
   down to nothing, allowed every ref. Refusing only names close to `refs` would miss `branches`, so every unknown claim is refused.
 - `token create` and a pasted SSH key defaulted to every repository, as with sshd. With millions of tenants that default is never the
   intended one.
+
+## Skipping git's first 401
+
+| Setting | HTTP requests | Median time of `git push` |
+|---|---:|---:|
+| Neither | 3 | 387 ms |
+| `extraHeader` | 2 | 348 ms |
+| `proactiveAuth` | 2 | 337 ms |
+
+Measured with git 2.56 over 21 alternating one-file pushes each, with 50 ms between client and instance and 55 ms to the store, on a
+machine with other load. The gain is one round trip to the server, so it is small inside a data center.

@@ -52,7 +52,7 @@ Virtual time at a tenth of S3's rates, as seconds to drain and PUT attempts per 
 
 Pushes that arrive 2 to 5 s after the backlog of the first row has drained have a p99 of 7.3 R, which is normal for their rate.
 
-Five seconds of load on 10 instances, against 350 writes a second. Goodput is the acknowledged pushes over the time to the last one; [the plot](../docs/images/goodput.svg) shows it.
+Five seconds of load on 10 instances, against 350 writes a second. Goodput is the acknowledged pushes over the time to the last one; [the plot](images/goodput.svg) shows it.
 
 | Offered per second | Former policy: goodput, PUT attempts per push | Now |
 |---:|---|---|
@@ -124,3 +124,13 @@ run at 12,500 a second had made 759, on a host with other work. Such a host gave
 
 - **Windows counted in batches, which only a drained queue advances.** It is exact, but it changes the state machine, repair and the upgrade, and a pusher would need the state and not only the head.
 - **Serving the newest upload first when clients time out.** That keeps goodput under an overload that never ends, but starves the oldest pushes. Git itself has no timeout.
+
+## Goodput of release 0.2.0
+
+![Goodput against offered load, with real processes](images/goodput-processes.svg)
+
+Each point is one run of `packlog-bench burst --pushes 20000 --instances 50 --timeout 60s --spread D` on 32 virtual cores, which also run the store and the clients. Their CPU is the limit.
+
+![Goodput against offered load, with a throttled store](images/goodput.svg)
+
+This plot is from `internal/dev/commitload`, in virtual time: 5 s of load on 10 instances, and a store that admits 350 uploads a second.

@@ -36,3 +36,16 @@ a `.git` entry. Each thin base that is a tree is now validated once, and a delta
 The log refuses to delete the default branch, so an import whose source had renamed it first changed the setting. If the push was then rejected, the
 setting named a branch that did not exist. Changing it back fails in a crash, and two pushes around the change are not atomic. So a `push` may now carry
 a `configure`, with the preconditions of both.
+
+## Real repositories, before imports had batches
+
+| Mirror | Refs | `git push --mirror` to a local directory | `repo import` |
+|---|---:|---:|---:|
+| Behat/Behat | 1,282 | 1.6 s | 1.6 s |
+| bpellin/keepassdroid | 387 | 1.0 s | 1.4 s |
+| jelmer/dulwich | 2,435 | 3.4 s | 2.6 s |
+| redis/redis | 11,450 | 28.8 s | 21.5 s |
+| django/django | 30,421 | 60.2 s | 40.4 s |
+
+Measured against `packlog dev` with 30-80 ms per store request, with git 2.39, on a busy machine with 32 cores; medians of three runs, and the two large ones once. Repeating django's import with no change
+takes 0.5 s, and `--repack` adds about 100 s.

@@ -39,3 +39,19 @@ the download. On a real link the store may win; that was not measured.
 
 - A cold instance still reads 32 MB to plan a remainder of 0.4 MB.
 - Forks do not share their source's pack.
+
+## The figures of release 0.2.0
+
+The branches and tags of django/django are a pack of 226 MB. 24 simultaneous clones, whose clients only download, on `packlog dev --instances 8`
+on a busy machine with 32 cores, one run each:
+
+| Instances | Served by | Instance CPU | Read by instances | Sent by instances | Last clone done |
+|---|---|---:|---:|---:|---:|
+| Cold | instances | 27.7 s | 2,890 MB | 5,436 MB | 4.4 s |
+| Cold, no pack yet | store | 6.9 s | 585 MB | 8.5 MB | 6.5 s |
+| Cold | store | 2.7 s | 255 MB | 8.5 MB | 2.8 s |
+| Warm | instances | 12.3 s | 0 | 5,436 MB | 1.8 s |
+| Warm | store | 1.5 s | 0 | 8.6 MB | 2.0 s |
+
+One `git clone --bare` took 19.7 s from an instance and 22.2 s from the store with git 2.39, and 14.4 s and 13.5 s with git 2.56. That time is git's own
+indexing. The gain is the instances' CPU and network, not the client's time.
