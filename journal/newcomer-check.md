@@ -6,6 +6,7 @@ A model that had not read the source followed it from the README, on commit 2e54
 | Part | What was done | Result |
 |---|---|---|
 | README and guide | Every command as printed | Worked |
+| API, SSH certificates, Git LFS, token limits, purge | The examples of those pages, after the rewrite | Worked |
 | Deployment | Three instances on MinIO behind `deploy/haproxy.cfg` | Worked, after gaps 1 to 3 |
 | Ordinary input | Trailing slashes in store, endpoint and repository names; other letter case; key files with CRLF; an endpoint or store without a scheme | The same result as the clean form, or a message with the expected form |
 | Recovery | Two deleted slots, a forced push, a deleted branch, a deleted pack, both kinds of restore from a backup, and an rclone copy | Each ended with a passing `verify` or clone, after gaps 4 to 6 |

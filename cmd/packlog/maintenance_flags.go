@@ -34,7 +34,7 @@ type maintenanceFlags struct {
 	collectionFlags
 	SweepInterval time.Duration `default:"15m" help:"Time between the collection sweeps that all instances share. 0s turns them off."`
 	SweepRate     int           `default:"250" positive:"" help:"Repositories per second that the sweeps of all instances together visit."`
-	Compaction    bool          `default:"true" negatable:"" help:"Merge packs and repack in the background."`
+	Compaction    bool          `default:"true" negatable:"" help:"Merge packs and repack after pushes. Sweeps do so regardless."`
 }
 
 func (f *maintenanceFlags) checkPeriods() error {
