@@ -11,8 +11,7 @@ Agents and reviewers downloaded archives or cloned to search, to blame, or to se
 - **Myers' algorithm and the indent heuristic** for blame and line counts. Merges use the histogram algorithm, but `git blame` and `git diff --numstat` do not, and the choice changes their answers.
 - **Blame skips commits through the changed-path indexes,** which is most of its lead on small files.
 - **Renames are detected once for all pages.** At first each page repeated the detection: 6.1 s for five pages, against 2.8 s. Counting equal lines instead of sorting them, and not copying them, gave 2.2 s.
-- **`exclude` with `path` follows git's rule on the exact set of excluded commits.** Git ignores the excluded parents of a merge, but only those that its walk has marked by then.
-  Of 360 ranges around merges of golang/go, 358 are equal, and two list two more commits.
+- **`exclude` with `path` repeats git's walk,** whose result depends on commit times. [Two earlier rules](bugs/range-history-differs-from-git.md) differed from git.
 - **Patches with binary files are refused,** because the parser inflates them before any limit applies.
 
 ## Figures

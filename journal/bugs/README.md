@@ -395,6 +395,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge paired files that moved to the root unlike git](merge-mispairs-moves-to-root.md)
 - [A merged tree depended on the IDs of the merge bases](merge-tree-depends-on-base-ids.md)
 - [A submodule with an ID of all zeros broke the API](null-submodule-breaks-api.md)
+- [The history of a path in a range differed from `git log`](range-history-differs-from-git.md)
 - [`--shallow-exclude` selected commits that the ref reaches](shallow-exclude-selects-excluded.md)
 - [A stacked merge conflicted beside the deletion of a common base name](stacked-merge-conflicts-on-common-base-name.md)
 - [A stacked branch that replaced a file conflicted](stacked-squash-still-conflicts.md)

@@ -14,8 +14,10 @@ type rangeHistory struct {
 	walker     *Walker
 	simplifier *historySimplifier
 	excluded   *Commit
-	// isMarked is git's flag UNINTERESTING. A mark passes at once through the commits in isParsed.
-	isMarked, isParsed map[*Commit]bool
+	// isMarked is git's flag UNINTERESTING.
+	isMarked map[*Commit]bool
+	// parsedParents holds the parents that git has parsed, and not removed by simplification. A mark passes to them at once.
+	parsedParents map[*Commit][]*Commit
 }
 
 // ListRangeHistory returns the commits of "git log EXCLUDED..TIP -- PATH", in the order of ListHistory. filter may be zero.
@@ -28,7 +30,7 @@ func (w *Walker) ListRangeHistory(ctx context.Context, tip, excluded object.ID, 
 	if err != nil {
 		return nil, err
 	}
-	history := rangeHistory{walker: w, simplifier: w.newHistorySimplifier(filter), excluded: starts[0], isMarked: map[*Commit]bool{}, isParsed: map[*Commit]bool{}}
+	history := rangeHistory{walker: w, simplifier: w.newHistorySimplifier(filter), excluded: starts[0], isMarked: map[*Commit]bool{}, parsedParents: map[*Commit][]*Commit{}}
 	history.simplifier.members = make(map[*Commit]bool, len(commits))
 	for _, commit := range commits {
 		history.simplifier.members[commit] = true
@@ -39,13 +41,16 @@ func (w *Walker) ListRangeHistory(ctx context.Context, tip, excluded object.ID, 
 
 func (h *rangeHistory) isOutsideRange(commit *Commit) bool { return !h.simplifier.members[commit] }
 
-// findMinMarkTime returns the time of the oldest merge whose simplification depends on marks.
+// findMinMarkTime returns the time of the oldest commit that can mark a parent of a merge before the walk visits that merge.
+// A merge waits in the queue behind its descendants, which may be older.
 func (h *rangeHistory) findMinMarkTime() int64 {
-	minTime := int64(math.MaxInt64)
+	minTime, dependsOnMarks := int64(math.MaxInt64), false
 	for commit := range h.simplifier.members {
-		if h.simplifier.Path != "" && len(commit.parents) > 1 && slices.ContainsFunc(commit.parents, h.isOutsideRange) {
-			minTime = min(minTime, commit.Time)
-		}
+		minTime = min(minTime, commit.Time)
+		dependsOnMarks = dependsOnMarks || len(commit.parents) > 1 && slices.ContainsFunc(commit.parents, h.isOutsideRange)
+	}
+	if h.simplifier.Path == "" || !dependsOnMarks {
+		return math.MaxInt64
 	}
 	return minTime
 }
@@ -81,13 +86,19 @@ func (h *rangeHistory) markParents(ctx context.Context, commit *Commit) error {
 	return nil
 }
 
+func (h *rangeHistory) parseCommit(commit *Commit) {
+	if _, isParsed := h.parsedParents[commit]; !isParsed {
+		h.parsedParents[commit] = commit.parents
+	}
+}
+
 func (h *rangeHistory) parseAndMarkCommit(commit *Commit) {
-	h.isParsed[commit], h.isMarked[commit] = true, true
-	for pending := slices.Clone(commit.parents); len(pending) > 0; pending = pending[1:] {
-		if h.isParsed[pending[0]] && !h.isMarked[pending[0]] {
-			pending = append(pending, pending[0].parents...)
+	h.parseCommit(commit)
+	h.isMarked[commit] = true
+	for pending := slices.Clone(h.parsedParents[commit]); len(pending) > 0; pending = pending[1:] {
+		if next := pending[0]; !h.isMarked[next] {
+			h.isMarked[next], pending = true, append(pending, h.parsedParents[next]...)
 		}
-		h.isMarked[pending[0]] = true
 	}
 }
 
@@ -105,8 +116,9 @@ func (h *rangeHistory) selectParents(ctx context.Context, commit *Commit) (paren
 	} else {
 		parents, isHidden, err = h.simplifier.selectParents(ctx, h.walker, commit)
 	}
+	h.parsedParents[commit] = parents
 	for _, parent := range commit.parents {
-		if h.isParsed[parent] = true; len(parents) == 1 && parent == parents[0] {
+		if h.parseCommit(parent); len(parents) == 1 && parent == parents[0] {
 			break
 		}
 	}
