@@ -269,6 +269,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A fetch reserved at most 48 MiB, whatever it walked](fetch-walk-memory.md)
 - [A high `GOMEMLIMIT` overrode a lower `--memory-limit`](gomemlimit-above-memory-limit.md)
 - [Pushes of many refs to many repositories take another instance past its memory limit (open)](large-slots-of-many-repositories-memory.md)
+- [The build of a tree snapshot reserved no memory](layer-build-memory.md)
 - [Unfinished Git LFS batches exceeded the memory limit](lfs-batch-memory.md)
 - [States with many Git LFS objects exceeded the memory limit](lfs-states-exceed-memory-limit.md)
 - [Pushes of many refs took instances past their memory limit](manifest-memory.md)

@@ -20,7 +20,7 @@ const (
 	// MaxObjectBytes is the size above which an object is not copied. Its transfer takes longer than its lookup.
 	MaxObjectBytes = 4 << 20
 	// memoryPerMember covers a member, its path and its entry in the set of selected IDs.
-	memoryPerMember = 400
+	memoryPerMember = 256 + maxPathLength
 	// maxSizeOrderedBytes is the inflated size up to which requests read a layer whole, so that its blobs need not be in path order.
 	maxSizeOrderedBytes = 32 << 20
 	// maxStrideCount bounds LayerSections.EntryCounts, which every checkpoint holds.
@@ -45,10 +45,7 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	var memory admission.Reservation
 	defer memory.Release()
 	members, err := selectMembers(ctx, objects, plan, func(count int) error {
-		if byteCount := int64(count)*memoryPerMember + options.MemoryLimit; !memory.TryGrow(byteCount) {
-			return memory.Reserve(ctx, byteCount, admission.None)
-		}
-		return nil
+		return memory.Reserve(ctx, int64(count)*memoryPerMember+options.MemoryLimit, admission.None)
 	})
 	if err != nil {
 		return err

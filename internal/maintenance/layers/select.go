@@ -13,6 +13,14 @@ import (
 // comparisonBatchSize bounds the trees whose entries are in memory at once.
 const comparisonBatchSize = 512
 
+// maxPathLength bounds the memory of a member. Paths only order a layer, and the order of selection keeps the files of a deeper directory together.
+const maxPathLength = 192
+
+// joinPath returns the first maxPathLength bytes of parent+name.
+func joinPath(parent, name string) string {
+	return parent + name[:min(len(name), maxPathLength-len(parent))]
+}
+
 // section is a part of a layer. They are stored in this order.
 type section uint8
 
@@ -114,7 +122,7 @@ func (s *selection) compareBatch(ctx context.Context, batch []comparison, object
 		batch = batch[1:]
 		defer clear(oldIDs)
 		return s.visitChildren(objectType, content, func(name string, id object.ID) {
-			child := comparison{newID: id, oldID: oldIDs[name], age: parent.age, path: parent.path + name}
+			child := comparison{newID: id, oldID: oldIDs[name], age: parent.age, path: joinPath(parent.path, name)}
 			if !strings.HasSuffix(name, "/") {
 				s.addMember(child, sectionBlobs)
 			} else if s.addMember(child, sectionTrees) {
