@@ -515,6 +515,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [One hung run of a `credential_process` disabled the instance](hung-credential-process-is-never-replaced.md)
 - [An interrupted import exited with 1, not 130](interrupted-import-exits-with-1.md)
 - [A failed `key generate` could not be repeated](key-generate-leaves-empty-file.md)
+- [A killed import left a copy of its bundle on disk](killed-import-leaves-directory.md)
 - [One damaged log failed a page of the list](list-fails-for-one-damaged-log.md)
 - [A timer read the observed slot while `Submit` changed it](observed-slot-data-race.md)
 - [A test of a paused push failed at random](paused-push-test-fails-at-random.md)

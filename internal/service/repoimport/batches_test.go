@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -128,4 +129,21 @@ func TestNameOfAnInterruptedImportCanBeDeletedOrPushedTo(t *testing.T) {
 		_, err = instance.Node.Admin.Describe(t.Context(), name)
 		assert.NoError(t, err)
 	}
+}
+
+func TestImportRemovesOnlyTheDirectoryOfAKilledBundleImport(t *testing.T) {
+	running := newBundleImporter(t, maintenancetest.StartInstance(t, objstore.NewMemory()))
+	require.NoError(t, os.MkdirAll(filepath.Join(running.SpoolDirectory, "packlog-bundle-killed", "objects"), 0o700))
+	next := newBundleImporter(t, maintenancetest.StartInstance(t, objstore.NewMemory()))
+	next.SpoolDirectory = running.SpoolDirectory
+	runNext := sync.OnceValues(func() (int, error) { return next.Run(t.Context()) })
+	running.OnBatch = func(int) {
+		_, err := runNext()
+		assert.NoError(t, err)
+	}
+
+	_, err := running.Run(t.Context())
+
+	require.NoError(t, err)
+	assert.NoError(t, os.Remove(running.SpoolDirectory), "the spool directory must be empty")
 }

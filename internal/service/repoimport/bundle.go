@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/tempfile"
 )
 
 // maxBundleLineLength exceeds the longest ref name that a push accepts, and the subject of a prerequisite commit.
@@ -83,10 +84,11 @@ func copyFile(output io.Writer, path string, offset int64) error {
 	return err
 }
 
-// bundlePack locates the pack of a bundle. directory, unless empty, is a temporary repository with its objects.
+// bundlePack locates the pack of a bundle. directory, unless nil, is a temporary repository with its objects.
 type bundlePack struct {
-	path, directory string
-	offset          int64
+	path      string
+	offset    int64
+	directory *tempfile.Directory
 }
 
 // indexLargeBundle lets git index a bundle that exceeds limit, so that it is imported in batches. If that
@@ -100,10 +102,10 @@ func (s *Source) indexLargeBundle(ctx context.Context, limit repack.SegmentLimit
 		return
 	}
 	defer file.Close()
-	if s.bundle.directory, err = os.MkdirTemp(spoolDirectory, "packlog-bundle-"); err != nil {
+	if s.bundle.directory, err = tempfile.CreateDirectory(spoolDirectory, "packlog-bundle-"); err != nil {
 		return
 	}
-	local := localRepository(s.bundle.directory)
+	local := localRepository(s.bundle.directory.GetPath())
 	if _, err = local.readOutput(ctx, "", "init", "--bare", "--object-format="+s.format.String()); err == nil {
 		_, err = local.pipeThroughGit(ctx, io.NewSectionReader(file, s.bundle.offset, math.MaxInt64), io.Discard, "index-pack", "--stdin")
 	}
@@ -113,7 +115,7 @@ func (s *Source) indexLargeBundle(ctx context.Context, limit repack.SegmentLimit
 }
 
 func (s *Source) removeIndexedBundle() {
-	if s.bundle != nil {
-		_ = os.RemoveAll(s.bundle.directory) // The import does not depend on it.
+	if s.bundle != nil && s.bundle.directory != nil {
+		_ = s.bundle.directory.RemoveAll() // The import does not depend on it.
 	}
 }
