@@ -97,3 +97,26 @@ func TestDelayedCopyOfAPushDoesNotOutliveAPurge(t *testing.T) {
 		})
 	}
 }
+
+func TestCollectionThatWasPausedAcrossAPurgeStoresNoHint(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		require.NoError(t, c.store.Delete(t.Context(), keys.ListHintKeys(project)...))
+		collector := c.startInstance()
+		pause := collector.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.HintsRoot)
+		})
+		collection := startTask(t, func(ctx context.Context) { _, _ = collector.TryCollect(ctx, project, defaultPolicy) })
+		<-pause.Reached
+		deleteRepository(c, project)
+		require.Empty(t, c.purge(project))
+		c.runSweeps(4 * time.Hour)
+
+		collector.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindDelete }) // It never resumes.
+		pause.Resume()
+		c.runSweeps(4 * time.Hour)
+		collection.cancel()
+		<-collection.done
+		assert.Empty(t, c.listKeys(keys.HintsRoot))
+	})
+}

@@ -23,6 +23,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A push at a paused instance undid a rollback after a rename, or with many refs](paused-push-still-undoes-rollback.md)
 - [A paused repack stored a purged secret](paused-repack-stores-purged-secret.md)
 - [A write in the socket of a paused instance undid a rollback](paused-socket-undoes-rollback.md)
+- [A paused writer of a clone pack or a hint stored purged objects](paused-writer-stores-purged-copy.md)
 - [A resumed instance refused new writes](resumed-instance-refuses-new-writes.md)
 - [A slow `restore-ref` was taken for a stalled one](second-restore-ref-is-refused.md)
 - [A slow push was refused after deletions of unrelated refs](slow-push-refused-after-unrelated-deletions.md)

@@ -39,10 +39,10 @@ func submitUnlessOutdated(ctx context.Context, repo *repository.Repository, uplo
 }
 
 // PutUnlessOutdated is the same for content that holds objects of the state after slot, and that no operation commits.
-func (e *Environment) PutUnlessOutdated(ctx context.Context, repo *repository.Repository, slot uint64, key string, content *io.SectionReader) error {
+func PutUnlessOutdated(ctx context.Context, store objstore.Store, repo *repository.Repository, slot uint64, key string, content *io.SectionReader) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err := e.Store.Put(ctx, key, objstore.NewCheckedBody(content, func() error {
+	err := store.Put(ctx, key, objstore.NewCheckedBody(content, func() error {
 		state, err := repo.Log.ReadState(ctx, repolog.Bounded)
 		if err == nil && state.ValidationFloor > slot {
 			cancel(ErrSuperseded)

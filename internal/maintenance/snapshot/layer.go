@@ -94,7 +94,7 @@ func (r *snapshotRefresh) storePack(ctx context.Context, pack *repostate.Pack, c
 	}
 	pack.Base = r.repo.Log.NewCursor().State.Slot
 	pack.Key = keys.GetPackKey(r.repo.Name, pack.Base, [sha256.Size]byte(hasher.Sum(nil)))
-	if err := r.PutUnlessOutdated(ctx, r.repo, r.state.Slot, pack.Key, content); err != nil {
+	if err := job.PutUnlessOutdated(ctx, r.Store, r.repo, r.state.Slot, pack.Key, content); err != nil {
 		return err
 	}
 	r.repo.SeedCache(pack, content)

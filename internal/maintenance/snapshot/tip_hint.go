@@ -61,8 +61,8 @@ func (r *Refresher) replaceHint(ctx context.Context, repo *repository.Repository
 		return err
 	}
 	return r.GuardWrites(ctx, repo, func() error {
-		if err := r.Store.Put(ctx, key, objstore.NewBody(hint)); err != nil {
-			return fmt.Errorf("store hint %s: %w", key, err)
+		if err := job.PutUnlessOutdated(ctx, r.Store, repo, state.Slot, key, objstore.NewBody(hint)); err != nil {
+			return job.IgnoreSuperseded(fmt.Errorf("store hint %s: %w", key, err))
 		}
 		fresh, err := repo.Log.ReadState(ctx, repolog.Fresh)
 		if err == nil && (!repo.Tip.IsTipHintUsable(fresh, header) || repo.Tip.FindTipBlocks(fresh, kind) == nil) {
@@ -118,7 +118,7 @@ func (r *Refresher) followHint(ctx context.Context, repo *repository.Repository,
 		if err != nil {
 			return job.ClassifyReadError(ctx, repo, state, state.Packs, err)
 		}
-		if err := r.PutUnlessOutdated(ctx, repo, state.Slot, keys.GetHintKey(repo.Name, kind), objstore.NewBody(hint)); err != nil {
+		if err := job.PutUnlessOutdated(ctx, r.Store, repo, state.Slot, keys.GetHintKey(repo.Name, kind), objstore.NewBody(hint)); err != nil {
 			return err
 		}
 		previous = state

@@ -195,3 +195,19 @@ func TestTreeIsOfferedOnlyToItsScopeAndUntilARewind(t *testing.T) {
 		assert.Empty(t, s.listClonePacks())
 	})
 }
+
+func TestWriterThatWasPausedAcrossAPurgeStoresNoPack(t *testing.T) {
+	runOnServer(t, func(t *testing.T, s *server) {
+		writer := startServer(t, s.store)
+		pause := writer.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack")
+		})
+		go writer.createDemand(secretCommit)
+		<-pause.Reached
+		s.purgeSecret()
+		writer.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindDelete }) // It never resumes.
+		pause.Resume()
+		time.Sleep(time.Minute)
+		assert.Empty(t, s.listClonePacks())
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -107,7 +108,7 @@ func (s Scope) planPack(ctx context.Context, objects *odb.Snapshot, tips []objec
 }
 
 // publishPack stores content and then its tips. A purge or a deletion since clone.State may have
-// removed its objects, so it checks for one before it stores them, and again afterwards.
+// removed its objects, so it checks for one before its first and its last byte, and again afterwards.
 func (s *Service) publishPack(ctx context.Context, clone Clone, tips []object.ID, content *io.SectionReader) error {
 	checksum := make([]byte, clone.State.Format.Size())
 	if _, err := content.ReadAt(checksum, content.Size()-int64(len(checksum))); err != nil {
@@ -119,8 +120,8 @@ func (s *Service) publishPack(ctx context.Context, clone Clone, tips []object.ID
 	if isCurrent, err := clone.isCurrent(ctx); !isCurrent {
 		return err
 	}
-	if err := s.options.Store.Put(ctx, key, content); err != nil {
-		return err
+	if err := job.PutUnlessOutdated(ctx, s.options.Store, clone.Repository, clone.State.Slot, key, content); err != nil {
+		return job.IgnoreSuperseded(err)
 	}
 	if isCurrent, err := clone.isCurrent(ctx); !isCurrent {
 		return errors.Join(err, s.options.Store.Delete(ctx, key))
