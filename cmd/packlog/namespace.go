@@ -13,16 +13,22 @@ import (
 )
 
 type namespaceCommand struct {
-	Purge namespacePurgeCommand `cmd:"" help:"Delete every repository of a namespace, and remove their objects from the bucket."`
+	Purge     namespacePurgeCommand     `cmd:"" help:"Delete every repository of a namespace, and remove their objects from the bucket."`
+	EraseLogs namespaceEraseLogsCommand `cmd:"" help:"Remove the actors, ref names, push options and commit IDs from the logs of a purged namespace."`
 }
 
-type namespacePurgeCommand struct {
+// namespaceFlags is embedded by each namespace command.
+type namespaceFlags struct {
 	Namespace string `arg:"" help:"The part of the names before the slash."`
 	adminFlags
 	progressFlags
-	Concurrency int  `default:"64" positive:"" help:"Repositories that are purged at once."`
-	EraseLogs   bool `help:"Also remove the actors, ref names, push options and commit IDs from the logs."`
-	Yes         bool `help:"Confirm the purge, which cannot be undone."`
+	Concurrency int  `default:"64" positive:"" help:"Names that are processed at once."`
+	Yes         bool `help:"Confirm the command, which cannot be undone."`
+}
+
+type namespacePurgeCommand struct {
+	namespaceFlags
+	purgeWaitFlag
 }
 
 func (*namespacePurgeCommand) Help() string {
@@ -35,6 +41,45 @@ Examples:
 }
 
 func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error {
+	return c.runOnNames(ctx, output, func(purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
+		purger.AwaitsDelayedUploads = c.Wait
+		remainders, err := purger.PurgeNames(ctx, names)
+		result := namespaceResult{Remainders: remainders, IsFinal: new(c.Wait && len(remainders) == 0), successText: fmt.Sprintf("Purged %d names.\n", len(names))}
+		if !c.Wait {
+			result.successText += provisionalPurgeNotice
+		}
+		return result, err
+	})
+}
+
+type namespaceEraseLogsCommand struct{ namespaceFlags }
+
+func (*namespaceEraseLogsCommand) Help() string {
+	return `Run 'packlog namespace purge' first. This command deletes no repository, so it is safe to repeat.
+It skips each name whose repository exists or can be restored, and then exits with 4.
+
+Examples:
+
+	packlog namespace erase-logs globex --yes`
+}
+
+func (c *namespaceEraseLogsCommand) Run(ctx context.Context, output *console) error {
+	return c.runOnNames(ctx, output, func(purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
+		remainders, err := purger.EraseLogs(ctx, names)
+		return namespaceResult{Remainders: remainders, successText: fmt.Sprintf("Erased the logs of %d names.\n", len(names))}, err
+	})
+}
+
+// namespaceResult is the JSON result of a namespace command. Only a purge sets IsFinal.
+type namespaceResult struct {
+	NameCount   int                   `json:"names"`
+	Remainders  []*offboard.Remainder `json:"remaining"`
+	IsFinal     *bool                 `json:"final,omitempty"`
+	successText string
+}
+
+// runOnNames passes every name of the namespace to run, and prints its result.
+func (c *namespaceFlags) runOnNames(ctx context.Context, output *console, run func(offboard.Purger, []reponame.Name) (namespaceResult, error)) error {
 	namespace, err := reponame.ParseNamespace(c.Namespace)
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
@@ -45,7 +90,7 @@ func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error 
 	}
 	defer bucket.Close()
 	purger := offboard.Purger{
-		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor, ErasesLogs: c.EraseLogs,
+		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor,
 		Concurrency: c.Concurrency, OnProgress: func(name reponame.Name, message string) { c.printProgress(output, name, message) },
 	}
 	names, err := purger.ListNames(ctx)
@@ -55,20 +100,21 @@ func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error 
 	case len(names) == 0:
 		return withExitCode(exitcode.NotFound, fmt.Errorf("namespace %s has never had a repository", purger.Namespace))
 	case !c.Yes:
-		return withExitCode(exitcode.Usage, fmt.Errorf("purging the %d names of %s cannot be undone, and needs --yes", len(names), purger.Namespace))
+		return withExitCode(exitcode.Usage, fmt.Errorf("this command on the %d names of %s cannot be undone, and needs --yes", len(names), purger.Namespace))
 	}
-	remainders, err := purger.PurgeNames(ctx, names)
+	result, err := run(purger, names)
 	if err != nil {
 		return err
 	}
-	return c.printRemainders(output, len(names), remainders)
+	result.NameCount = len(names)
+	return c.printRemainders(output, result)
 }
 
-func (c *namespacePurgeCommand) printRemainders(output *console, nameCount int, remainders []*offboard.Remainder) error {
+func (c *namespaceFlags) printRemainders(output *console, result namespaceResult) error {
 	var text strings.Builder
-	exitCode := exitcode.Conflict
+	remainders, exitCode := result.Remainders, exitcode.Conflict
 	for _, remainder := range remainders {
-		if fmt.Fprintf(&text, "%s: %s\n", remainder.Name, cmp.Or(remainder.Error, "deleted, but objects remain")); remainder.Error != "" {
+		if fmt.Fprintf(&text, "%s: %s\n", remainder.Name, cmp.Or(remainder.Error, "deleted, but objects remain")); remainder.Error != "" && !remainder.IsInUse {
 			exitCode = exitcode.Failure
 		}
 		for _, holder := range remainder.Holders {
@@ -79,10 +125,10 @@ func (c *namespacePurgeCommand) printRemainders(output *console, nameCount int, 
 		}
 	}
 	if len(remainders) == 0 {
-		fmt.Fprintf(&text, "Purged %d names.\n%s", nameCount, provisionalPurgeNotice)
+		text.WriteString(result.successText)
 	}
-	if err := c.printResult(output, map[string]any{"names": nameCount, "remaining": remainders}, "%s", &text); err != nil || len(remainders) == 0 {
+	if err := c.printResult(output, result, "%s", &text); err != nil || len(remainders) == 0 {
 		return err
 	}
-	return withExitCode(exitCode, fmt.Errorf("the purge is incomplete because of %d of %d names; resolve those, and run it again", len(remainders), nameCount))
+	return withExitCode(exitCode, fmt.Errorf("the command is incomplete because of %d of %d names; resolve those, and run it again", len(remainders), result.NameCount))
 }

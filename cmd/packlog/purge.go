@@ -16,7 +16,11 @@ type purgeCommand struct {
 	Name           reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
 	ObjectIDs      []string      `name:"object" xor:"objects" required:"" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
 	AllUnreachable bool          `xor:"objects" required:"" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`
-	Wait           bool          `default:"true" negatable:"" help:"Search again after 16 minutes, when no delayed upload can reach the store any more."`
+	purgeWaitFlag
+}
+
+type purgeWaitFlag struct {
+	Wait bool `default:"true" negatable:"" help:"Search again after 16 minutes, when no delayed upload can reach the store any more."`
 }
 
 func (*purgeCommand) Help() string {

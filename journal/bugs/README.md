@@ -87,6 +87,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pushes to an old URL failed with a credential helper](rename-breaks-credential-helper.md)
 - [A rename dropped a pruning in progress](rename-during-pruning-keeps-objects.md)
 - [A protocol v0 fetch failed after a rename](rename-during-v0-fetch.md)
+- [A repeated erasure of logs deleted a later repository](repeated-erasure-deletes-later-repository.md)
 - [A restore used the deletion of another repository](restore-selects-wrong-deletion.md)
 - [A resumed rename destroyed the last copy](resumed-rename-destroys-repository.md)
 - [A backup that overlapped a reverted rename lost the repository](reverted-rename-loses-repository.md)

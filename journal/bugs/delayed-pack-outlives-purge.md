@@ -3,6 +3,6 @@
 - **Found by** a tester of changes (a model), as a lead from [the same bug for Git LFS objects](late-lfs-object-outlives-purge.md). It was reproduced only in a Go test.
 - **Symptom.** The network holds one PUT of a pack, whose hedge or retry succeeds. It arrives after the purge, and stays for a grace period. No client can read it.
 - **Cause.** Nothing in the bucket shows a request in flight, and a store accepts it for 15 minutes.
-- **Fix.** `packlog purge` deletes at once, waits 16 minutes, and searches again. `--no-wait`, `gc` with zero periods and `namespace purge` still take about 11 s, and report that they are not final.
+- **Fix.** `packlog purge` and `namespace purge` delete at once, wait 16 minutes, and search again. `--no-wait` and `gc` with zero periods take about 11 s, and report that they are not final. `gc` keeps that duration because releases have documented it, and scripts with timeouts rely on it.
 - **Not tried.** The marker of Git LFS uploads, which would add three requests and round trips to every push, and forbid its hedge.
-- **Test.** `TestDelayedCopyOfAPushDoesNotOutliveAPurge`, with and without the wait.
+- **Test.** `TestDelayedCopyOfAPushDoesNotOutliveAPurge`, with and without the wait, and `TestDelayedUploadDoesNotOutliveThePurgeOfANamespace`.

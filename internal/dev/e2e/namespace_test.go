@@ -40,17 +40,18 @@ func TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged(t *testing.T) {
 	requireFailure(t, operator.TryPacklog("namespace", "purge", "globex"), "6 names of globex cannot be undone")
 	requireFailure(t, operator.TryPacklog("namespace", "purge", "glob*", "--yes"), "invalid namespace")
 	requireFailure(t, operator.TryPacklog("namespace", "purge", "/", "--yes"), "invalid namespace")
+	requireFailure(t, operator.TryPacklog("namespace", "erase-logs", "globex-other", "--yes"), "because of 1 of 1 names")
 	requireFailure(t, operator.TryPacklog("namespace", "purge", "Globex/", "--yes"), "because of 1 of 6 names")
 	require.Equal(t, "globex/shared", CloneRepository(t, cluster.GetRemote("initech/copy")).ReadFile("file"))
-	operator.RunPacklog("namespace", "purge", "initech", "--yes")
-	require.JSONEq(t, `{"names": 6, "remaining": []}`, operator.RunPacklog("namespace", "purge", "globex", "--yes", "--json"))
+	operator.RunPacklog("namespace", "purge", "initech", "--yes", "--no-wait")
+	require.JSONEq(t, `{"names": 6, "remaining": [], "final": false}`, operator.RunPacklog("namespace", "purge", "globex", "--yes", "--no-wait", "--json"))
 	for _, root := range []string{"uploads/", "packs/", "lfs/", "derived/", "hints/"} {
 		for _, key := range maintenancetest.ListKeys(t, store, root) {
 			require.True(t, strings.HasPrefix(key, root+"globex-other/") || strings.HasSuffix(key, ".manifest"), key)
 		}
 	}
 
-	operator.RunPacklog("namespace", "purge", "globex", "--yes", "--erase-logs")
+	operator.RunPacklog("namespace", "erase-logs", "globex", "--yes")
 	for _, key := range maintenancetest.ListKeys(t, store, "") {
 		if strings.Contains(key, "/globex/") {
 			content, _ := store.Get(t.Context(), key, objstore.Range{})

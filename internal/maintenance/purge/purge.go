@@ -42,6 +42,9 @@ var ErrReachable = errors.New("a ref still reaches the object")
 // ErrRepositoryChanged reports a creation, restore or deletion during a purge, which does not apply to its result.
 var ErrRepositoryChanged = errors.New("a repository of that name was created, restored or deleted")
 
+// ErrNameInUse is the error of Request.RequiresUnusedName.
+var ErrNameInUse = errors.New("a repository of that name exists or can be restored, and was left unchanged")
+
 // Result is the outcome of a purge that ran to its end.
 type Result struct {
 	AbortedUploadCount int
@@ -65,6 +68,8 @@ type Request struct {
 	KeepsOtherObjects bool
 	// AwaitsDelayedUploads repeats the search after MaxUploadDelay. Otherwise a sweep deletes such an upload.
 	AwaitsDelayedUploads bool
+	// RequiresUnusedName changes nothing if a repository of the name exists or can be restored.
+	RequiresUnusedName bool
 }
 
 // Purge is RunPurge of every unreachable object, without the wait for delayed uploads.
@@ -88,6 +93,9 @@ func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, request Req
 	initial, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return result, err
+	}
+	if request.RequiresUnusedName && (initial.State.Exists() || hasDeletionAfter(initial.State, 0)) {
+		return result, ErrNameInUse
 	}
 	histories, err := p.loadVersion1Histories(ctx, name)
 	if err != nil {
@@ -116,12 +124,25 @@ func (p *Purger) checkSameRepository(ctx context.Context, initial lineage.Synced
 	if err != nil {
 		return err
 	}
-	isLaterDeletion := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot > initial.State.Slot }
-	if current.State.CreatedSlot != initial.State.CreatedSlot || slices.ContainsFunc(current.State.Pins, isLaterDeletion) {
+	if current.State.CreatedSlot != initial.State.CreatedSlot || hasDeletionAfter(current.State, initial.State.Slot) {
 		return fmt.Errorf("%w after slot %d, so the purge is incomplete; see: packlog log %s --from-slot %d",
 			ErrRepositoryChanged, initial.State.Slot, initial.Name, initial.State.Slot+1)
 	}
 	return nil
+}
+
+// hasDeletionAfter reports whether a repository that was deleted after slot can be restored.
+func hasDeletionAfter(state *repostate.State, slot uint64) bool {
+	return slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot > slot })
+}
+
+// AwaitDelayedUploads returns when the store accepts no request from before the call.
+func AwaitDelayedUploads(ctx context.Context, name reponame.Name, observer job.Observer) error {
+	if observer.OnProgress != nil {
+		observer.OnProgress(name, fmt.Sprintf("waiting %s for uploads that the network may have delayed; the objects are already deleted", MaxUploadDelay))
+	}
+	ctxtime.Sleep(ctx, MaxUploadDelay)
+	return context.Cause(ctx)
 }
 
 // AwaitCachedStates returns when no instance starts a request on a state from before the call.

@@ -10,7 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -48,11 +47,8 @@ func (p *purgeRun) pruneThenSearch(ctx context.Context, policy job.Policy) error
 
 // removeDelayedUploads prunes nothing, so what is discarded during the wait stays restorable.
 func (p *purgeRun) removeDelayedUploads(ctx context.Context) error {
-	if p.observer.OnProgress != nil {
-		p.observer.OnProgress(p.initial.Name, fmt.Sprintf("waiting %s for uploads that the network may have delayed; the objects are already deleted", MaxUploadDelay))
-	}
-	if !ctxtime.Sleep(ctx, MaxUploadDelay) {
-		return context.Cause(ctx)
+	if err := AwaitDelayedUploads(ctx, p.initial.Name, p.observer); err != nil {
+		return err
 	}
 	err := p.searchRelatives(ctx)
 	p.result.IsFinal = err == nil && len(p.result.Holders) == 0

@@ -27,16 +27,26 @@ import (
 
 const erasedName, personalText = "globex/app", "jane-doe"
 
-func purgeNamespace(t *testing.T, instance *maintenancetest.Instance, erasesLogs bool) []*offboard.Remainder {
-	purger := offboard.Purger{
+func newPurger(instance *maintenancetest.Instance) offboard.Purger {
+	return offboard.Purger{
 		Store: instance.Node.Store, Admin: instance.Node.Admin, Maintainer: instance.Node.Maintainer, Namespace: "globex",
-		Actor: personalText, Concurrency: 4, ErasesLogs: erasesLogs, OnProgress: func(reponame.Name, string) {},
+		Actor: personalText, Concurrency: 4, OnProgress: func(reponame.Name, string) {},
 	}
+}
+
+func runOnAllNames(t *testing.T, purger offboard.Purger, run func(offboard.Purger, context.Context, []reponame.Name) ([]*offboard.Remainder, error)) []*offboard.Remainder {
 	names, err := purger.ListNames(t.Context())
 	require.NoError(t, err)
-	remainders, err := purger.PurgeNames(t.Context(), names)
+	remainders, err := run(purger, t.Context(), names)
 	require.NoError(t, err)
 	return remainders
+}
+
+func purgeNamespace(t *testing.T, instance *maintenancetest.Instance, erasesLogs bool) []*offboard.Remainder {
+	if remainders := runOnAllNames(t, newPurger(instance), offboard.Purger.PurgeNames); len(remainders) > 0 || !erasesLogs {
+		return remainders
+	}
+	return runOnAllNames(t, newPurger(instance), offboard.Purger.EraseLogs)
 }
 
 func pushBranch(instance *maintenancetest.Instance, name reponame.Name, branch string) {

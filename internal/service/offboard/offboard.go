@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-// Purger purges one namespace. Every field but ErasesLogs is required.
+// Purger purges one namespace. Every field but AwaitsDelayedUploads is required.
 type Purger struct {
 	Store       objstore.Store
 	Admin       *repoadmin.Service
@@ -24,9 +24,9 @@ type Purger struct {
 	Namespace   string
 	Actor       string
 	Concurrency int
-	// ErasesLogs also erases the logs, once every name is purged.
-	ErasesLogs bool
-	OnProgress func(name reponame.Name, message string)
+	// AwaitsDelayedUploads makes PurgeNames collect every name again after purge.MaxUploadDelay.
+	AwaitsDelayedUploads bool
+	OnProgress           func(name reponame.Name, message string)
 }
 
 // Remainder is a name whose objects are not known to be gone.
@@ -35,6 +35,7 @@ type Remainder struct {
 	Holders             []maintenance.Holder `json:"holders,omitempty"`
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
 	Error               string               `json:"error,omitempty"`
+	IsInUse             bool                 `json:"in_use,omitempty"`
 }
 
 // ListNames returns every name of the namespace that has a log, also the deleted and renamed ones.
@@ -54,11 +55,37 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if remainders, err := p.runForEach(ctx, names, p.deleteName); err != nil || len(remainders) > 0 {
 		return remainders, err
 	}
-	remainders, err := p.purgeDeletedNames(ctx, names)
-	if err != nil || len(remainders) > 0 || !p.ErasesLogs {
+	remainders, err := p.runUntilUnchanged(ctx, names, p.purgeName)
+	if err != nil {
+		return nil, err
+	}
+	namespace, observer := reponame.Name(p.Namespace), maintenance.Observer{OnProgress: p.OnProgress}
+	if len(remainders) > 0 || !p.AwaitsDelayedUploads {
+		return remainders, purge.AwaitCachedStates(ctx, namespace, observer)
+	}
+	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
+		return nil, err
+	}
+	return p.runUntilUnchanged(ctx, names, p.purgeUnusedName)
+}
+
+// EraseLogs erases the logs of the purged ones among names, or none while a relative holds their objects.
+// It deletes no repository, so it can be repeated after a name is used again.
+func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
+	remainders, err := p.runUntilUnchanged(ctx, names, p.purgeUnusedName)
+	if err != nil || slices.ContainsFunc(remainders, func(remainder *Remainder) bool { return !remainder.IsInUse }) {
 		return remainders, err
 	}
-	return p.runForEach(ctx, names, p.eraseLog)
+	inUse := make(map[reponame.Name]*Remainder, len(remainders))
+	for _, remainder := range remainders {
+		inUse[remainder.Name] = remainder
+	}
+	return p.runForEach(ctx, names, func(ctx context.Context, name reponame.Name) *Remainder {
+		if remainder := inUse[name]; remainder != nil {
+			return remainder
+		}
+		return p.eraseLog(ctx, name)
+	})
 }
 
 func (p Purger) eraseLog(ctx context.Context, name reponame.Name) *Remainder {
@@ -69,14 +96,16 @@ func (p Purger) eraseLog(ctx context.Context, name reponame.Name) *Remainder {
 	return nil
 }
 
-func (p Purger) purgeDeletedNames(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
-	// A deleted fork holds its source's objects until it is purged itself, and concurrent purges of relatives can supersede each other.
+// nameFunc processes one name, and returns nil if nothing remains.
+type nameFunc func(context.Context, reponame.Name) *Remainder
+
+// runUntilUnchanged repeats run for the remainders. A deleted fork holds its source's
+// objects until it is purged itself, and concurrent purges of relatives can supersede each other.
+func (p Purger) runUntilUnchanged(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {
 	for passCount := 1; ; passCount++ {
-		remainders, err := p.runForEach(ctx, names, p.purgeName)
-		if err != nil {
-			return nil, err
-		} else if len(remainders) == 0 || passCount > 1 && len(remainders) == len(names) {
-			return remainders, purge.AwaitCachedStates(ctx, reponame.Name(p.Namespace), maintenance.Observer{OnProgress: p.OnProgress})
+		remainders, err := p.runForEach(ctx, names, run)
+		if err != nil || len(remainders) == 0 || passCount > 1 && len(remainders) == len(names) {
+			return remainders, err
 		}
 		names = nil
 		for _, remainder := range remainders {
@@ -85,7 +114,7 @@ func (p Purger) purgeDeletedNames(ctx context.Context, names []reponame.Name) ([
 	}
 }
 
-func (p Purger) runForEach(ctx context.Context, names []reponame.Name, run func(context.Context, reponame.Name) *Remainder) ([]*Remainder, error) {
+func (p Purger) runForEach(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {
 	remainders, err := parallel.Map(ctx, parallel.NewPool(p.Concurrency), names, func(ctx context.Context, name reponame.Name) (*Remainder, error) {
 		return run(ctx, name), ctx.Err()
 	})
@@ -104,10 +133,18 @@ func (p Purger) purgeName(ctx context.Context, name reponame.Name) *Remainder {
 	if remainder := p.deleteName(ctx, name); remainder != nil { // A push may have created it again.
 		return remainder
 	}
-	result, err := p.Maintainer.PurgeStore(ctx, name, purge.Request{}, maintenance.Observer{})
+	return p.purgeStore(ctx, name, purge.Request{})
+}
+
+func (p Purger) purgeUnusedName(ctx context.Context, name reponame.Name) *Remainder {
+	return p.purgeStore(ctx, name, purge.Request{RequiresUnusedName: true})
+}
+
+func (p Purger) purgeStore(ctx context.Context, name reponame.Name, request purge.Request) *Remainder {
+	result, err := p.Maintainer.PurgeStore(ctx, name, request, maintenance.Observer{})
 	switch {
 	case err != nil:
-		return &Remainder{Name: name, Error: err.Error()}
+		return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse)}
 	case len(result.Holders)+len(result.UnverifiedRelatives) > 0:
 		return &Remainder{Name: name, Holders: result.Holders, UnverifiedRelatives: result.UnverifiedRelatives}
 	default:
