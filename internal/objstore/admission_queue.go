@@ -16,6 +16,9 @@ const (
 	newRequestPeriod = time.Second
 	// An admission from the backlog costs a token per request, up to maxAdmissionCost, since the pushes that follow go to other instances.
 	maxAdmissionCost = 4
+	// The backlog admits its newest entry, so that the few requests deferred after an
+	// overload wait briefly. One turn in oldestTurnPeriod goes to the oldest, which prevents starvation.
+	oldestTurnPeriod = 4
 	// backlogPollInterval separates the admissions from the backlog.
 	backlogPollInterval = 50 * time.Millisecond
 )
@@ -31,9 +34,9 @@ type admissionQueue struct {
 	// backlog holds each *waitingRepository in order of arrival, and backlogByName the newest of each name.
 	backlog       list.List
 	backlogByName map[string]*waitingRepository
-	// admitsNewest alternates, so that the few requests deferred after an overload wait briefly and the oldest do not starve.
-	admitsNewest bool
-	isPolling    bool
+	// turnCount counts the admissions from the backlog.
+	turnCount int
+	isPolling bool
 }
 
 type waitingRepository struct {
@@ -65,6 +68,7 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.refillTokensLocked()
+	q.rate.futility.arrivalCount++
 	if q.tryAdmitNewRequestLocked(isExempt) {
 		return nil
 	}
@@ -86,13 +90,11 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 }
 
 func (q *admissionQueue) tryAdmitNewRequestLocked(isExempt bool) bool {
-	if !isExempt && q.rate.isLimited() {
-		if q.newRequestTokens < 1 {
-			return false
-		}
-		q.newRequestTokens--
+	if q.newRequestTokens < 1 && !isExempt && !q.rate.admitsAllNewRequests() {
+		return false
 	}
-	q.rate.admittedCount++
+	q.newRequestTokens = max(q.newRequestTokens-1, 0)
+	q.rate.recordAdmission()
 	return true
 }
 
@@ -117,9 +119,9 @@ func (q *admissionQueue) admitBacklog() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.refillTokensLocked(); q.backlog.Len() > 0 && q.backlogTokens >= 1; {
-		element := q.backlog.Front()
-		if q.admitsNewest = !q.admitsNewest; q.admitsNewest {
-			element = q.backlog.Back()
+		element := q.backlog.Back()
+		if q.turnCount++; q.turnCount%oldestTurnPeriod == 0 {
+			element = q.backlog.Front()
 		}
 		next, _ := element.Value.(*waitingRepository)
 		q.backlogTokens -= min(float64(next.requestCount), maxAdmissionCost)
@@ -157,7 +159,7 @@ func (q *admissionQueue) recordRead(isThrottled bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.refillTokensLocked()
-	q.rate.recordRead(q.refilledAt, isThrottled)
+	q.rate.recordRead(isThrottled)
 }
 
 // recordPermitWait takes the time for which a read of priority High has waited for its permit.
@@ -165,6 +167,6 @@ func (q *admissionQueue) recordPermitWait(wait time.Duration) {
 	if wait > controlInterval {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.rate.recordQueueing(time.Now())
+		q.rate.futility.recordQueueing()
 	}
 }

@@ -93,8 +93,8 @@ func (m *pushModel) runPush(repository string) {
 
 // pushWindow describes the pushes that arrived in a period. goodput is the rate of those that ended in it.
 type pushWindow struct {
-	p99Latency, maxWait time.Duration
-	goodput             float64
+	p90Latency, p99Latency, maxWait time.Duration
+	goodput                         float64
 }
 
 func (m *pushModel) summarizeWindow(startSecond, endSecond int) (window pushWindow) {
@@ -112,7 +112,7 @@ func (m *pushModel) summarizeWindow(startSecond, endSecond int) (window pushWind
 		}
 	}
 	slices.Sort(latencies)
-	window.p99Latency = latencies[len(latencies)*99/100]
+	window.p90Latency, window.p99Latency = latencies[len(latencies)*9/10], latencies[len(latencies)*99/100]
 	return window
 }
 
@@ -135,6 +135,24 @@ func TestBacklogOfPastOverloadDelaysNoNewPush(t *testing.T) {
 		assert.Greater(t, model.summarizeWindow(30, 35).goodput, 0.0, "the backlog outlasts the measured pushes")
 		assert.Less(t, model.summarizeWindow(15, 30).p99Latency, time.Second)
 	})
+}
+
+// Each instance gets about one push a second, as in a fleet of 200 under the initial quota of a bucket.
+func TestLargeFleetDrainsItsBacklogAtTheQuota(t *testing.T) {
+	for _, seconds := range []int{5, 30} {
+		t.Run(fmt.Sprint(seconds), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const peakRate = 40
+				model := newQuotaModel(t, peakRate, peakRate)
+				model.startPushes(7*peakRate/2, seconds)
+				model.startPushes(peakRate/2, 20)
+				assert.Greater(t, model.summarizeWindow(seconds, seconds+10).goodput, 0.8*peakRate)
+				assert.Greater(t, model.summarizeWindow(seconds+10, seconds+20).goodput, 0.8*peakRate)
+				assert.Less(t, model.summarizeWindow(seconds+10, seconds+20).p90Latency, 2*time.Second)
+			})
+		})
+	}
 }
 
 func TestLongOverloadKeepsGoodputAndServesBacklog(t *testing.T) {
