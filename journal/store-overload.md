@@ -39,27 +39,42 @@ With one queue in order of arrival, 2,700 pushes waited after that overload, and
 
 ## The backlog
 
-New requests and the backlog now have separate rates. The backlog's grows by an eighth in each half second without throttling, and pauses at the first throttled read.
-An eighth of the admissions is guaranteed to it. The workload is the one above, by the start of the push. One run each, on a shared machine; the first had 10 s of overload.
+The same workload has 750 pushes a second from second 5 to 10, and 100 otherwise. Three runs each on a quiet machine; the last two columns alternated. No push failed.
 
-| Option | p50 / p99 in s, 5-10 s after the overload | 10-15 s | 15-20 s |
-|---|---|---|---|
-| Two rates | 0.57 / 31 | 0.68 / 26 | 0.45 / 22 |
-| A token per request, not per repository; the limit ends below its target share | 0.35 / 22 | 0.37 / 0.80 | 0.38 / 0.72 |
+| | One queue (ff83f43b) | The backlog has its own rate (2e547ddc) | **One rate for both** |
+|---|---:|---:|---:|
+| Goodput in seconds 10-15 | 219, 192, 209 | 130, 126, 120 | 167, 174, 172 |
+| p99 of pushes that start in seconds 10-15, s | | 25.6, 18.9, 24.8 | 11.9, 10.7, 12.0 |
+| The same for seconds 15-20 | 19.6, 19.6, 17.6 | 0.66, 0.60, 0.71 | 0.93, 0.82, 1.67 |
+| The same for seconds 25-30 | 11.5, 12.1, 10.2 | 3.70, 1.35, 0.80 | 0.92, 0.74, 0.76 |
+| p50 of all pushes, s | 5.6, 5.8, 5.2 | 2.2, 1.5, 1.7 | 1.6, 1.1, 1.2 |
+| p99 of all pushes, s | 23.6, 22.9, 21.2 | 32.9, 31.7, 33.6 | 30.5, 33.3, 32.1 |
 
-So the median is normal after 5 s, and the p99 is not. In the second run it rose to 5.6 s again after 20 s, and the goodput was 148 and 169 a second in the first two windows, against 235.
-One cause was that a deferred request joined its repository's old entry. It now gets its own, and the oldest and the newest entry take turns. That change was tested only in virtual time.
+- **Its own rate** started at an eighth of the new requests, which explains a goodput of 112 in earlier runs. It then grew exponentially on all instances at once,
+  exceeded the quota, and limited new requests again: their p99 rose a second time, to 8.5 s in two earlier runs.
+- **One rate.** The backlog gets the integral term, scaled from 1 without throttling to an eighth at a throttled share of 12%. Below that share,
+  new requests get at least 2 admissions a second, because one of 200 instances has too few reads for an estimate.
+- **The p99 of all pushes is the price of serving new ones first.** The backlog needs 25 s of spare quota in any order.
+
+We chose among the following in `pushModel` of `admission_test.go`, in virtual time. With 200 instances, it reproduced both faults of the separate rate.
+
+| Option | Result with 200 instances and a quota of 210 pushes a second |
+|---|---|
+| New requests are charged to the backlog's tokens | Goodput 115-137 after the overload, while that debt is repaid |
+| No limit for new requests below 12% | Goodput 207-230; but 20 busier instances fell to 79% of the quota |
+| The oldest request first | p99 of all pushes 23-24 s, against 26; but 25 s, against 6-9 s, for those that start just after the overload |
 
 ## Throttling that ignores the load
 
-Any fixed target share has a range of faults just above it that hold the rate at its minimum: it was 33-37%. So the target now lies an eighth above a *baseline*, the
-lowest share of three samples that the limit did not lower. In virtual time, one instance at 20 pushes a second admits all new ones again after 10 s at 35%, and after 15-20 s
-at 45% and 50%. At 2 a second it takes up to 45 s, for lack of samples.
+A store may throttle a share of the requests at any rate. Any fixed target share then holds the admissions at their minimum.
 
-- **A baseline alone ratcheted up in a long overload:** goodput fell from 50 to 7-10 a second within 35 s. Now a read that waits 0.5 s for its permit resets it (lowest window: 35),
-  and a sample well below the target blocks its rise for 30 s (46).
-- **Counting queued reads as throttled** kept that goodput too, but admitted a tenth of the pushes at 50% of random throttling.
-- **A budget that is neutral at 50%** made reads queue at that share, with a p99 of 7-15 s. It is neutral at 60% now: 4-6 s.
+| Option | Result in the model |
+|---|---|
+| Stop limiting above a lasting share of 37% | Shares of 33-37% held the minimum rate |
+| Learn a baseline share, and aim an eighth above it | With 200 instances, some learned a baseline in every overload of 15 s or more. Their rate then grew a hundredfold and sustained the overload: goodput 125-190 for over 25 s after it, and some reads failed. |
+| **Admit all new requests after 10 s in which 7 of 8 were deferred in vain, until a read queues** | Goodput 193-229 during and after overloads of 3 times for 35 s and 7 times for 15 s. A mistake is cheap, because the backlog gets no more than the new requests. |
+
+A budget that was neutral at 50% made reads queue at that share, with a p99 of 7-15 s. It is neutral at 60% now: 4-6 s.
 
 ## Sweeps
 
@@ -81,17 +96,3 @@ Nothing was throttled, and about 2,300 repositories were collected. Without a ra
 
 While fewer than four repositories have been throttled on an instance, the limits spare the others. So an overload of the bucket admits up to three more repositories per instance.
 The queue of uploads is still one for all repositories. The oldest request of a backlog waits longer than in one queue: 38 s against about 27.
-
-## The backlog against one queue
-
-Three alternating runs each on a quiet machine, with 750 pushes a second from second 5 to 10 and 100 otherwise. No push failed. The commits differ in other changes too.
-
-| | One queue (ff83f43b) | New requests first (0d3ae008) |
-|---|---:|---:|
-| Goodput in seconds 10-15 | 219, 192, 209 | 112, 116, 112 |
-| p99 of pushes that start in seconds 15-20, s | 19.6, 19.6, 17.6 | 0.64, 0.82, 0.61 |
-| The same for seconds 25-30 | 11.5, 12.1, 10.2 | 8.2, 0.78, 8.5 |
-| p50 of all pushes, s | 5.6, 5.8, 5.2 | 1.8, 1.6, 1.7 |
-| p99 of all pushes, s | 23.6, 22.9, 21.2 | 33.8, 33.9, 33.8 |
-
-Neither the lower goodput nor the second rise of the p99 is explained.
