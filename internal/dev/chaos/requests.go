@@ -89,6 +89,14 @@ type pushRequest struct {
 	// hasMerge is set if the push builds on a ref whose old value it does not assert.
 	hasMerge bool
 	isForced bool
+	isSent   bool
+}
+
+// hasOnlyNewCommits reports whether no instance can have the new value of any command yet.
+func (r *pushRequest) hasOnlyNewCommits() bool {
+	return !r.isSent && !slices.ContainsFunc(r.commands, func(command gitclient.RefUpdate) bool {
+		return !slices.ContainsFunc(r.pack.payloads, func(payload []byte) bool { return object.SHA1.HashObject(object.TypeCommit, payload) == command.New })
+	})
 }
 
 func (r *pushRequest) addUpdate(ref string, oldTip, newTip *commit) {
@@ -119,7 +127,11 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 			operation.Outcome == historycheck.OutcomeUnknown && strings.Contains(operation.Error, unchangedMessage) {
 			operation.Outcome = historycheck.OutcomeExcused
 		}
+		if strings.Contains(operation.Error, lateWriteMessage) && !repository.IsPurged && request.hasOnlyNewCommits() {
+			operation.Outcome = historycheck.OutcomeInvalid
+		}
 	})
+	request.isSent = true
 	return operation.Outcome
 }
 

@@ -46,3 +46,16 @@ func TestRefusalOfALateWriteNeedsAFault(t *testing.T) {
 	traffic.faultPeriods[0].url = "paused"
 	assert.Empty(t, traffic.ListUnexplainedFailures())
 }
+
+func TestNoFaultExcusesTheRefusalOfNewCommitsAsLate(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = response.Write(pktline.AppendLine(nil, "\x03error: "+lateWriteMessage+"; "+unchangedMessage))
+	}))
+	defer server.Close()
+	traffic := NewTraffic(TrafficOptions{URLs: []string{server.URL}})
+	var request pushRequest
+	request.addUpdate("refs/heads/shared/0", nil, traffic.commits.createCommit(&request.pack))
+	for _, expected := range []historycheck.Outcome{historycheck.OutcomeInvalid, historycheck.OutcomeExcused} { // The second is a copy.
+		assert.Equal(t, expected, traffic.newConflictingClient(0).sendPush(t.Context(), Repository{Name: "chaos/app"}, &request))
+	}
+}

@@ -2,10 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,29 +13,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHAProxyQueuesThePushesThatAnInstanceWouldRefuse(t *testing.T) {
-	t.Parallel()
-	const maxForwardedCount = 1000
-	var receivedCount atomic.Int64
-	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(1, func(response http.ResponseWriter, request *http.Request) {
-		receivedCount.Add(1)
-		writeOK(response, request)
-	}))
-	connections := make([]net.Conn, maxForwardedCount+100)
-	for index := range connections {
-		connections[index] = dialServer(t, strings.TrimPrefix(url, "http://"))
-		_, err := fmt.Fprintf(connections[index], "POST %s HTTP/1.1\r\nHost: git\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nPACK\r\n", mockPushPath)
+// HAProxy does not see the close of a client while its push is queued. The instance must see it, or the push could undo a rollback.
+func TestHAProxyForwardsTheCloseOfAQueuedPush(t *testing.T) {
+	const bodySize = 330 << 10 // It exceeds HAProxy's buffer.
+	arrivals, released := make(chan string, 4), make(chan struct{})
+	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if request.URL.RawQuery == "abandoned" {
+				<-request.Context().Done()
+				return
+			}
+			arrivals <- request.URL.RawQuery
+			<-released
+		}
+		_, _ = io.WriteString(response, "ok")
+	})
+	url := startHAProxyWithoutCheckTimeouts(t, []http.Handler{handler}, "sc1_conn_cur gt 500", "sc1_conn_cur gt 1", `" maxconn 500`, `" maxconn 1`)
+	sendPush := func(name string) net.Conn {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://"))
 		require.NoError(t, err)
-		require.Eventually(t, func() bool { return receivedCount.Load() >= int64(min(index+1, maxForwardedCount)) }, time.Minute, time.Millisecond)
-	}
-	assert.Never(t, func() bool { return receivedCount.Load() > maxForwardedCount }, time.Second, 10*time.Millisecond)
-	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+"/acme/other/git-receive-pack", "", strings.Repeat("x", 300<<10)).body)
-	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", "small push").body)
-	for _, connection := range connections {
-		_, err := fmt.Fprint(connection, "0\r\n\r\n")
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err = fmt.Fprintf(connection, "POST /acme/web.git/git-receive-pack?%s HTTP/1.1\r\nHost: git\r\nContent-Length: %d\r\n\r\n%s", name, bodySize, strings.Repeat("x", bodySize))
 		require.NoError(t, err)
+		return connection
 	}
-	for _, connection := range connections {
-		require.Equal(t, http.StatusOK, readStatusAndClose(t, connection))
+	for _, name := range []string{"direct", "forwarded"} {
+		sendPush(name)
+		require.Equal(t, name, <-arrivals)
+	}
+	require.NoError(t, sendPush("abandoned").Close())
+	sendPush("queued")
+	time.Sleep(300 * time.Millisecond)
+	assert.Empty(t, arrivals)
+
+	close(released)
+	select {
+	case <-arrivals:
+	case <-time.After(time.Minute):
+		t.Fatal("the abandoned push still holds the only connection of the queue")
 	}
 }

@@ -83,7 +83,7 @@ func TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated(t *testing.T) {
 		startedAt := time.Now()
 		_, err := submitPush(t.Context(), warm, newBranchUpdate(newID(101), object.ID{}, newID(-101)))
 		require.True(t, warm.IsOutdated(), "the push returned: %v", err)
-		require.Less(t, time.Since(startedAt), 30*time.Second, "half of the retry period, in virtual time")
+		require.Less(t, time.Since(startedAt), 15*time.Second, "the documented 14 s, in virtual time")
 		require.Equal(t, 50, syncLog(t, warm.client.Open(testRepository)).Refs.Len())
 	})
 }
