@@ -192,6 +192,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A lost write on the spool disk destroyed a repository](spool-damage-destroys-repository.md)
 - [A damaged spool file was stored as a Git LFS object](spool-damage-loses-lfs-object.md)
 - [Store errors were logged as a damaged slot](store-errors-log-damaged-slot.md)
+- [A sync reloaded a replaced slot forever](sync-reloads-replaced-slot-forever.md)
 - [`verify` accepted a log that instances refused](verify-accepts-detached-slot.md)
 - [`verify` skipped the Git LFS objects of a deleted repository](verify-skips-deleted-lfs.md)
 - [A warm instance never skipped damaged slots after its state](warm-instance-stuck-on-damaged-slots.md)
@@ -361,6 +362,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Moving thousands of tags took quadratic time](moved-tags-take-quadratic-time.md)
 - [Each request to an old URL repeated a search per later rename](old-url-repeats-rename-search.md)
 - [A redirect through a reused name reads that name's log](old-url-replays-log.md)
+- [Prefetched refs were read again if their reply followed the sync](prefetched-refs-are-read-twice.md)
 - [A purge collected the source once per fork that the name had held](purge-of-reused-name-is-quadratic.md)
 - [After the loss of its checkpoints, a push waited for a read of every slot](push-scans-log-after-checkpoint-loss.md)
 - [A name that was forked and deleted many times stalled the sweeps](reforked-name-stalls-sweeps.md)
@@ -460,6 +462,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The loss of an old revision disabled every revocation](lost-revision-disables-revocations.md)
 - [A delayed merge applied after its token was revoked](merge-applies-after-revocation.md)
 - [`no-touch-required` made the whole key file invalid](no-touch-required-refuses-all-keys.md)
+- [Concurrent pushes exceeded `--max-refs` if two patterns shared a prefix](overlapping-patterns-exceed-max-refs.md)
 - [`--replace` did not end the entry of a lost revocation list](replace-ignored-after-list-rewrite.md)
 - [A retried upload was committed after its token was revoked](retried-upload-follows-revocation.md)
 - [Revocation failed at 10,000 entries](revocation-list-is-full.md)

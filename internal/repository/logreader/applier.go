@@ -61,6 +61,9 @@ func (a *recordApplier) replaceLostTable(ctx context.Context, lostSlot uint64) (
 		return cached, nil
 	}
 	reloaded, err := a.history.LoadPartialStateAt(ctx, cached.Slot, func(repostate.RefView) {}, lostSlot)
+	if err == nil && reloaded.Stamp != cached.Stamp {
+		err = a.checks.FailLog(fmt.Errorf("%w: it has replaced slot %d of %s", objstore.ErrUnavailable, cached.Slot, a.store.Name))
+	}
 	if err != nil {
 		a.applied.endReload(nil)
 		return nil, err

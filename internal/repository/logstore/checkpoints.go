@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,7 +39,12 @@ func IsCheckpointDue(state *repostate.State) bool {
 var ErrUnusableCheckpoint = errors.New("checkpoint is unusable")
 
 // Checkpoints reads the checkpoints of a log and their ref tables, and deletes damaged ones.
-type Checkpoints struct{ store *Store }
+type Checkpoints struct {
+	store *Store
+	mutex sync.Mutex
+	// blockReads holds the read in flight of each block.
+	blockReads map[*repostate.RefBlock]*blockRead
+}
 
 // ReadCheckpoints reads names in parallel, and shares each read with concurrent calls.
 func (c *Checkpoints) ReadCheckpoints(ctx context.Context, names []keys.Checkpoint) ([]*repostate.Checkpoint, error) {

@@ -37,7 +37,8 @@ type History struct {
 
 // NewHistory returns the History in store. A scan that finds a slot absent returns the error of explainAbsence, if any, instead of ErrGap.
 func NewHistory(store *Store, explainAbsence func(context.Context) error) *History {
-	return &History{Checkpoints: &Checkpoints{store}, store: store, explainAbsence: explainAbsence, anchors: map[uint64]repostate.Position{}}
+	checkpoints := &Checkpoints{store: store, blockReads: map[*repostate.RefBlock]*blockRead{}}
+	return &History{Checkpoints: checkpoints, store: store, explainAbsence: explainAbsence, anchors: map[uint64]repostate.Position{}}
 }
 
 // ReadRecord returns the record of slot or its substitute, or objstore.ErrNotFound.

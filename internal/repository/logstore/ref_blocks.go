@@ -60,19 +60,58 @@ func (c *Checkpoints) LoadBlocks(ctx context.Context, blocks []*repostate.RefBlo
 	return group.Wait()
 }
 
-// loadAdjacentBlocks shares its request with concurrent calls for the same range.
+// blockRead is one request for blocks of a ref table. err is set when done is closed.
+type blockRead struct {
+	done chan struct{}
+	err  error
+}
+
 func (c *Checkpoints) loadAdjacentBlocks(ctx context.Context, blocks []*repostate.RefBlock) error {
-	slot, offset := blocks[0].TableSlot, blocks[0].Offset
-	key, byteRange := keys.GetRefTableKey(c.store.Name, slot), objstore.Range{Offset: offset, Length: blocks[len(blocks)-1].GetEnd() - offset}
-	read := c.store.reads.DoChan(fmt.Sprint(key, byteRange), func() (any, error) { return c.store.TryReadDerivedObject(c.store.runtime.GetContext(), key, byteRange) })
-	select {
-	case result := <-read:
-		if result.Err == nil {
-			result.Err = repostate.LoadBlocks(blocks, result.Val.([]byte), offset)
+	for _, read := range c.joinBlockReads(blocks) {
+		select {
+		case <-read.done:
+			if read.err != nil {
+				return c.handleTableError(ctx, blocks[0].TableSlot, read.err)
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		return c.handleTableError(ctx, slot, result.Err)
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// joinBlockReads returns the reads in flight that hold any of blocks, and starts one for the other unloaded ones.
+func (c *Checkpoints) joinBlockReads(blocks []*repostate.RefBlock) (reads []*blockRead) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var unread []*repostate.RefBlock
+	started := &blockRead{done: make(chan struct{})}
+	for _, block := range blocks {
+		if block.IsLoaded() {
+			continue
+		}
+		if c.blockReads[block] == nil {
+			c.blockReads[block], unread = started, append(unread, block)
+		}
+		reads = append(reads, c.blockReads[block])
+	}
+	if len(unread) > 0 {
+		c.store.runtime.StartTask(func(ctx context.Context) { c.readBlocks(ctx, unread, started) })
+	}
+	return reads
+}
+
+func (c *Checkpoints) readBlocks(ctx context.Context, blocks []*repostate.RefBlock, read *blockRead) {
+	defer close(read.done)
+	byteRange := objstore.Range{Offset: blocks[0].Offset, Length: blocks[len(blocks)-1].GetEnd() - blocks[0].Offset}
+	var data []byte
+	if data, read.err = c.store.TryReadDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, blocks[0].TableSlot), byteRange); read.err == nil {
+		read.err = repostate.LoadBlocks(blocks, data, byteRange.Offset)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, block := range blocks {
+		delete(c.blockReads, block)
 	}
 }
 

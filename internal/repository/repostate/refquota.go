@@ -51,16 +51,30 @@ func (q *RefQuota) CheckUpdates(refs RefView, updates []RefUpdate, maxScanCount 
 	if len(q.Patterns) == 0 {
 		count += int64(refs.Refs.Len())
 	}
-	for index, pattern := range q.Patterns {
-		prefix, _, _ := strings.Cut(pattern, "*")
+	for _, prefix := range q.listDisjointPrefixes() {
 		for ref := range refs.WithPrefix(prefix) {
 			if maxScanCount--; maxScanCount < 0 || count > q.MaxCount {
 				return q.CheckCount(count)
 			}
-			if slices.IndexFunc(q.Patterns, func(other string) bool { return refname.Match(other, ref.Name) }) == index {
+			if slices.ContainsFunc(q.Patterns, func(pattern string) bool { return refname.Match(pattern, ref.Name) }) {
 				count++
 			}
 		}
 	}
 	return q.CheckCount(count)
+}
+
+// listDisjointPrefixes returns prefixes of which each ref that matches Patterns has exactly one.
+func (q *RefQuota) listDisjointPrefixes() (disjoint []string) {
+	prefixes := make([]string, len(q.Patterns))
+	for index, pattern := range q.Patterns {
+		prefixes[index], _, _ = strings.Cut(pattern, "*")
+	}
+	slices.Sort(prefixes)
+	for _, prefix := range prefixes {
+		if len(disjoint) == 0 || !strings.HasPrefix(prefix, disjoint[len(disjoint)-1]) {
+			disjoint = append(disjoint, prefix)
+		}
+	}
+	return disjoint
 }

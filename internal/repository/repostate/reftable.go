@@ -47,6 +47,9 @@ type RefBlock struct {
 // GetEnd returns the offset after the block.
 func (b *RefBlock) GetEnd() int64 { return b.Offset + int64(b.Size) }
 
+// IsLoaded reports whether LoadBlocks has retained the content of the block.
+func (b *RefBlock) IsLoaded() bool { return b.refs.Load() != nil }
+
 // LoadBlocks checks and retains the content of blocks. data is the part of their table that starts at offset.
 func LoadBlocks(blocks []*RefBlock, data []byte, offset int64) error {
 	for _, block := range blocks {

@@ -20,10 +20,16 @@ import (
 
 func TestWritableRefsLoadDuringTheSync(t *testing.T) {
 	t.Parallel()
+	for _, isTableFirst := range []bool{true, false} { // Replies of the same instant would have a random order.
+		checkRefsLoadDuringTheSync(t, isTableFirst)
+	}
+}
+
+func checkRefsLoadDuringTheSync(t *testing.T, isTableFirst bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const name, roundTrip = "acme/web", 50 * time.Millisecond
 		store := objstore.Intercept(openColdNode(t, name).Store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if _, isTable := keys.ParseRefTableKey(request.Key); !isTable { // Replies of the same instant have a random order.
+			if _, isTable := keys.ParseRefTableKey(request.Key); isTable != isTableFirst {
 				time.Sleep(time.Millisecond)
 			}
 			return send(ctx)
