@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
@@ -82,18 +81,10 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		sweeps.Wait()
 		running.Close()
 	})()
-	if err := c.probeStore(ctx, running); errors.Is(err, objstore.ErrUnsuitable) {
-		return withExitCode(exitcode.CheckFailed, err)
-	} else if err != nil {
-		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
-	}
-	if err := checkRestoreFinished(ctx, running.Store); err != nil {
+	if err := retryDuringOutage(ctx, running.logger, func() error { return c.prepareStore(ctx, running, &loaded) }); err != nil {
 		return err
 	}
-	if err := c.recordSettings(ctx, running); err != nil {
-		return err
-	}
-	if err := errors.Join(loaded.loadRevocations(ctx, running), loaded.keyRefresher.startRefreshes(ctx, running)); err != nil {
+	if err := loaded.keyRefresher.startRefreshes(ctx, running); err != nil {
 		return err
 	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)

@@ -3,10 +3,47 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
+
+const startupRetryDelay = time.Second
+
+// retryDuringOutage repeats prepare while the store is unavailable. A wrong endpoint looks the same, so it logs every failure.
+func retryDuringOutage(ctx context.Context, logger *slog.Logger, prepare func() error) error {
+	for {
+		err := prepare()
+		if !errors.Is(err, objstore.ErrUnavailable) || errors.Is(err, objstore.ErrUnsuitable) {
+			return err
+		}
+		logger.Error("waiting for the store before listening", "error", err)
+		if !ctxtime.Sleep(ctx, startupRetryDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+// prepareStore sends every store request that precedes the first client. It is safe to repeat.
+func (c *serveCommand) prepareStore(ctx context.Context, running *instance, loaded *credentials) error {
+	if err := c.probeStore(ctx, running); errors.Is(err, objstore.ErrUnsuitable) {
+		return withExitCode(exitcode.CheckFailed, err)
+	} else if err != nil {
+		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
+	}
+	if err := checkRestoreFinished(ctx, running.Store); err != nil {
+		return err
+	}
+	if err := c.recordSettings(ctx, running); err != nil {
+		return err
+	}
+	return loaded.loadRevocations(ctx, running)
+}
 
 // applyReadOnly turns off everything that writes. The store then also refuses the checkpoints of readers.
 func (c *serveCommand) applyReadOnly(loaded credentials) {
