@@ -312,6 +312,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A clone of a large file failed during a collection](large-entry-fails-without-spare-spool.md)
 - [A large merge that kept losing blocked later ones](large-merge-blocks-small-merges.md)
 - [Pushes above 64 KiB starved on a slow store with failed requests](large-pushes-starve-on-flaky-store.md)
+- [A layer build and a repack could wait for each other](layer-build-deadlocks-with-repack.md)
 - [Another tenant's slow clones made advertisements fail](listing-refused-for-spool.md)
 - [One namespace's list requests delayed another's pushes](lists-delay-other-tenant.md)
 - [`ls-refs` waited behind queued clones](ls-refs-waits-behind-clones.md)

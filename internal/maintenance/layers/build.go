@@ -44,9 +44,10 @@ type Options struct {
 func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Options, storePack func(*repack.Result) error) error {
 	var memory admission.Reservation
 	defer memory.Release()
-	members, err := selectMembers(ctx, objects, plan, func(count int) error {
+	reserveMemory := func(count int) error {
 		return memory.Reserve(ctx, int64(count)*memoryPerMember+options.MemoryLimit, admission.None)
-	})
+	}
+	members, err := selectMembers(ctx, objects, plan, reserveMemory)
 	if err != nil {
 		return err
 	}
@@ -57,11 +58,15 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	if inflatedBytes <= maxSizeOrderedBytes {
 		slices.SortStableFunc(members, compareBlobSizes)
 	}
+	memory.Release() // Other jobs hold disk space while they wait for memory.
 	disk, err := admission.Reserve(ctx, admission.Disk, min(inflatedBytes, options.MaxBytes)+min(inflatedBytes, options.MaxPackBytes))
 	if err != nil {
 		return err
 	}
 	defer disk.Release()
+	if err := reserveMemory(len(members)); err != nil {
+		return err
+	}
 	staged := pack.NewSpool(options.SpoolDirectory)
 	defer staged.Close()
 	if err := stageMembers(ctx, objects, members, staged, options.MaxBytes); err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -67,5 +68,29 @@ func TestBuildWithLongPathsStaysWithinItsReservation(t *testing.T) {
 
 		require.NoError(t, err)
 		assert.Equal(t, fileCount+directoryDepth+1, storedCount)
+	})
+}
+
+// A repack holds disk space while it waits for memory.
+func TestBuildHoldsNoMemoryWhileItWaitsForDiskSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name, capacity = "acme/app", 1 << 30
+		instance, commit := maintenancetest.StartInstance(t, objstore.NewMemory()), maintenancetest.NewCommit("content")
+		state := instance.Push(name, "main", maintenancetest.Commit{}, commit).State
+		pools := map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: capacity}, admission.Disk: {Capacity: capacity}}
+		ctx := admission.NewBudget(admission.BudgetOptions{Pools: pools}).NewContext(t.Context(), "", admission.High)
+		disk, err := admission.Reserve(ctx, admission.Disk, capacity)
+		require.NoError(t, err)
+		options := layers.Options{Options: repack.Options{Concurrency: 1, MemoryLimit: 16 << 20}, MaxBytes: capacity, MaxPackBytes: 64 << 10}
+		done := make(chan error, 1)
+		go func() {
+			done <- layers.Build(ctx, instance.Open(name).OpenObjects(state), &layers.Plan{Layer: repostate.Layer{Commit: commit.ID}}, options, func(*repack.Result) error { return nil })
+		}()
+		time.Sleep(time.Second)
+
+		assert.Empty(t, done)
+		assert.Zero(t, admission.GetUsage(ctx, admission.Memory).Held)
+		disk.Release()
+		require.NoError(t, <-done)
 	})
 }
