@@ -54,6 +54,7 @@ type entry struct {
 	repository *Repository
 	// idleTrimCount is the number of trims since the last Open.
 	idleTrimCount int
+	reloadedAt    time.Time
 }
 
 // NewManager returns an empty Manager. The caller closes logs and objects after it.
@@ -138,6 +139,8 @@ func (m *Manager) trim() {
 	defer m.mutex.Unlock()
 	// The requests of a repository that was opened since the last trim probably hold it anyway.
 	m.evictDownToLimitsLocked(m.options.MemoryLimit, func(cached *entry) bool { return cached.idleTrimCount > 0 })
+	m.unloadBlocksLocked()
+	m.startReloadsLocked()
 	for name, cached := range m.entries {
 		if cached.idleTrimCount++; cached.idleTrimCount >= trimsPerIdleTimeout {
 			delete(m.entries, name)
@@ -159,6 +162,7 @@ func (m *Manager) evictExcessStates() {
 		log := cached.repository.Log
 		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.Activity.IsBusy() && cached.repository.Account.countRequests() == 0
 	})
+	m.unloadBlocksLocked()
 }
 
 // evictDownToLimitsLocked evicts the least recently opened of the repositories that isEvictable selects.
@@ -168,12 +172,7 @@ func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*e
 	if isWithinLimits() {
 		return
 	}
-	candidates := slices.SortedFunc(maps.Values(m.entries), compareAges)
-	// One state that alone exceeds the limit stays beside the others: each request would load it again.
-	if index := slices.IndexFunc(candidates, m.isOversized); index >= 0 {
-		byteCount -= candidates[index].repository.estimateSize()
-		candidates = slices.Delete(candidates, index, index+1)
-	}
+	candidates, byteCount := m.listCandidatesLocked()
 	for _, oldest := range slices.Backward(candidates) {
 		if isWithinLimits() {
 			return
@@ -184,6 +183,21 @@ func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*e
 			delete(m.entries, oldest.repository.Name)
 		}
 	}
+}
+
+// listCandidatesLocked returns the entries that count against the limits, most recently opened first, and their size.
+func (m *Manager) listCandidatesLocked() (candidates []*entry, byteCount int64) {
+	candidates, byteCount = m.listByAgeLocked(), m.getByteCountLocked()
+	// One state that alone exceeds the limit stays beside the others: each request would load it again.
+	if index := slices.IndexFunc(candidates, m.isOversized); index >= 0 {
+		byteCount -= candidates[index].repository.estimateSize()
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return candidates, byteCount
+}
+
+func (m *Manager) listByAgeLocked() []*entry {
+	return slices.SortedFunc(maps.Values(m.entries), compareAges)
 }
 
 func (m *Manager) isOversized(cached *entry) bool {
