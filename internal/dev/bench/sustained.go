@@ -125,9 +125,9 @@ func (w *Sustained) sampleLivePacks(ctx context.Context, f *fixture, results *re
 	cluster, isPacklog := f.server.(*target.Cluster)
 	for index := 1; isPacklog && index <= w.Windows; index++ {
 		ctxtime.SleepUntil(ctx, results.startedAt.Add(w.Duration/time.Duration(w.Windows)*time.Duration(index)))
-		count, err := cluster.CountLivePacks(ctx, f.name)
+		packs, err := cluster.DescribeLivePacks(ctx, f.name)
 		if results.recordFailure(err); err == nil {
-			counts = append(counts, count)
+			counts = append(counts, packs.Count)
 		}
 	}
 	return counts

@@ -5,11 +5,14 @@ import (
 	"net/http"
 )
 
-// CountLivePacks returns the pack_count of the repository name from the JSON API.
-func (c *Cluster) CountLivePacks(ctx context.Context, name string) (int, error) {
-	var description struct {
-		PackCount int `json:"pack_count"`
-	}
-	err := c.endpoints.Client.WithURL(c.endpoints.RequestURLs[0]).CallAPI(ctx, http.MethodGet, name, nil, &description)
-	return description.PackCount, err
+// LivePacks is part of a repository's description in the JSON API.
+type LivePacks struct {
+	Count           int   `json:"pack_count"`
+	UnoptimizedSize int64 `json:"unoptimized_size"`
+}
+
+// DescribeLivePacks returns those of the repository name.
+func (c *Cluster) DescribeLivePacks(ctx context.Context, name string) (packs LivePacks, err error) {
+	err = c.endpoints.Client.WithURL(c.endpoints.RequestURLs[0]).CallAPI(ctx, http.MethodGet, name, nil, &packs)
+	return packs, err
 }
