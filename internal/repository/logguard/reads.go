@@ -45,6 +45,9 @@ func (c *ReadChecks) IsStoreAvailable() bool {
 	return listedCount != nil && *listedCount == c.log.interruptions.count.Load()
 }
 
+// ReplaceState takes an equal of the last applied state, so that the memory of that one is freed.
+func (c *ReadChecks) ReplaceState(state *repostate.State) { c.log.state.Store(state) }
+
 // HandleState takes each applied state, in order. epoch is that of the request that showed its slot, or 0.
 func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromCheckpoint bool) {
 	c.log.state.Store(state)

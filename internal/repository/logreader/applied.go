@@ -227,6 +227,20 @@ func (a *appliedLog) endReload(state *repostate.State) {
 		state, _ = state.TryApply(record)
 	}
 	if state != nil && state.Slot == a.current.State.Slot && state.Stamp == a.current.State.Stamp {
-		a.current.State = state
+		a.replaceStateLocked(state)
 	}
+}
+
+// unloadBlocks does nothing while a record is unapplied, because that may be waiting for several blocks.
+func (a *appliedLog) unloadBlocks() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.unapplied) == 0 {
+		a.replaceStateLocked(a.current.State.CopyWithUnloadedBlocks())
+	}
+}
+
+func (a *appliedLog) replaceStateLocked(equal *repostate.State) {
+	a.current.State = equal
+	a.checks.ReplaceState(equal)
 }

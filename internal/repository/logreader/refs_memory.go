@@ -7,13 +7,7 @@ import (
 )
 
 // UnloadBlocks frees the blocks of refs that only the cached state holds. It sends no request.
-func (r *Refs) UnloadBlocks() {
-	r.applier.applied.withPosition(func(current *Position) {
-		if len(r.applier.applied.unapplied) == 0 { // Otherwise the next record may be waiting for several blocks.
-			current.State = current.State.CopyWithUnloadedBlocks()
-		}
-	})
-}
+func (r *Refs) UnloadBlocks() { r.applier.applied.unloadBlocks() }
 
 // StartReload replaces the cached state by its equal on a newer ref table, if one is stored, which frees the changed refs that this holds.
 func (r *Refs) StartReload() {
