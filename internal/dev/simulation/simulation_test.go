@@ -73,7 +73,7 @@ func checkSeeds(t *testing.T, firstSeed, lastSeed uint64) {
 	counts := map[string]int{}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		result := runSeed(t, seed)
-		if firstSeed == lastSeed {
+		if firstSeed == lastSeed || result.Violation != nil && replay.HasRandomScheduler {
 			t.Log("\n" + strings.Join(result.Trace, "\n"))
 		}
 		if result.Violation != nil {
