@@ -43,9 +43,11 @@ func (h *History) LoadAnchor(slot uint64) (repostate.Position, error) {
 	if err != nil {
 		return repostate.Position{}, err
 	}
-	anchor := record.(*repostate.Record).GetPosition()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.anchors[slot%anchorCacheSize] = anchor
-	return anchor, nil
+	index := slot % anchorCacheSize
+	if h.anchors[index].Slot != slot { // A slot that was applied during the read has precedence.
+		h.anchors[index] = record.(*repostate.Record).GetPosition()
+	}
+	return h.anchors[index], nil
 }

@@ -70,6 +70,9 @@ func (h *History) replayRecords(ctx context.Context, state *repostate.State, las
 // after an operation, from which a fork is made, may precede the end of its slot.
 func (h *History) ReloadState(ctx context.Context, state *repostate.State, read func(repostate.RefView), lostSlot uint64) (*repostate.State, error) {
 	reloaded, err := h.LoadPartialStateAt(ctx, state.Slot, read, lostSlot)
+	if err == nil && reloaded.Stamp != state.Stamp { // Unless it is a repair's substitute, the store has lost the slot.
+		err = h.explainAbsence(ctx)
+	}
 	if err != nil || reloaded.Sequence == state.Sequence {
 		return reloaded, err
 	}

@@ -20,41 +20,41 @@ const maxRequiredKeyCount = 8
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
-func (w *Writer) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
+func (w *Writer) adoptFromKey(listed listedUpload) (pendingProposal, bool) {
 	operation, err := listed.decodeInlineOperation()
 	if err != nil || w.client.mayBeRestored(listed, operation) ||
 		w.mayBeDamaged(listed, operation) || operation.Position == nil {
-		return repostate.Proposal{}, false
+		return pendingProposal{}, false
 	}
 	if requiredKeys, err := w.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
-		return repostate.Proposal{}, false
+		return pendingProposal{}, false
 	}
 	if anchor, _ := w.log.FindAnchor(operation.Position.Slot); anchor != *operation.Position {
-		return repostate.Proposal{}, false
+		return pendingProposal{}, false
 	}
-	return listed.newProposal(operation), true
+	return pendingProposal{Proposal: listed.newProposal(operation), anchor: *operation.Position}, true
 }
 
 // adoptUpload returns the proposal for listed, or errForeignHistory.
-func (w *Writer) adoptUpload(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+func (w *Writer) adoptUpload(ctx context.Context, listed listedUpload) (pendingProposal, error) {
 	operation, err := listed.decodeInlineOperation()
 	if err != nil {
 		if operation, err = w.client.readOperation(ctx, listed); err != nil {
-			return repostate.Proposal{}, err
+			return pendingProposal{}, err
 		}
 	}
 	if operation.Position == nil || w.client.mayBeRestored(listed, operation) {
-		return repostate.Proposal{}, errForeignHistory
+		return pendingProposal{}, errForeignHistory
 	}
 	if w.mayBeDamaged(listed, operation) {
 		if err := w.verifyUploadContent(ctx, listed, operation); err != nil {
-			return repostate.Proposal{}, err
+			return pendingProposal{}, err
 		}
 	}
 	if err := w.checkRequiredKeys(ctx, listed, operation); err != nil {
-		return repostate.Proposal{}, err
+		return pendingProposal{}, err
 	}
-	return listed.newProposal(operation), w.checkAnchor(operation.Position)
+	return pendingProposal{Proposal: listed.newProposal(operation), anchor: *operation.Position}, w.checkAnchor(operation.Position)
 }
 
 // listRequiredKeys returns the keys that operation names and that a backup may lack, or errForeignHistory if it relies on
@@ -109,6 +109,12 @@ func (w *Writer) checkAnchor(expected *repostate.Position) error {
 		return errForeignHistory
 	}
 	return err
+}
+
+// hasReplacedAnchor detects that the store lost a slot between checkAnchor, which may read ahead of the Log, and its application.
+func (w *Writer) hasReplacedAnchor(adopted pendingProposal) bool {
+	anchor, isCached := w.log.FindAnchor(adopted.anchor.Slot)
+	return isCached && anchor != adopted.anchor
 }
 
 // getStartSecond returns Options.GetStartTime at the precision of S3's listings.

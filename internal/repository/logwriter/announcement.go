@@ -253,11 +253,11 @@ func (w *Writer) describeBacklog() (backlog commitpolicy.Backlog) {
 }
 
 // listBacklog returns the stored announcements that have no verdict, oldest first.
-func (w *Writer) listBacklog() (proposals []sizedProposal) {
+func (w *Writer) listBacklog() (proposals []pendingProposal) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, announced := range w.listStoredLocked() {
-		proposals = append(proposals, sizedProposal{announced.proposal, announced.manifestSize})
+		proposals = append(proposals, pendingProposal{Proposal: announced.proposal, manifestSize: announced.manifestSize})
 	}
 	return proposals
 }

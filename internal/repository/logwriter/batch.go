@@ -22,15 +22,18 @@ const (
 	slotTimePerByte = 300 * time.Nanosecond
 )
 
-// sizedProposal is a proposal with the size of its manifest. That is 0 for a small one of another instance.
-type sizedProposal struct {
+// pendingProposal is an upload that the next slots may decide.
+type pendingProposal struct {
 	repostate.Proposal
+	// manifestSize is 0 for a small manifest of another instance.
 	manifestSize int
+	// anchor is the position on which an upload of another instance relies.
+	anchor repostate.Position
 }
 
 // batch is what one Write proposes.
 type batch struct {
-	proposals []sizedProposal
+	proposals []pendingProposal
 	mark      commitpolicy.Mark
 	// largeByteCount is the size of the manifests above maxSmallManifestSize.
 	largeByteCount int
@@ -47,7 +50,7 @@ func (b *batch) listProposals() []repostate.Proposal {
 	return proposals
 }
 
-func isLargeProposal(proposal sizedProposal) bool {
+func isLargeProposal(proposal pendingProposal) bool {
 	return proposal.manifestSize > maxSmallManifestSize
 }
 
@@ -58,6 +61,7 @@ func fitsLargeManifestLimit(heldByteCount, size int) bool {
 
 // planBatch returns the batch for action, which is a Write of the slot after state.
 func (d *driver) planBatch(action *commitpolicy.Action, state *repostate.State) batch {
+	d.queue.ready = slices.DeleteFunc(d.queue.ready, d.hasReplacedAnchor)
 	proposals := slices.Concat(d.listBacklog(), d.queue.ready)
 	planned := batch{mark: action.Mark, isDuplicated: action.IsDuplicated}
 	planned.proposals, planned.largeByteCount = limitLargeProposals(proposals[:min(len(proposals), cmp.Or(action.MaxCount, len(proposals)))])
@@ -83,15 +87,15 @@ func (d *driver) planBatch(action *commitpolicy.Action, state *repostate.State) 
 }
 
 // limitLargeProposals returns proposals without the newest large ones that exceed the limit, and the size of the other large ones.
-func limitLargeProposals(proposals []sizedProposal) (_ []sizedProposal, largeByteCount int) {
-	large := slices.DeleteFunc(slices.Clone(proposals), func(proposal sizedProposal) bool { return !isLargeProposal(proposal) })
-	slices.SortStableFunc(large, func(left, right sizedProposal) int {
+func limitLargeProposals(proposals []pendingProposal) (_ []pendingProposal, largeByteCount int) {
+	large := slices.DeleteFunc(slices.Clone(proposals), func(proposal pendingProposal) bool { return !isLargeProposal(proposal) })
+	slices.SortStableFunc(large, func(left, right pendingProposal) int {
 		return cmp.Compare(left.UploadWindow.Base, right.UploadWindow.Base)
 	})
 	for ; len(large) > 0 && fitsLargeManifestLimit(largeByteCount, large[0].manifestSize); large = large[1:] {
 		largeByteCount += large[0].manifestSize
 	}
-	return slices.DeleteFunc(proposals, func(proposal sizedProposal) bool { return slices.Contains(large, proposal) }), largeByteCount
+	return slices.DeleteFunc(proposals, func(proposal pendingProposal) bool { return slices.Contains(large, proposal) }), largeByteCount
 }
 
 // handleBatchResult makes a slow slot that has lost its race get an extension next time.

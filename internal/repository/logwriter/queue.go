@@ -26,7 +26,7 @@ const (
 // uploadQueue holds the uploads of other instances, from their listing to their verdict.
 type uploadQueue struct {
 	// adoptFromKey returns false for an upload that needs a read.
-	adoptFromKey func(listedUpload) (repostate.Proposal, bool)
+	adoptFromKey func(listedUpload) (pendingProposal, bool)
 	state        *repostate.State
 	// found holds the expiry of each upload that was added, until its window closes.
 	found map[repostate.UploadID]uint64
@@ -38,7 +38,7 @@ type uploadQueue struct {
 	deferred []listedUpload
 	// readingByteCount is the size of the large manifests in reading.
 	readingByteCount int
-	ready            []sizedProposal
+	ready            []pendingProposal
 	// readDuration is how long the last manifest read took.
 	readDuration time.Duration
 	// clientByteCount is the sum of chargedByteCount, the size of the large manifests in reading and ready, over the Client's queues.
@@ -60,7 +60,7 @@ func (q *uploadQueue) advanceTo(state *repostate.State) {
 	q.state = state
 	isClosed := func(candidate listedUpload) bool { return !state.NeedsDecision(candidate.window) }
 	q.unread, q.deferred = slices.DeleteFunc(q.unread, isClosed), slices.DeleteFunc(q.deferred, isClosed)
-	q.ready = slices.DeleteFunc(q.ready, func(proposal sizedProposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
+	q.ready = slices.DeleteFunc(q.ready, func(proposal pendingProposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
 	maps.DeleteFunc(q.found, func(_ repostate.UploadID, expiry uint64) bool { return expiry <= state.Slot })
 	q.updateCharge()
 }
@@ -74,7 +74,7 @@ func (q *uploadQueue) addUploads(candidates []listedUpload) (count int) {
 		count++
 		q.found[candidate.window.ID] = candidate.window.Expiry
 		if proposal, isAdopted := q.adoptFromKey(candidate); isAdopted {
-			q.ready = append(q.ready, sizedProposal{Proposal: proposal})
+			q.ready = append(q.ready, proposal)
 		} else {
 			candidate.maxManifestSize = maxSmallManifestSize
 			q.unread = append(q.unread, candidate)
@@ -123,7 +123,7 @@ func (q *uploadQueue) setCharge(byteCount int) {
 }
 
 // endRead lets a later listing add candidate again if err may be temporary.
-func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposal, duration time.Duration, err error) {
+func (q *uploadQueue) endRead(candidate listedUpload, proposal pendingProposal, duration time.Duration, err error) {
 	q.readDuration = duration
 	q.reading = slices.DeleteFunc(q.reading, func(window repostate.UploadWindow) bool { return window == candidate.window })
 	manifestSize := 0
@@ -135,7 +135,8 @@ func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposa
 	switch large, isLarge := errors.AsType[*largeManifestError](err); {
 	case !q.state.NeedsDecision(candidate.window):
 	case err == nil:
-		q.ready = append(q.ready, sizedProposal{proposal, manifestSize})
+		proposal.manifestSize = manifestSize
+		q.ready = append(q.ready, proposal)
 	case isLarge:
 		candidate.maxManifestSize = large.size
 		q.deferred = append(q.deferred, candidate)

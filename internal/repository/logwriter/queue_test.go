@@ -17,13 +17,13 @@ func TestQueueHoldsOneManifestAboveTheLimitAtATime(t *testing.T) {
 	}
 	for _, candidate := range queue.beginReads() {
 		require.Equal(t, maxSmallManifestSize, candidate.maxManifestSize)
-		queue.endRead(candidate, repostate.Proposal{}, 0, &largeManifestError{2 * maxLargeManifestBytes})
+		queue.endRead(candidate, pendingProposal{}, 0, &largeManifestError{2 * maxLargeManifestBytes})
 	}
 	for slot := range uint64(3) {
 		require.True(t, queue.describe().CanRead)
 		begun := queue.beginReads()
 		require.Len(t, begun, 1)
-		queue.endRead(begun[0], repostate.Proposal{UploadWindow: begun[0].window}, 0, nil)
+		queue.endRead(begun[0], pendingProposal{Proposal: repostate.Proposal{UploadWindow: begun[0].window}}, 0, nil)
 		assert.Empty(t, queue.beginReads())
 		queue.advanceTo(&repostate.State{Metadata: repostate.Metadata{Slot: slot + 1}})
 	}
@@ -34,7 +34,7 @@ func TestQueuesOfOneClientShareALimitOnLargeManifests(t *testing.T) {
 	newQueueWithManifest := func(size int) *uploadQueue {
 		queue := newUploadQueue(writer)
 		queue.addUploads([]listedUpload{{window: repostate.UploadWindow{Expiry: 1}}})
-		queue.endRead(queue.beginReads()[0], repostate.Proposal{}, 0, &largeManifestError{size})
+		queue.endRead(queue.beginReads()[0], pendingProposal{}, 0, &largeManifestError{size})
 		return &queue
 	}
 	first, second := newQueueWithManifest(maxClientManifestBytes), newQueueWithManifest(maxLargeManifestBytes)
@@ -42,7 +42,7 @@ func TestQueuesOfOneClientShareALimitOnLargeManifests(t *testing.T) {
 	begun := first.beginReads()
 	require.Len(t, begun, 1)
 	assert.Empty(t, second.beginReads())
-	first.endRead(begun[0], repostate.Proposal{UploadWindow: begun[0].window}, 0, nil)
+	first.endRead(begun[0], pendingProposal{Proposal: repostate.Proposal{UploadWindow: begun[0].window}}, 0, nil)
 	assert.False(t, second.describe().CanRead)
 	assert.True(t, newQueueWithManifest(minQueueManifestBytes).describe().CanRead)
 

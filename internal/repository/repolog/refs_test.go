@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logstore"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -182,4 +183,17 @@ func TestObsoleteTablesExcludeTheOnesInUse(t *testing.T) {
 	listing := logstore.Listing{Checkpoints: []keys.Checkpoint{{Slot: 56, BaseSlot: 32}, {Slot: 48, BaseSlot: 32}, {Slot: 32}}, TableSlots: []uint64{40, 32, 16, 8}}
 	state := &repostate.State{Metadata: repostate.Metadata{Slot: 56}}
 	require.Equal(t, []string{keys.GetRefTableKey(testRepository, 8)}, listing.ListObsoleteKeys(testRepository, state, false))
+}
+
+func TestLostTableIsNotRebuiltFromAnotherHistory(t *testing.T) {
+	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
+		updateBranch(t, writer, 900, newID(900), newID("lost"))
+		log, _ := openRecordedLog(t, store)
+		lost := syncLog(t, log)
+		deleteNewestSlots(t, store, 1)
+		updateBranch(t, openLog(t, store, Options{Strategy: logwriter.Group}), 2000, newID(2000), newID("later"))
+		require.NoError(t, store.Delete(t.Context(), keys.GetRefTableKey(testRepository, 1)))
+		_, err := log.Refs.GetRef(t.Context(), lost, "refs/heads/2000")
+		require.ErrorIs(t, err, objstore.ErrUnavailable)
+	})
 }
