@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -37,12 +36,14 @@ type List struct {
 	Live           []*repostate.Pack
 	PreferredCount int
 	groups         []packGroup
+	runCache       FilterRunCache
 }
 
 // packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
 type packGroup struct {
 	first, firstFiltered, end int
-	getFilters                func() filterTable
+	// filters is nil if no pack has a filter.
+	filters *filterIndex
 }
 
 // New orders the live packs of a state.
@@ -65,20 +66,21 @@ func (l *List) appendLivePacks(live []*repostate.Pack) {
 }
 
 func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable bool) packGroup {
-	appendPacks := func(isFiltered bool) int {
-		for _, candidate := range live {
-			if candidate.Condemned == isCondemned && IsFiltered(candidate) == isFiltered && slices.Contains(l.UnreadableKeys, candidate.Key) == isUnreadable {
-				l.Ordered = append(l.Ordered, candidate)
-			}
-		}
-		return len(l.Ordered)
-	}
 	group := packGroup{first: len(l.Ordered)}
-	group.firstFiltered = appendPacks(false)
-	group.end = appendPacks(true)
+	var unfiltered []*repostate.Pack
+	for _, candidate := range live {
+		switch {
+		case candidate.Condemned != isCondemned || slices.Contains(l.UnreadableKeys, candidate.Key) != isUnreadable:
+		case IsFiltered(candidate):
+			l.Ordered = append(l.Ordered, candidate)
+		default:
+			unfiltered = append(unfiltered, candidate)
+		}
+	}
+	l.Ordered = slices.Insert(l.Ordered, group.first, unfiltered...)
+	group.firstFiltered, group.end = group.first+len(unfiltered), len(l.Ordered)
 	slices.SortStableFunc(l.Ordered[group.first:group.firstFiltered], compareUnfilteredPacks)
-	filtered := l.Ordered[group.firstFiltered:group.end]
-	group.getFilters = sync.OnceValue(func() filterTable { return newFilterTable(filtered) })
+	group.filters = newFilterIndex(l.Ordered[group.firstFiltered:group.end], l.runCache)
 	return group
 }
 
@@ -163,14 +165,8 @@ func (l *List) VisitCandidates(key uint32, visit func(ordinal int, isFilterMatch
 				return
 			}
 		}
-		if group.firstFiltered == group.end {
-			continue
-		}
-		filters := group.getFilters()
-		for link := filters.heads[filters.getBucket(key)]; link != 0; link = filters.nodes[link].next {
-			if node := filters.nodes[link]; node.key == key && !visit(group.firstFiltered+int(node.packIndex), true) {
-				return
-			}
+		if group.filters != nil && !group.filters.visitMatches(key, group.firstFiltered, visit) {
+			return
 		}
 	}
 }

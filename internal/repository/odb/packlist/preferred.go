@@ -2,7 +2,6 @@ package packlist
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -10,12 +9,13 @@ import (
 )
 
 // NewPreferring returns a list that searches preferred, in that order, before the other packs of live. A
-// preferred pack need not be live, but uncondemned live packs must hold all its objects.
-func NewPreferring(format object.Format, preferred, live []*repostate.Pack) *List {
+// preferred pack need not be live, but uncondemned live packs must hold all its objects. runCache may be nil.
+func NewPreferring(format object.Format, preferred, live []*repostate.Pack, runCache FilterRunCache) *List {
+	list := &List{Format: format, Live: live, Ordered: make([]*repostate.Pack, 0, len(preferred)+len(live)), runCache: runCache}
 	if len(preferred) == 0 {
-		return New(format, live)
+		list.appendLivePacks(live)
+		return list
 	}
-	list := &List{Format: format, Live: live}
 	sizes := map[int64]bool{} // Most of thousands of live packs need no comparison of keys.
 	isListed := func(candidate *repostate.Pack) bool {
 		return sizes[candidate.Size] && slices.ContainsFunc(list.Ordered, func(listed *repostate.Pack) bool { return listed.Key == candidate.Key })
@@ -36,7 +36,8 @@ func (l *List) appendNewPacks(live []*repostate.Pack) (rest []*repostate.Pack) {
 	if !l.HasLayers() {
 		return live
 	}
-	var uploads, merged []*repostate.Pack
+	uploads := make([]*repostate.Pack, 0, len(live))
+	var merged []*repostate.Pack
 	for _, candidate := range live {
 		switch {
 		case candidate.Condemned || storedpack.IsOptimized(candidate.Summary):
@@ -65,8 +66,7 @@ func (l *List) groupPreferredPacks() {
 	for first := 0; first < l.PreferredCount; first = l.groups[len(l.groups)-1].end {
 		group := packGroup{first: first, firstFiltered: skipPacks(first, false)}
 		group.end = skipPacks(group.firstFiltered, true)
-		filtered := l.Ordered[group.firstFiltered:group.end]
-		group.getFilters = sync.OnceValue(func() filterTable { return newFilterTable(filtered) })
+		group.filters = newFilterIndex(l.Ordered[group.firstFiltered:group.end], nil)
 		l.groups = append(l.groups, group)
 	}
 }

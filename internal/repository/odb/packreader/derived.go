@@ -54,6 +54,17 @@ func (c *DerivedCache) Set(key DerivedKey, value any, byteCount int) {
 	}
 }
 
+// GetFilterRun implements packlist.FilterRunCache.
+func (c *DerivedCache) GetFilterRun(key packlist.FilterRunKey) *packlist.FilterRun {
+	run, _ := GetDerived[*packlist.FilterRun](c, DerivedKey{variant: key})
+	return run
+}
+
+// SetFilterRun implements packlist.FilterRunCache.
+func (c *DerivedCache) SetFilterRun(key packlist.FilterRunKey, run *packlist.FilterRun) {
+	c.Set(DerivedKey{variant: key}, run, run.GetMemorySize())
+}
+
 // GetByteCount returns the total size of the results.
 func (c *DerivedCache) GetByteCount() int64 { return c.entries.GetByteCount() }
 
