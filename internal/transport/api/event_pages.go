@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -25,29 +26,42 @@ const (
 type sharedEventPage struct {
 	logevent.Page
 	// reader has the memory for the page. If wasCanceled is set, its error is that of no other call.
-	reader         *call
-	wasCanceled    bool
-	getEncodedSize func() int64
+	reader      *call
+	wasCanceled bool
+	// getMessage returns all events as server-sent events. Callers must not modify it.
+	getMessage func() []byte
 }
 
-// readEventPage shares the reads of slots, and their memory: the streams of one repository poll at the same instants.
-func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (logevent.Page, error) {
+// readEventPage shares the reads of slots, their memory and their encoding: the streams of one repository poll at the same instants.
+func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int, needsMessage bool) (sharedEventPage, error) {
 	key := fmt.Sprintf("%p %s %d %d", c.repo, after, state.Slot, limit)
 	for {
 		result, err, _ := c.eventPageReads.Do(key, func() (any, error) {
 			page, err := c.loadEventPage(ctx, after, state, limit)
-			return sharedEventPage{page, c, ctx.Err() != nil, sync.OnceValue(func() int64 { return int64(len(encodeJSON(page))) })}, err
+			getMessage := sync.OnceValue(func() []byte { return encodeStreamMessage(page.Events) })
+			if needsMessage {
+				getMessage() // The other streams join this call meanwhile.
+			}
+			return sharedEventPage{page, c, ctx.Err() != nil, getMessage}, err
 		})
 		switch shared := result.(sharedEventPage); {
 		case ctx.Err() != nil:
-			return logevent.Page{}, context.Cause(ctx)
+			return sharedEventPage{}, context.Cause(ctx)
 		case shared.wasCanceled:
-		case err != nil || shared.reader == c || shared.getEncodedSize() <= maxUnreservedPageSize:
-			return shared.Page, err
+		case err != nil || shared.reader == c || len(shared.getMessage()) <= maxUnreservedPageSize:
+			return shared, err
 		default:
-			return shared.Page, c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memoryPerPageByte*shared.getEncodedSize()), admission.None)
+			return shared, c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memoryPerPageByte*int64(len(shared.getMessage()))), admission.None)
 		}
 	}
+}
+
+func encodeStreamMessage(events []logevent.FeedEvent) []byte {
+	var message bytes.Buffer
+	for _, event := range events {
+		fmt.Fprintf(&message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
+	}
+	return bytes.Clone(message.Bytes()) // A stream reserves memory for the length, not the capacity.
 }
 
 // loadEventPage reserves memory first, for the slots that it reads at once. A page ends early among large slots.

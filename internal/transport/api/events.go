@@ -66,8 +66,8 @@ func listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	page, err := c.readEventPage(c.ctx, after, state, request.limit)
-	return c.writeResult(http.StatusOK, c.getEventFilter().SelectEvents(page), err)
+	page, err := c.readEventPage(c.ctx, after, state, request.limit, false)
+	return c.writeResult(http.StatusOK, c.getEventFilter().SelectEvents(page.Page), err)
 }
 
 // streamEvents sends server-sent events until the client disconnects, its
@@ -202,12 +202,19 @@ func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) 
 
 // encodeNextPage returns the page without its events, which take several times the memory of message.
 func (s *eventStream) encodeNextPage(ctx context.Context, state *repostate.State) (message []byte, _ logevent.Page, _ error) {
-	page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
-	for _, event := range s.getEventFilter().SelectEvents(page).Events {
-		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
+	filter := s.getEventFilter()
+	isUnfiltered := filter == logevent.Filter{}
+	page, err := s.readEventPage(ctx, s.position, state, maxPageSize, isUnfiltered)
+	switch {
+	case err != nil:
+		return nil, logevent.Page{}, err
+	case isUnfiltered:
+		message = page.getMessage()
+	default:
+		message = encodeStreamMessage(filter.SelectEvents(page.Page).Events)
 	}
 	page.Events = nil
-	return message, page, err
+	return message, page.Page, nil
 }
 
 // sendHeartbeatLocked sends an ID without data, which only updates the client's Last-Event-ID.
