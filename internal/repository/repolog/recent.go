@@ -22,50 +22,62 @@ const (
 
 var refNameSeed = maphash.MakeSeed()
 
-// recentSlot holds the accepted pushes of one slot that carried a pack. It is immutable.
+// recentSlot describes the accepted pushes of one slot that carried a pack.
 type recentSlot struct {
-	slot uint64
 	time repostate.Timestamp
-	// refHashes holds, for each of packs, the hash of the name of the first updated ref.
+	// refHashes holds, for each push, the hash of the name of the first updated ref.
 	refHashes []uint32
-	packs     []*repostate.Pack
+}
+
+type recentPush struct {
+	slot uint64
+	pack *repostate.Pack
 }
 
 // RecentPushes holds the packs of the last applied pushes. It is safe for concurrent use.
 type RecentPushes struct {
 	mutex sync.Mutex
-	// slots is ordered oldest first. It is only appended to and resliced, so a copy may be scanned without the mutex.
-	slots     []recentSlot
-	pushCount int
+	// slots and each value of pushesByRefHash are ordered oldest first.
+	slots           []recentSlot
+	pushesByRefHash map[uint32][]recentPush
+	pushCount       int
 }
 
 func hashRefName(name string) uint32 { return uint32(maphash.String(refNameSeed, name)) }
 
-func newRecentSlot(record *repostate.Record) recentSlot {
-	recent := recentSlot{
-		slot: record.Slot, time: record.Time,
-		refHashes: make([]uint32, 0, len(record.Decisions)), packs: make([]*repostate.Pack, 0, len(record.Decisions)),
-	}
-	for _, decision := range record.Decisions {
-		operation := decision.Operation
-		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
-			recent.refHashes = append(recent.refHashes, hashRefName(operation.Push.Updates[0].Name))
-			recent.packs = append(recent.packs, operation.Pack)
-		}
-	}
-	return recent
-}
-
 func (r *RecentPushes) addRecord(record *repostate.Record, refCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if added := newRecentSlot(record); len(added.packs) > 0 {
-		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
+	added := recentSlot{time: record.Time}
+	for _, decision := range record.Decisions {
+		operation := decision.Operation
+		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
+			if r.pushesByRefHash == nil {
+				r.pushesByRefHash = map[uint32][]recentPush{}
+			}
+			refHash := hashRefName(operation.Push.Updates[0].Name)
+			added.refHashes = append(added.refHashes, refHash)
+			r.pushesByRefHash[refHash] = append(r.pushesByRefHash[refHash], recentPush{record.Slot, operation.Pack})
+		}
+	}
+	if len(added.refHashes) > 0 {
+		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.refHashes)
 	}
 	limit := min(max(recentPushesPerRef*refCount, minRecentPushCount), maxRecentPushCount)
 	for r.pushCount > limit || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
-		r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].packs)
+		r.removeOldestSlotLocked()
 	}
+}
+
+func (r *RecentPushes) removeOldestSlotLocked() {
+	for _, refHash := range r.slots[0].refHashes {
+		if pushes := r.pushesByRefHash[refHash]; len(pushes) == 1 {
+			delete(r.pushesByRefHash, refHash)
+		} else {
+			pushes[0], r.pushesByRefHash[refHash] = recentPush{}, pushes[1:]
+		}
+	}
+	r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].refHashes)
 }
 
 // ListPacks returns, newest first, the packs of the last pushes to
@@ -74,21 +86,14 @@ func (r *RecentPushes) addRecord(record *repostate.Record, refCount int) {
 // keeps every object, and whatever drops objects raises the validation floor.
 func (r *RecentPushes) ListPacks(state *repostate.State, refName string) []*repostate.Pack {
 	r.mutex.Lock()
-	slots := r.slots
-	r.mutex.Unlock()
-	refHash := hashRefName(refName)
+	defer r.mutex.Unlock()
 	var packs []*repostate.Pack
-	for _, recent := range slices.Backward(slots) {
-		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
+	for _, push := range slices.Backward(r.pushesByRefHash[hashRefName(refName)]) {
+		if push.slot <= state.ValidationFloor || len(packs) == maxRecentPackCount {
 			break
 		}
-		if recent.slot > state.Slot || !slices.Contains(recent.refHashes, refHash) {
-			continue
-		}
-		for index, hash := range slices.Backward(recent.refHashes) {
-			if hash == refHash {
-				packs = append(packs, recent.packs[index])
-			}
+		if push.slot <= state.Slot {
+			packs = append(packs, push.pack)
 		}
 	}
 	return packs
