@@ -68,7 +68,6 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.refillTokensLocked()
-	q.rate.futility.arrivalCount++
 	if q.tryAdmitNewRequestLocked(isExempt) {
 		return nil
 	}
@@ -81,7 +80,7 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 		waiting.element, q.backlogByName[repository] = q.backlog.PushBack(waiting), waiting
 	}
 	waiting.requestCount++
-	q.rate.hasDeferred = true
+	q.rate.hasDeferred, q.rate.futility.hasDeferred = true, true
 	if !q.isPolling {
 		q.isPolling = true
 		time.AfterFunc(backlogPollInterval, q.admitBacklog)
@@ -94,7 +93,7 @@ func (q *admissionQueue) tryAdmitNewRequestLocked(isExempt bool) bool {
 		return false
 	}
 	q.newRequestTokens = max(q.newRequestTokens-1, 0)
-	q.rate.recordAdmission()
+	q.rate.admittedCount++
 	return true
 }
 

@@ -56,15 +56,9 @@ func (a *admissionRate) recordRead(isThrottled bool) {
 	}
 }
 
-// recordAdmission takes a new request, not one of the backlog.
-func (a *admissionRate) recordAdmission() {
-	a.admittedCount++
-	a.futility.admittedCount++
-}
-
 // admitsAllNewRequests reports whether a new request may exceed getNewRequestRate.
 func (a *admissionRate) admitsAllNewRequests() bool {
-	return !a.isLimited() || a.futility.isFutile
+	return !a.isLimited() || a.futility.isFutile()
 }
 
 // getProportionalFactor returns 2 without throttling, and 1 at targetThrottleShare.
@@ -82,7 +76,7 @@ func (a *admissionRate) getNewRequestRate() float64 {
 
 func (a *admissionRate) getBacklogRate() float64 {
 	rate := a.integralRate * max(1-a.reads.getThrottledShare()/spareThrottleShare, minBacklogShare)
-	if a.futility.isFutile { // An unlimited backlog would sustain an overload that was mistaken for futility.
+	if a.futility.isFutile() { // An unlimited backlog would sustain an overload that was mistaken for futility.
 		return max(rate, a.admittedCount)
 	}
 	return rate

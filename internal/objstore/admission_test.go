@@ -170,15 +170,17 @@ func TestLongOverloadKeepsGoodputAndServesBacklog(t *testing.T) {
 
 func TestRandomThrottlingOfAnyShareStopsDelayingAdmissions(t *testing.T) {
 	for _, share := range []float64{0.2, 0.3, 0.35, 0.4, 0.5} {
-		t.Run(fmt.Sprint(share), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				const pushRate = 10
-				model := newPushModel(t, 1, func(model *pushModel, _ string) bool { return model.drawFraction() < share })
-				model.startPushes(pushRate, 100)
-				assert.Greater(t, model.summarizeWindow(60, 100).goodput, 0.8*pushRate)
+		for _, pushRate := range []int{1, 2, 10} {
+			t.Run(fmt.Sprint(share, pushRate), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					model := newPushModel(t, 1, func(model *pushModel, _ string) bool { return model.drawFraction() < share })
+					seconds := max(100, 600/pushRate)
+					model.startPushes(pushRate, seconds)
+					assert.Greater(t, model.summarizeWindow(60, seconds).goodput, 0.8*float64(pushRate))
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -5,10 +5,13 @@ import "time"
 const (
 	// minReadCount keeps a few throttled reads from counting as a high share.
 	minReadCount = 8
-	// futilityPeriod must outlast the requests that were admitted before an overload was detected.
-	futilityPeriod = 10 * time.Second
-	// futileAdmittedShare is the share of the new requests below which a limit should reach targetThrottleShare.
-	futileAdmittedShare = 1.0 / 8
+	// A limit is futile after futilePeriodCount periods in which the store throttled reads although their rate was below its quota.
+	futilityPeriod    = 5 * time.Second
+	futilePeriodCount = 3
+	// An instance's part of the quota is taken to be at least minQuotaReadRate a second: the initial quota of an S3 bucket gives each of
+	// 400 instances more. It is also at least minQuotaShareOfPeak of the highest rate under the limit, less minQuotaReadRate for the variance.
+	minQuotaShareOfPeak = 3.0 / 4
+	minQuotaReadRate    = 13
 )
 
 // readCounts counts the attempts of reads.
@@ -24,24 +27,32 @@ func (c *readCounts) addRead(isThrottled bool) {
 func (c *readCounts) getThrottledShare() float64 { return c.throttled / max(c.total, minReadCount) }
 
 // futilityDetector detects throttling that fewer admissions do not lower, such as that of a store that fails at random.
-// It can mistake an extreme overload for that, until a read queues. The zero value is ready to use.
+// It can mistake the overload of a very large fleet for that, until a read queues. The zero value is ready to use.
 type futilityDetector struct {
-	isFutile bool
+	ineffectivePeriodCount int
+	peakReadRate           float64
 
-	periodStart                 time.Time
-	reads                       readCounts
-	arrivalCount, admittedCount float64
-	hasQueuedRead               bool
+	periodStart                time.Time
+	reads                      readCounts
+	hasDeferred, hasQueuedRead bool
 }
 
+func (d *futilityDetector) isFutile() bool { return d.ineffectivePeriodCount >= futilePeriodCount }
+
 // recordQueueing takes a read that has waited long for a permit, which proves an overload.
-func (d *futilityDetector) recordQueueing() { d.isFutile, d.hasQueuedRead = false, true }
+func (d *futilityDetector) recordQueueing() { d.ineffectivePeriodCount, d.hasQueuedRead = 0, true }
 
 // evaluatePeriod does nothing until futilityPeriod has elapsed.
 func (d *futilityDetector) evaluatePeriod(now time.Time) {
 	if now.Sub(d.periodStart) < futilityPeriod {
 		return
 	}
-	hasTriedLimit := d.isFutile || d.admittedCount < d.arrivalCount*futileAdmittedShare
-	*d = futilityDetector{isFutile: hasTriedLimit && !d.hasQueuedRead && d.reads.getThrottledShare() > targetThrottleShare, periodStart: now}
+	readRate := (d.reads.total - d.reads.throttled) / futilityPeriod.Seconds()
+	if d.peakReadRate = max(d.peakReadRate, readRate); !d.hasDeferred || d.hasQueuedRead {
+		d.peakReadRate = 0
+	}
+	isBelowQuota := d.hasDeferred && readRate < max(minQuotaReadRate, d.peakReadRate*minQuotaShareOfPeak-minQuotaReadRate)
+	isIneffective := (d.isFutile() || isBelowQuota) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare
+	d.ineffectivePeriodCount = countConsecutive(d.ineffectivePeriodCount, isIneffective)
+	d.periodStart, d.reads, d.hasDeferred, d.hasQueuedRead = now, readCounts{}, false, false
 }
