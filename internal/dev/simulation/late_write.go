@@ -54,7 +54,10 @@ func (m *model) checkLateWrite(log *logModel, operation *repostate.Operation) {
 	copyIndex := slices.IndexFunc(log.operations, func(other acceptedOperation) bool {
 		return other.Actor == late.repeatActor && other.GetKind() == operation.GetKind()
 	})
-	if copyIndex >= 0 && slices.ContainsFunc(log.operations[copyIndex:], func(other acceptedOperation) bool { return other.Actor == late.undoActor }) {
+	isRollback := func(other acceptedOperation) bool { // A push rolls a deletion back only if it takes the free name.
+		return other.Actor == late.undoActor && (operation.Delete == nil || other.isCreation)
+	}
+	if copyIndex >= 0 && slices.ContainsFunc(log.operations[copyIndex:], isRollback) {
 		m.reportViolation(checkLateWrite, "%s of %s, sent %s ago, undoes the rollback by %s", operation.GetKind(), operation.Actor, time.Since(late.sentAt), late.undoActor)
 	}
 }
