@@ -23,3 +23,15 @@ which walk directories, timed out. One front end ran out of file descriptors.
 
 `dev-shard` now keeps keys in a B-tree in memory, and a small repository on one shard. It stripes content over all shards, because 14 front ends that read a new pack of 200 MB
 would occupy one shard's link for 8 s. The second cluster asks the same questions of that store, with 10 shards.
+
+## The second attempt saturated the instances
+
+On `743dcc80` and 25 instance machines, `mixed` at scale 1 and 7,500 pushes a second both timed out, with 23,000-28,000 live packs. Some machines waited up to 67% of the time for their hosts.
+
+| Share of the instances' CPU time: `mixed`; peak | Cause | Change |
+|---|---|---|
+| 28%; 60% | Each request ordered all live packs, and built a hash table of their filters. Late merges made requests dearer, and so merges later. | Requests share one table per slot. With 20,000 uploads, a list and 30 lookups take 1.7 ms instead of 10.9. |
+| 10%; none | Each stream encoded the same page of events. | One encoding per instance. Not timed alone. |
+| About half of the bytes read in `mixed` | Without a tree snapshot, a lazy fetch of 90 blobs read 70-190 uploads, which had copies of them as delta bases. | IDs that match more than 16 uploads are searched in the segments first. Not timed alone. |
+
+The third cluster asks whether these changes suffice, and answers question 3. It has 40 instance machines and 18 front ends, whose links had reached 373 MB/s. It starts 8 spare machines, and releases the 8 with the most steal time.

@@ -15,10 +15,28 @@ import (
 // maxRecentSearchCount is the number of IDs above which some are probably old, so that the segments are read anyway.
 const maxRecentSearchCount = 2048
 
+// maxMatchedUploadCount is the same limit for the uploads that the IDs match, each of which costs a read.
+// A completed thin pack has copies of its delta bases, so in a busy repository most old blobs match an upload.
+const maxMatchedUploadCount = 16
+
+// matchesManyUploads reports whether the first filter matches of ids are more than maxMatchedUploadCount packs.
+func (l *Locator) matchesManyUploads(ids []object.ID) bool {
+	if len(ids) <= maxMatchedUploadCount {
+		return false
+	}
+	ordinals := map[int]bool{}
+	for index := 0; index < len(ids) && len(ordinals) <= maxMatchedUploadCount; index++ {
+		if matches := l.index.Packs.ListFilterMatches(storedpack.GetKey(&ids[index])); len(matches) > 0 {
+			ordinals[matches[0]] = true
+		}
+	}
+	return len(ordinals) > maxMatchedUploadCount
+}
+
 // VisitAnyCopies is VisitLocations for a caller that needs only one trusted copy of each object, if there is one.
 // Most requests are for new objects, so it searches the largest segments only for the IDs that the other packs lack.
 func (l *Locator) VisitAnyCopies(ctx context.Context, ids []object.ID, visit locationVisitor) error {
-	if !l.isSegmented || len(ids) > maxRecentSearchCount {
+	if !l.isSegmented || len(ids) > maxRecentSearchCount || l.matchesManyUploads(ids) {
 		return l.VisitLocations(ctx, ids, visit)
 	}
 	var oldIDs []object.ID

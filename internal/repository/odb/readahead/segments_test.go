@@ -1,6 +1,7 @@
 package readahead_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,5 +32,33 @@ func TestNewObjectsAreReadWithoutSearchingTheSegments(t *testing.T) {
 			require.NoError(t, err)
 			assert.Equal(t, []object.Type{object.TypeCommit, object.TypeCommit, 0}, []object.Type{infos[0].Type, infos[1].Type, infos[2].Type})
 		}
+	})
+}
+
+func TestObjectsThatMatchManyUploadsAreReadFromTheSegments(t *testing.T) {
+	const maxMatchedUploadCount = 16
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		tip := f.AddRootCommit(500, 10)
+		segmentKeys := []string{f.AddCompactedPack(tip).Key, f.AddCompactedPack(f.AddRootCommit(400, 11)).Key}
+		ids := f.ListReachable([]object.ID{f.GetTree(tip)})[:maxMatchedUploadCount+1]
+		for _, id := range ids {
+			f.AddPack([]object.ID{id}, nil)
+		}
+		countUploadReads := func(ids []object.ID) (count int) {
+			snapshot := f.OpenColdSnapshot()
+			// While the table of a segment loads, the matching uploads are read ahead.
+			_, err := snapshot.Lookup(f.Context, []object.ID{tip})
+			require.NoError(t, err)
+			_, err = snapshot.Lookup(f.Context, ids)
+			require.NoError(t, err)
+			for _, request := range f.Recorder.GetStats().Requests {
+				if !slices.Contains(segmentKeys, request.Key) {
+					count++
+				}
+			}
+			return count
+		}
+		assert.Equal(t, maxMatchedUploadCount, countUploadReads(append([]object.ID{tip}, ids[1:]...)))
+		assert.Zero(t, countUploadReads(ids))
 	})
 }
