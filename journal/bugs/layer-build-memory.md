@@ -6,6 +6,6 @@
 
 **Cause.** Each object kept its whole path. And the build reserved only if `Reservation.TryGrow` failed, which an empty reservation never does.
 
-**Fix.** The build always reserves. Paths only order the layer, so it keeps their first 192 bytes. Charging whole paths would still let one batch of trees exceed any limit.
+**Fix.** The build always reserves, and skips a layer that needs more than a job may have. Paths only order the layer, so it keeps their first 192 bytes. Charging whole paths would still let one batch of trees exceed any limit.
 
 **Test.** `TestBuildWithLongPathsStaysWithinItsReservation`.

@@ -27,8 +27,8 @@ const (
 	maxStrideCount = 4096
 )
 
-// ErrTooLarge reports a layer that would exceed Options.MaxBytes.
-var ErrTooLarge = errors.New("the layer exceeds MaxBytes")
+// ErrTooLarge reports a layer that would exceed Options.MaxBytes, or the memory that one job may reserve.
+var ErrTooLarge = errors.New("the layer exceeds MaxBytes or the memory limit")
 
 // Options configures Build.
 type Options struct {
@@ -45,7 +45,11 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	var memory admission.Reservation
 	defer memory.Release()
 	reserveMemory := func(count int) error {
-		return memory.Reserve(ctx, int64(count)*memoryPerMember+options.MemoryLimit, admission.None)
+		err := memory.Reserve(ctx, int64(count)*memoryPerMember+options.MemoryLimit, admission.None)
+		if errors.Is(err, admission.ErrTooLarge) {
+			return ErrTooLarge
+		}
+		return err
 	}
 	members, err := selectMembers(ctx, objects, plan, reserveMemory)
 	if err != nil {

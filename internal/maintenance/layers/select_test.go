@@ -94,3 +94,17 @@ func TestBuildHoldsNoMemoryWhileItWaitsForDiskSpace(t *testing.T) {
 		require.NoError(t, <-done)
 	})
 }
+
+func TestLayerThatExceedsTheMemoryOfOneJobIsTooLarge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name = "acme/app"
+		instance, commit := maintenancetest.StartInstance(t, objstore.NewMemory()), maintenancetest.NewCommit("content")
+		objects := instance.Open(name).OpenObjects(instance.Push(name, "main", maintenancetest.Commit{}, commit).State)
+		options := layers.Options{Options: repack.Options{Concurrency: 1, MemoryLimit: 16 << 20}, MaxBytes: 1 << 30, MaxPackBytes: 1 << 30}
+		for limit, expected := range map[int64]error{options.MemoryLimit: layers.ErrTooLarge, options.MemoryLimit + 4<<10: nil} {
+			budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: 1 << 30}}, MaxRequestMemory: limit})
+			err := layers.Build(budget.NewContext(t.Context(), "", admission.Low), objects, &layers.Plan{Layer: repostate.Layer{Commit: commit.ID}}, options, func(*repack.Result) error { return nil })
+			assert.ErrorIs(t, err, expected)
+		}
+	})
+}
