@@ -48,7 +48,7 @@ func runWithUnreadablePack(t *testing.T, test func(t *testing.T, store objstore.
 }
 
 // cloneHistory writes the pack of tip's history on a cold instance, and indexes it.
-func cloneHistory(t *testing.T, store objstore.Store, name reponame.Name, tip object.ID) error {
+func cloneHistory(t *testing.T, store objstore.Store, name reponame.Name, tip object.ID, commitCount int) error {
 	instance := maintenancetest.StartInstance(t, store)
 	objects := instance.Open(name).OpenObjects(instance.Sync(name))
 	var plan *packgen.Plan
@@ -68,19 +68,19 @@ func cloneHistory(t *testing.T, store objstore.Store, name reponame.Name, tip ob
 	}
 	indexed, err := pack.Index(t.Context(), &output, pack.IndexOptions{})
 	require.NoError(t, err)
-	require.Len(t, indexed.Entries, 3)
+	require.Len(t, indexed.Entries, 3*commitCount)
 	return indexed.Spool.Close()
 }
 
 func TestRepeatedPushReplacesAnUnreadablePack(t *testing.T) {
 	runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name) {
 		for _, name := range names {
-			require.ErrorIs(t, cloneHistory(t, store, name, tip.ID), odb.ErrDamaged)
+			require.ErrorIs(t, cloneHistory(t, store, name, tip.ID, 1), odb.ErrDamaged)
 			maintenancetest.StartInstance(t, store).Push(name, "copy", noCommit, tip)
-			require.NoError(t, cloneHistory(t, store, name, tip.ID))
+			require.NoError(t, cloneHistory(t, store, name, tip.ID, 1))
 
 			maintenancetest.StartInstance(t, store).RequireCollect(name, maintenance.Policy{Exhaustive: true})
-			require.NoError(t, cloneHistory(t, store, name, tip.ID))
+			require.NoError(t, cloneHistory(t, store, name, tip.ID, 1))
 			maintenancetest.RequireIntact(t, store, name)
 		}
 	})
@@ -121,7 +121,7 @@ func TestPruningKeepsTheCopyThatReplacedADamagedObject(t *testing.T) {
 						require.NoError(t, err)
 					}
 
-					require.NoError(t, cloneHistory(t, store, name, tip.ID))
+					require.NoError(t, cloneHistory(t, store, name, tip.ID, 1))
 				}
 			})
 		})
@@ -167,7 +167,7 @@ func TestPruningKeepsAnObjectWhoseNewerCopyIsDamaged(t *testing.T) {
 				}
 
 				require.False(t, instance.HasObject(project, child.ID))
-				require.NoError(t, cloneHistory(t, c.store, project, tip.ID))
+				require.NoError(t, cloneHistory(t, c.store, project, tip.ID, 1))
 			})
 		})
 	}

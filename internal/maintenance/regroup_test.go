@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -113,6 +114,29 @@ func TestRegroupingKeepsTheBlobsOfALostBlobSegment(t *testing.T) {
 		require.True(t, slices.ContainsFunc(c.Sync(project).Packs, odb.IsBlobSegment))
 
 		require.Empty(t, c.purge(project))
+		c.requireIntact(project)
+	})
+}
+
+func TestRegroupingEndsAfterAnotherSupersedesItsLastMerge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		history := pushVersions(c, []maintenancetest.Commit{baseCommit}, 9)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		wasSuperseded := false
+		supersedeMerge := func(_ reponame.Name, message string) {
+			if strings.HasPrefix(message, "grouping") {
+				c.Push(project, "topic", noCommit, topicCommit)
+			} else if !wasSuperseded && strings.HasPrefix(message, "merging") && slices.ContainsFunc(c.Sync(project).Packs, odb.IsBlobSegment) {
+				wasSuperseded = true
+				pushVersions(c, history, 8)
+				assert.NoError(t, optimizeInSmallSegments(t.Context(), c, c.startInstance()))
+			}
+		}
+
+		require.NoError(t, newSmallMaintainer(t, c.startInstance()).Optimize(ctx, project, maintenance.Observer{OnProgress: supersedeMerge}))
+
+		assert.True(t, wasSuperseded)
 		c.requireIntact(project)
 	})
 }

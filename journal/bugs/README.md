@@ -328,6 +328,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pruning failed above one pack's objects](pruning-fails-above-pack-limit.md)
 - [HTTP/2 clients that read lost responses, also those of applied writes](reading-http2-clients-lose-responses.md)
 - [Mass deletions starved the creation of a branch](ref-creation-starved-by-deletions.md)
+- [A regrouping waited forever for its own claim](regrouping-waits-for-own-claim.md)
 - [A background repack exceeded `--spool-size`](repack-exceeds-spool-size.md)
 - [Changes of different settings were accepted one at a time](settings-block-each-other.md)
 - [A busy repository starved large pushes to its namespace](sibling-push-starvation.md)

@@ -66,11 +66,15 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 	if !isDue || state.HasCondemnedPacks() {
 		return nil
 	}
-	defer s.compactor.startRenewingClaim(ctx, s.Repository.Name)()
-	if err := plan.Execute(ctx, s.Pruner, s.compactor.queues, state); err != nil {
+	if err := s.executeRegrouping(ctx, plan, state); err != nil {
 		return err
 	}
 	return s.repackLivePacks(ctx)
+}
+
+func (s *Settlement) executeRegrouping(ctx context.Context, plan regroup.Plan, state *repostate.State) error {
+	defer s.compactor.startRenewingClaim(ctx, s.Repository.Name)()
+	return plan.Execute(ctx, s.Pruner, s.compactor.queues, state)
 }
 
 // repackLivePacks may lose small inputs to background merges, so a repeated attempt takes only those that are still live.

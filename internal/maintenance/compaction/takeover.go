@@ -50,7 +50,7 @@ func (c *Compactor) tryClaimRepack(ctx context.Context, name reponame.Name) (boo
 	return true, nil
 }
 
-// waitForClaim returns when this instance has claimed the current period.
+// waitForClaim returns when this instance has claimed the current period. The caller must not be renewing a claim.
 func (c *Compactor) waitForClaim(ctx context.Context, name reponame.Name) error {
 	for {
 		if isClaimed, err := c.tryClaimRepack(ctx, name); isClaimed || err != nil {
