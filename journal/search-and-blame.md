@@ -28,3 +28,21 @@ CPU seconds on golang/go, on a warm instance and a loaded machine, one run each.
 | The same over 3,000 commits, 4,967 files | 2.17 | 1.59 |
 | The same with a table for fingerprints, no tree comparison for later pages, and no alignment of edits; three runs | 1.73-1.83 | 1.37-1.64 |
 | 3,000 commits with `exclude`, with their messages; git printed only IDs | 0.10 | 0.02 |
+
+## A comparison over 3,000 commits
+
+The profile had no single cause: a quarter is inflation, and the rest is spread over fingerprints, line hashing, the search and allocation.
+Each row adds one change. The figures are median CPU seconds of builds that ran alternately with git on a loaded machine, over 11 and 9 different ranges.
+
+| Change | First series | Second series |
+|---|---:|---:|
+| git | 1.65 | 1.68 |
+| None | 1.75 | 1.67 |
+| Fingerprints update their table in batches without a branch; a destination is read only for sources of a similar size | 1.69 | |
+| Myers' inner loop without iterators | 1.64 | |
+| An open-addressing table of lines instead of a map, and lists of known size | 1.63 | |
+| A blob is opened at the location that its prefetch found | 1.59 | 1.52 |
+| Reused buffers for both texts | | **1.37** |
+| Eight times the sources per index. Not kept. | | 1.42 |
+
+The patch takes 2.00 against git's 2.29, and took 2.25. The first request of a cold instance takes 1.85, and 2.48 as a patch.

@@ -5,7 +5,8 @@ package linediff
 
 import (
 	"bytes"
-	"unsafe"
+	"hash/maphash"
+	"math/bits"
 )
 
 const (
@@ -59,32 +60,53 @@ type text struct {
 	isChanged []bool
 }
 
-// symbolTable numbers the distinct lines of a comparison.
+// symbolTable numbers the distinct lines of a comparison. It holds no pointer per line, and hashes a line once, unlike a map.
 type symbolTable struct {
-	symbolByLine map[string]rune
-	// firstIndexes holds, for each symbol, the index of its first line.
-	firstIndexes []int32
+	// slots is an open-addressing table of symbols plus 1. Its length is a power of two above the line count.
+	slots []int32
+	// firstLines holds the first line of each symbol.
+	firstLines []hashedLine
 }
 
-func (s *symbolTable) getOrAddSymbol(line []byte, index int) rune {
-	symbol, isKnown := s.symbolByLine[string(line)]
-	if !isKnown {
-		symbol, s.firstIndexes = rune(len(s.firstIndexes)), append(s.firstIndexes, int32(index))
-		s.symbolByLine[unsafe.String(&line[0], len(line))] = symbol // line does not change during the comparison.
+type hashedLine struct {
+	hash  uint32
+	index int32
+}
+
+var lineHashSeed = maphash.MakeSeed()
+
+func newSymbolTable(lineCount int) symbolTable {
+	return symbolTable{slots: make([]int32, 1<<bits.Len(uint(lineCount+lineCount/4))), firstLines: make([]hashedLine, 0, lineCount/2)}
+}
+
+// getOrAddSymbol returns the symbol of line, the next one of t. Those below similarSymbolCount come from similar.
+func (s *symbolTable) getOrAddSymbol(line []byte, t, similar *text, similarSymbolCount int) rune {
+	hash, mask := uint32(maphash.Bytes(lineHashSeed, line)), uint32(len(s.slots)-1)
+	slot := hash & mask
+	for ; s.slots[slot] != 0; slot = (slot + 1) & mask {
+		symbol, owner := s.slots[slot]-1, t
+		if int(symbol) < similarSymbolCount {
+			owner = similar
+		}
+		if first := s.firstLines[symbol]; first.hash == hash && bytes.Equal(line, owner.getContent(span{int(first.index), int(first.index) + 1})) {
+			return symbol
+		}
 	}
-	return symbol
+	s.firstLines = append(s.firstLines, hashedLine{hash, int32(t.getLineCount())})
+	s.slots[slot] = int32(len(s.firstLines))
+	return s.slots[slot] - 1
 }
 
 // splitText first compares each line with its likely counterpart in similar, which is faster than the map.
-func (s *symbolTable) splitText(content []byte, similar *text) *text {
-	lineCount, likelyIndex, similarSymbolCount := bytes.Count(content, []byte{'\n'})+1, 0, len(s.firstIndexes)
+func (s *symbolTable) splitText(content []byte, lineCount int, similar *text) *text {
+	likelyIndex, similarSymbolCount := 0, len(s.firstLines)
 	t := &text{content: content, offsets: make([]int32, 1, lineCount+1), symbols: make([]rune, 0, lineCount)}
 	for line := range bytes.Lines(content) {
 		var symbol rune
 		if likelyIndex < similar.getLineCount() && bytes.Equal(line, similar.getContent(span{likelyIndex, likelyIndex + 1})) {
 			symbol, likelyIndex = similar.symbols[likelyIndex], likelyIndex+1
-		} else if symbol = s.getOrAddSymbol(line, len(t.symbols)); int(symbol) < similarSymbolCount {
-			likelyIndex = int(s.firstIndexes[symbol]) + 1
+		} else if symbol = s.getOrAddSymbol(line, t, similar, similarSymbolCount); int(symbol) < similarSymbolCount {
+			likelyIndex = int(s.firstLines[symbol].index) + 1
 		}
 		t.offsets = append(t.offsets, t.offsets[len(t.symbols)]+int32(len(line)))
 		t.symbols = append(t.symbols, symbol)
@@ -117,11 +139,11 @@ type comparison struct {
 }
 
 func newComparison(before, after []byte) (_ *comparison, symbolCount int) {
-	capacity := min(bytes.Count(before, []byte{'\n'}), len(before)/16)
-	symbols := symbolTable{make(map[string]rune, capacity), make([]int32, 0, capacity)}
-	c := &comparison{before: symbols.splitText(before, &text{})}
-	c.after = symbols.splitText(after, c.before)
-	return c, len(symbols.firstIndexes)
+	oldLineCount, newLineCount := CountLines(before), CountLines(after)
+	symbols := newSymbolTable(oldLineCount + newLineCount)
+	c := &comparison{before: symbols.splitText(before, oldLineCount, &text{})}
+	c.after = symbols.splitText(after, newLineCount, c.before)
+	return c, len(symbols.firstLines)
 }
 
 func compareTexts(before, after []byte) *comparison {

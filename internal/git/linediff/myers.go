@@ -100,7 +100,7 @@ func (c *comparison) selectLines(t *text, region, trimmed span, otherSymbols []r
 	for _, symbol := range otherSymbols {
 		c.symbolCounts[symbol] = 0
 	}
-	subset := lineSubset{text: t}
+	subset := lineSubset{t, make([]rune, 0, len(classes)), make([]int32, 0, len(classes))}
 	for offset, class := range classes {
 		index := trimmed.start + offset
 		if class == unmatchedLine || class == frequentLine && isAmongUnmatchedLines(classes, offset) {

@@ -33,6 +33,8 @@ type frontier struct {
 	minDiagonal, maxDiagonal int
 	// reach holds x for each diagonal, from -len(after).
 	reach []int32
+	// maxRunLength is the longest run of common lines that the last edit led to.
+	maxRunLength int
 }
 
 func newMyersSearch(before, after lineSubset, remainingSteps *int) *myersSearch {
@@ -84,13 +86,10 @@ func (s *myersSearch) findSplit(region hunk, isMinimal bool) (origin *frontier, 
 	for cost := 1; *s.remainingSteps >= 0 && (isMinimal || cost <= s.maxCost); cost++ {
 		hasLongRun := false
 		for index, f := range frontiers {
-			for reached, runLength := range f.addEdit() {
-				if frontiers[1-index].hasPassed(reached) {
-					return f, reached, true
-				}
-				*s.remainingSteps -= 1 + runLength
-				hasLongRun = hasLongRun || runLength > longRunLength
+			if meeting, isFound := f.addEdit(frontiers[1-index], s.remainingSteps); isFound {
+				return f, meeting, true
 			}
+			hasLongRun = hasLongRun || f.maxRunLength > longRunLength
 		}
 		if isMinimal || !hasLongRun || cost <= minShortcutCost {
 			continue
@@ -144,32 +143,38 @@ func (f *frontier) countCommonLines(p point) (count int) {
 	return count
 }
 
-// addEdit advances f, and yields each new point with the length of the run that leads to it.
-func (f *frontier) addEdit() iter.Seq2[point, int] {
-	return func(yield func(point, int) bool) {
-		oldMin, oldMax := f.minDiagonal, f.maxDiagonal
-		f.minDiagonal, f.maxDiagonal = oldMin-1, oldMax+1
-		if f.minDiagonal < -len(f.after) {
-			f.minDiagonal += 2
-		}
-		if f.maxDiagonal > len(f.before) {
-			f.maxDiagonal -= 2
-		}
-		for diagonal := range f.listDiagonals() {
-			x := 0
-			if diagonal > oldMin {
-				x = f.getPoint(diagonal-1).x + 1
-			}
-			if diagonal < oldMax {
-				x = max(x, f.getPoint(diagonal+1).x)
-			}
-			runLength := f.countCommonLines(point{x, x - diagonal})
-			f.reach[len(f.after)+diagonal] = int32(x + runLength)
-			if !yield(f.getPoint(diagonal), runLength) {
-				return
-			}
-		}
+// addEdit advances f in the order of listDiagonals, until it passes opposite. It subtracts its steps from remainingSteps.
+func (f *frontier) addEdit(opposite *frontier, remainingSteps *int) (meeting point, isFound bool) {
+	oldMin, oldMax := f.minDiagonal, f.maxDiagonal
+	f.minDiagonal, f.maxDiagonal, f.maxRunLength = oldMin-1, oldMax+1, 0
+	if f.minDiagonal < -len(f.after) {
+		f.minDiagonal += 2
 	}
+	if f.maxDiagonal > len(f.before) {
+		f.maxDiagonal -= 2
+	}
+	diagonal, step := f.maxDiagonal, -2
+	if f.isBackward {
+		diagonal, step = f.minDiagonal, 2
+	}
+	for range (f.maxDiagonal-f.minDiagonal)/2 + 1 {
+		x, index := 0, len(f.after)+diagonal
+		if diagonal > oldMin {
+			x = int(f.reach[index-1]) + 1
+		}
+		if diagonal < oldMax {
+			excess := int(f.reach[index+1]) - x
+			x += excess &^ (excess >> 63) // The compiler makes max a branch here, which is mispredicted half of the time.
+		}
+		runLength := f.countCommonLines(point{x, x - diagonal})
+		x += runLength
+		if f.reach[index] = int32(x); opposite.hasPassed(point{x, x - diagonal}) {
+			return point{x, x - diagonal}, true
+		}
+		*remainingSteps -= 1 + runLength
+		diagonal, f.maxRunLength = diagonal+step, max(f.maxRunLength, runLength)
+	}
+	return point{}, false
 }
 
 // hasPassed reports whether f has reached a point of the opposite frontier.

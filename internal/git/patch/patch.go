@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
@@ -34,6 +35,9 @@ type Writer struct {
 	Output   io.Writer
 	Format   object.Format
 	OpenBlob func(id object.ID) (size int64, content io.ReadCloser, err error)
+
+	// oldText and newText are the reused memory of ReadTexts.
+	oldText, newText []byte
 }
 
 // WriteChange writes the change of a file, a symbolic link or a submodule.
@@ -59,11 +63,7 @@ func (w *Writer) WriteRename(oldPath, path string, before, after Version) error 
 		_, err := w.Output.Write(section)
 		return err
 	}
-	oldText, isText, err := w.ReadText(before)
-	var newText []byte
-	if isText {
-		newText, isText, err = w.ReadText(after)
-	}
+	oldText, newText, isText, err := w.ReadTexts(before, after)
 	switch {
 	case err != nil:
 		return err
@@ -101,11 +101,26 @@ func (w *Writer) formatHeader(oldPath, path string, before, after Version) []byt
 
 // ReadText returns the lines by which a patch shows version.
 func (w *Writer) ReadText(version Version) (text []byte, isText bool, err error) {
+	return w.readTextInto(nil, version)
+}
+
+// ReadTexts is ReadText for both sides of a change. The next call overwrites its results.
+func (w *Writer) ReadTexts(before, after Version) (oldText, newText []byte, isText bool, err error) {
+	if w.oldText, isText, err = w.readTextInto(w.oldText[:0], before); before == after {
+		return w.oldText, w.oldText, isText, err
+	} else if isText {
+		w.newText, isText, err = w.readTextInto(w.newText[:0], after)
+	}
+	return w.oldText, w.newText, isText, err
+}
+
+// readTextInto uses the capacity of buffer, which must be empty.
+func (w *Writer) readTextInto(buffer []byte, version Version) (text []byte, isText bool, err error) {
 	switch version.Mode {
 	case 0:
-		return nil, true, nil
+		return buffer, true, nil
 	case object.ModeSubmodule:
-		return fmt.Appendf(nil, "Subproject commit %s\n", w.Format.FormatID(version.ID)), true, nil
+		return fmt.Appendf(buffer, "Subproject commit %s\n", w.Format.FormatID(version.ID)), true, nil
 	}
 	size, content, err := w.OpenBlob(version.ID)
 	if err != nil {
@@ -115,7 +130,7 @@ func (w *Writer) ReadText(version Version) (text []byte, isText bool, err error)
 	if size > linediff.MaxTextSize {
 		return nil, false, nil
 	}
-	text = make([]byte, size)
+	text = slices.Grow(buffer, int(size))[:size]
 	_, err = io.ReadFull(content, text)
 	return text, err == nil && linediff.IsText(text), err
 }

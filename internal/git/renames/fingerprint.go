@@ -24,6 +24,9 @@ type spanHasher struct {
 	isText, hasPendingReturn bool
 	spanHash                 uint64
 	spanLength               uint32
+	// The first pendingCount of pending are not in lengthByHash yet.
+	pending      [256]spanGroup
+	pendingCount int
 }
 
 var carriageReturn = []byte{'\r'}
@@ -39,6 +42,7 @@ func (h *spanHasher) computeFingerprint(content io.WriterTo, isText bool) (finge
 	if h.spanLength > 0 {
 		h.addSpan(h.spanHash, h.spanLength)
 	}
+	h.groupPendingSpans()
 	for index, span := range h.spans {
 		h.spans[index].length, h.lengthByHash[span.hash] = h.lengthByHash[span.hash], 0
 	}
@@ -74,10 +78,22 @@ func (h *spanHasher) addBytes(data []byte) {
 
 func (h *spanHasher) addSpan(fullHash uint64, length uint32) {
 	hash := (uint32(fullHash>>32) + uint32(fullHash)*0x61) % spanHashModulus
-	if h.lengthByHash[hash] == 0 {
-		h.spans = append(h.spans, spanGroup{hash: hash})
+	h.pending[h.pendingCount] = spanGroup{hash, length}
+	if h.pendingCount++; h.pendingCount == len(h.pending) {
+		h.groupPendingSpans()
 	}
-	h.lengthByHash[hash] += length
+}
+
+// groupPendingSpans has no branch that depends on lengthByHash, so its cache misses overlap.
+func (h *spanHasher) groupPendingSpans() {
+	spans, count := h.spans, len(h.spans)
+	spans = append(spans, h.pending[:h.pendingCount]...)
+	for _, span := range spans[count:] {
+		oldLength := h.lengthByHash[span.hash]
+		spans[count], h.lengthByHash[span.hash] = span, oldLength+span.length
+		count += int((uint64(oldLength) - 1) >> 63) // 1 if oldLength is 0.
+	}
+	h.spans, h.pendingCount = spans[:count], 0
 }
 
 // countSharedBytes compares two results of computeFingerprint.

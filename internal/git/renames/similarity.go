@@ -40,6 +40,8 @@ type similarityScorer struct {
 	// classifyText is that of the Changes.
 	classifyText func(context.Context, *File, bool) (bool, error)
 	hasher       spanHasher
+	// reader is nil until the first file is read.
+	reader *bufio.Reader
 }
 
 // visitFingerprints calls visit for each of files, in order.
@@ -78,8 +80,12 @@ func (s *similarityScorer) readFingerprint(ctx context.Context, file *File) (fin
 		return fingerprint{}, err
 	}
 	defer stream.Close()
-	reader := bufio.NewReaderSize(admission.NewYieldingReader(ctx, stream), binaryProbeLength)
-	prefix, err := reader.Peek(binaryProbeLength)
+	if s.reader == nil {
+		s.reader = bufio.NewReaderSize(nil, binaryProbeLength)
+	}
+	s.reader.Reset(admission.NewYieldingReader(ctx, stream))
+	defer s.reader.Reset(nil)
+	prefix, err := s.reader.Peek(binaryProbeLength)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fingerprint{}, err
 	}
@@ -89,7 +95,7 @@ func (s *similarityScorer) readFingerprint(ctx context.Context, file *File) (fin
 			return fingerprint{}, err
 		}
 	}
-	return s.hasher.computeFingerprint(reader, isText)
+	return s.hasher.computeFingerprint(s.reader, isText)
 }
 
 // scorePairs returns the score of each of pairs.
@@ -125,7 +131,7 @@ func (s *similarityScorer) scoreAllPairs(
 	if err != nil {
 		return err
 	}
-	spans, maskedDestinations := &spanIndex{}, maskUnmatchedSizes(destinations, sources, sizes)
+	spans := &spanIndex{}
 	return s.visitFingerprints(ctx, maskUnmatchedSizes(sources, destinations, sizes), func(sourceIndex int, source fingerprint) error {
 		if spans.addSource(source); len(spans.entries) < maxIndexedSpanCount && sourceIndex < len(sources)-1 {
 			return nil
@@ -133,7 +139,7 @@ func (s *similarityScorer) scoreAllPairs(
 		spans.sortEntries()
 		defer spans.removeSources()
 		indexedSources := sources[sourceIndex+1-len(spans.sizes):]
-		return s.visitFingerprints(ctx, maskedDestinations, func(destinationIndex int, destination fingerprint) error {
+		return s.visitFingerprints(ctx, maskUnmatchedSizes(destinations, indexedSources, sizes), func(destinationIndex int, destination fingerprint) error {
 			for index, sharedBytes := range spans.countSharedBytes(destination) {
 				visit(indexedSources[index], destinationIndex, computeScore(spans.sizes[index], destination.size, sharedBytes))
 			}

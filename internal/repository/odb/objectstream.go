@@ -47,7 +47,7 @@ func (s *objectStream) open() error {
 	return s.snapshot.retry(s.ctx, func(reader *packreader.Reader) error {
 		var row storedpack.Row
 		access := reader.Blocks.NewAccess(s.ctx)
-		at, err := reader.Locator.RequireLocation(access, s.id, &row)
+		at, err := reader.LocatePrefetched(access, s.id, &row)
 		if err != nil {
 			return err
 		}

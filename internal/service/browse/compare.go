@@ -101,12 +101,11 @@ func (r *Reader) CountChangedLines(ctx context.Context, changes []Change) ([]Lin
 	texts := r.newPatchWriter(ctx, nil)
 	for index, change := range changes {
 		admission.Yield(ctx)
-		before, isOldText, oldErr := texts.ReadText(patch.Version{Mode: change.OldMode, ID: change.OldID})
-		after, isNewText, newErr := texts.ReadText(patch.Version{Mode: change.NewMode, ID: change.NewID})
-		if err := cmp.Or(oldErr, newErr, ctx.Err()); err != nil {
+		before, after, isText, err := texts.ReadTexts(patch.Version{Mode: change.OldMode, ID: change.OldID}, patch.Version{Mode: change.NewMode, ID: change.NewID})
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if counts[index].IsText = isOldText && isNewText; counts[index].IsText {
+		if counts[index].IsText = isText; isText {
 			counts[index].AddedCount, counts[index].DeletedCount = linediff.CountChangedLines(before, after)
 		}
 	}
