@@ -37,7 +37,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [checkpoints](checkpoints.md) | Checkpoints, with a copy under a fixed key | A cold sync of 1,007 slots takes 2 R |
 | [log-tail](log-tail.md) | A copy of the newest slots under a fixed key | Advertisement p90: 2.6 to 1.45 R; p99 at 10 pushes a second: 684 to 499 ms |
 | [log-packages](log-packages.md) | Reading, writing and the checks for store defects as packages | The largest type has 24 methods, from 117 |
-| [catch-up-requests](catch-up-requests.md) | One probe as the look-ahead of an upload; other cuts cost latency or listings | 1.8 fewer GETs per push at 10 a second |
+| [catch-up-requests](catch-up-requests.md) | One probe as the look-ahead of an upload, and a longer idle timeout for an established combiner; other cuts cost latency or listings | At 10 pushes a second: 1.8 fewer GETs per push; p99 0.7 R lower |
 | [many-refs](many-refs.md) | Ref tables read by block; narrowed advertisements | Clone with 101,000 wants: 262 to 130 ms |
 | [ref-advertisement](ref-advertisement.md) | Encode and compress refs per chunk | 50,000 refs: 29.9 to 0.53 ms |
 | [rename-and-fork](rename-and-fork.md) | A fork pins its source's packs | At most 7 R, and no pack is read |

@@ -21,7 +21,7 @@ slots, direct writers fill those numbers again and write no tail. So one slot is
 and vouches for those before it. Under SSE-KMS the ETag is no digest; the tail then saves requests but not the round trip.
 
 The listing and the read race with the two writes. With latencies of 30-80 ms, the listing is ahead in 10% of the cases by arithmetic. Sending
-the read 0.2 R later makes that 4%, and is free when the listing shows nothing new.
+the read 0.2 R later made that 4%, but [cost more than it saved](catch-up-requests.md#a-second-attempt).
 
 ## Measurements
 

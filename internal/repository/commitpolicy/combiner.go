@@ -39,7 +39,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Backlog.StoredCount > 0 || !s.Queue.isEmpty() {
 		c.activeAt = s.Now
 	}
-	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
+	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout+s.getIdleExtension()), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
 		if s.inFlight.countKind(List) > 0 {
 			return nil
 		}
@@ -84,7 +84,8 @@ func (c *combiner) chooseWrite(s *step) *Action {
 		return nil
 	}
 	mark := Mark{
-		IsCombining: true, SlotInterval: s.getSlotInterval(), LastShardedSlot: s.getLastShardedSlot(),
+		IsCombining: true, IsEstablished: s.Log.Slot >= c.startSlot+s.tuning.EstablishedSlotCount,
+		SlotInterval: s.getSlotInterval(), LastShardedSlot: s.getLastShardedSlot(),
 		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
 	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)

@@ -12,7 +12,15 @@ type follower struct {
 
 // expectsCombiner reports whether another instance was still listing when the oldest upload was stored.
 func (s *step) expectsCombiner() bool {
-	return s.Log.hasForeignCombiner() && s.Backlog.Since.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.FollowedAge)+s.getTimeoutAllowance()
+	return s.Log.hasForeignCombiner() && s.Backlog.Since.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.FollowedAge+s.getIdleExtension())+s.getTimeoutAllowance()
+}
+
+// getIdleExtension returns what the last slot adds to CombinerIdleTimeout and FollowedAge.
+func (s *step) getIdleExtension() RoundTrips {
+	if s.Log.Mark.IsEstablished {
+		return s.tuning.EstablishedExtension
+	}
+	return 0
 }
 
 // getTimeoutAllowance returns what the last slot adds to the timeouts. The follower's own

@@ -44,6 +44,8 @@ type Mark struct {
 	IsCombining bool
 	// IsTakeover means that it has replaced a silent combiner, and has not listed yet.
 	IsTakeover bool
+	// IsEstablished means that it has combined for Tuning.EstablishedSlotCount slots, and so has a longer idle timeout.
+	IsEstablished bool
 	// SlotInterval, unless 0, is the least time until its next slot.
 	SlotInterval time.Duration
 	// ListingInterval is the time between its listings. Followers need not probe more often.

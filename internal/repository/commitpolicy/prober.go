@@ -82,7 +82,7 @@ func (s *step) chooseCatchUp() *Action {
 
 // isCombinerActive reports whether the last slot's writer was still combining at the last probe.
 func (s *step) isCombinerActive() bool {
-	return s.Log.Mark.IsCombining && s.Log.FreshAt.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.FollowedAge)
+	return s.Log.Mark.IsCombining && s.Log.FreshAt.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.FollowedAge+s.getIdleExtension())
 }
 
 // getProbeInterval grows with the timeouts, so that a long wait takes no more probes than a short one.

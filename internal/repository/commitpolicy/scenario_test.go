@@ -187,6 +187,7 @@ func formatAction(action *Action) string {
 	addWord(action.IsDuplicated, "twice")
 	addWord(mark.IsCombining, "combining")
 	addWord(mark.IsTakeover, "takeover")
+	addWord(mark.IsEstablished, "established")
 	addWord(mark.SlotInterval > 0, "interval=%d", mark.SlotInterval.Milliseconds())
 	addWord(mark.ListingInterval > 0, "listing=%d", mark.ListingInterval.Milliseconds())
 	addWord(mark.TimeoutExtension > 0, "extension=%d", mark.TimeoutExtension.Milliseconds())

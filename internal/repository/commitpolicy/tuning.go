@@ -55,6 +55,10 @@ type Tuning struct {
 
 	// CombinerIdleTimeout is how long a combiner lists after its last slot. Followers rely on that for FollowedAge.
 	CombinerIdleTimeout, FollowedAge RoundTrips
+	// Both grow by EstablishedExtension after EstablishedSlotCount slots of one combiner: a gap in
+	// steady traffic would otherwise cause a race for the role. See journal/catch-up-requests.md.
+	EstablishedSlotCount uint64
+	EstablishedExtension RoundTrips
 	// MinCombinerIdleTimeout covers cold followers, which overestimate the round trip of a fast store.
 	MinCombinerIdleTimeout time.Duration
 	// A combiner lists once per arriving upload, within these bounds.
@@ -107,7 +111,7 @@ func NewDefaultTuning() *Tuning {
 		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 1.5,
 		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
-		CombinerIdleTimeout: 10, FollowedAge: 7, MinCombinerIdleTimeout: 100 * time.Millisecond,
+		CombinerIdleTimeout: 10, FollowedAge: 7, EstablishedSlotCount: 8, EstablishedExtension: 8, MinCombinerIdleTimeout: 100 * time.Millisecond,
 		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,

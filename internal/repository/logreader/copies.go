@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logstore"
@@ -18,8 +17,6 @@ import (
 // any age, and only the listing names the head. See journal/log-tail.md.
 
 const (
-	// tailReadDelay lets the listing take effect before the read of the tail, which then nearly always holds the listed head.
-	tailReadDelay logruntime.RoundTrips = 0.2
 	// minTailReadSize covers the growth of the slots at the start of a burst.
 	minTailReadSize = 32 << 10
 	tailReadMargin  = 1.25
@@ -61,18 +58,15 @@ func (s *syncer) startCopyReads(known Position, needsTail bool) copyReads {
 			}
 			return latest.(*repostate.Checkpoint)
 		}),
-		awaitTail: s.startTailRead(known, needsTail, tailRange, tailSlot), tailSlot: tailSlot,
+		awaitTail: s.startTailRead(needsTail, tailRange, tailSlot), tailSlot: tailSlot,
 	}
 }
 
-func (s *syncer) startTailRead(known Position, isRequired bool, byteRange objstore.Range, lastSlot *atomic.Uint64) (awaitTail func() *logstore.Tail) {
+func (s *syncer) startTailRead(isRequired bool, byteRange objstore.Range, lastSlot *atomic.Uint64) (awaitTail func() *logstore.Tail) {
 	if !isRequired {
 		return func() *logstore.Tail { return &logstore.Tail{} }
 	}
 	return logruntime.StartOptionalTask(s.runtime, true, func(ctx context.Context) *logstore.Tail {
-		if known.State.Slot == 0 || known.ExpectsTail() {
-			ctxtime.Sleep(ctx, s.runtime.ToDuration(tailReadDelay))
-		}
 		data, _ := s.store.TryReadDerivedObject(ctx, keys.GetTailKey(s.store.Name), byteRange)
 		tail := logstore.DecodeTail(data, s.store.Name)
 		lastSlot.Store(tail.LastSlot)

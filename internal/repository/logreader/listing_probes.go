@@ -20,12 +20,16 @@ const (
 	earlyProbeDelay = 200 * time.Microsecond
 )
 
-// startEarlyProbes reads the slots after each copy for a push on a cold Reader, if the listing is slower than that.
+// startEarlyProbes reads the slots after each copy for a push, if the listing is slower than that copy.
 func (s *listingSync) startEarlyProbes() {
-	if s.known.State.Slot > 0 || !s.isUrgent {
+	if !s.isUrgent {
 		return
 	}
 	s.runtime.StartTask(func(ctx context.Context) {
+		if knownSlot := s.known.State.Slot; knownSlot > 0 {
+			s.probeAfterTail(ctx, knownSlot, 1)
+			return
+		}
 		latest := s.copies.awaitLatest()
 		if latest == nil || !ctxtime.Sleep(ctx, earlyProbeDelay) {
 			return
@@ -33,10 +37,15 @@ func (s *listingSync) startEarlyProbes() {
 		if !s.isListed.Load() && s.copies.tailSlot.Load() <= latest.Metadata.Slot {
 			s.runtime.StartTask(func(ctx context.Context) { s.probeAfter(ctx, latest.Metadata.Slot, earlyProbeCount) })
 		}
-		if tail := s.copies.awaitTail(); tail.LastSlot > latest.Metadata.Slot && ctxtime.Sleep(ctx, earlyProbeDelay) && !s.isListed.Load() {
-			s.probeAfter(ctx, tail.LastSlot, earlyProbeCount)
-		}
+		s.probeAfterTail(ctx, latest.Metadata.Slot, earlyProbeCount)
 	})
+}
+
+// probeAfterTail reads count slots after the tail, if that ends after knownSlot and arrives before the listing.
+func (s *listingSync) probeAfterTail(ctx context.Context, knownSlot uint64, count int) {
+	if tail := s.copies.awaitTail(); tail.LastSlot > knownSlot && ctxtime.Sleep(ctx, earlyProbeDelay) && !s.isListed.Load() {
+		s.probeAfter(ctx, tail.LastSlot, count)
+	}
 }
 
 // startListedSlotReads reads the first slots of a burst for a push, without waiting for a tail that probably lacks them.

@@ -37,7 +37,7 @@ func (w *Writer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 	return repostate.Stamp{
 		Time: repostate.NewTimestamp(w.client.options.ReadWallClock()), WriterID: w.writerID, Combining: mark.IsCombining, IsTakeover: mark.IsTakeover,
 		ListingIntervalMilliseconds: toMilliseconds(mark.ListingInterval), TimeoutExtensionMilliseconds: toMilliseconds(mark.TimeoutExtension),
-		LastShardedSlot: mark.LastShardedSlot,
+		LastShardedSlot: mark.LastShardedSlot, IsEstablished: mark.IsEstablished,
 	}
 }
 
@@ -48,6 +48,7 @@ func getMark(current Position) commitpolicy.Mark {
 		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.SlotInterval, LastShardedSlot: stamp.LastShardedSlot,
 		ListingInterval:  time.Duration(stamp.ListingIntervalMilliseconds) * time.Millisecond,
 		TimeoutExtension: time.Duration(stamp.TimeoutExtensionMilliseconds) * time.Millisecond,
+		IsEstablished:    stamp.IsEstablished,
 	}
 }
 

@@ -30,6 +30,7 @@ type Stamp struct {
 	ListingIntervalMilliseconds  uint16 `cbor:"5,keyasint,omitempty"`
 	TimeoutExtensionMilliseconds uint16 `cbor:"6,keyasint,omitempty"`
 	LastShardedSlot              uint64 `cbor:"7,keyasint,omitempty"`
+	IsEstablished                bool   `cbor:"8,keyasint,omitempty"`
 }
 
 // Record is the content of a slot.
