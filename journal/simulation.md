@@ -142,4 +142,4 @@ and the pack copies of a reset, which have their own tests. The first 6,000 seed
 | An uploaded push reached the next repository of its name after a long pause | A change of the name in that pause refuses it |
 
 One seed also committed an instance's own upload after the slot on which it relied was lost, and a checkpoint of the new history had replaced that state.
-That is not fixed, so the check `history` covers only the uploads of other instances.
+That is [fixed](bugs/upload-relies-on-lost-slot.md), and the check `history` covers every upload.

@@ -166,6 +166,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 
 ## Stored bytes were trusted to remain
 
+- [After a repair, every push failed on a slot before the reset](reset-relies-on-earlier-slots.md)
+- [An upload that relied on a lost slot was committed in another history](upload-relies-on-lost-slot.md)
 - [A push missed bytes that were appended to one of the last two slots](appended-slot-bytes-undetected.md)
 - [An instance acknowledged its own upload after the store's crash had damaged it](author-acknowledges-damaged-upload.md)
 - [A combiner committed an upload that the store's crash had damaged](combiner-commits-damaged-upload.md)

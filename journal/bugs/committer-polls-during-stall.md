@@ -8,7 +8,10 @@ tens of millions of wakeups. On a server the cost was one timer per interval, un
 **A failed fix.** The prober first predicted whether a round would send a probe, and set no timer otherwise. The prediction missed a combiner
 that is two slots behind, and every other timer of the policy would have needed its own.
 
-**Fix.** The driver's wait lasts at least 1/256 of the time in which only deadlines have passed, whatever the policy's role. A stall of 30 days
-takes fewer than 4,000 wakeups, and one of 3 s changes no wait of 12 ms. The prediction is deleted. Seed 43 then passed 200 of 200 runs.
+**A second failed fix.** The driver lengthened its wait with the time in which only deadlines had passed. A new committer first inherited that time
+from the last one (seed 85). Then probes of slots that were already read, which end without a request, restarted it in every round (seed 11,158).
+
+**Fix.** A wait lasts at least 1/256 of the age of the newest action in flight, in every role. That needs no state. A stall of 30 days
+takes fewer than 4,000 wakeups, and one of 3 s changes no wait of 12 ms. The prediction is deleted.
 
 **Test.** `TestWakeupsGrowWithTheLogarithmOfAStall`.

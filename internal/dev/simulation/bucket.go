@@ -46,11 +46,11 @@ func isHintKey(key string) bool {
 	return key == keys.GetTailKey(name) || slices.Contains(keys.ListHintKeys(name), key)
 }
 
-func (b *bucket) putObject(sender, key string, data []byte) error {
+func (b *bucket) putObject(key string, data []byte) error {
 	previous, err := b.Get(context.Background(), key, objstore.Range{})
 	switch {
 	case isDamagedKey(key):
-		b.chain.observeNewObject(sender, key, data)
+		b.chain.observeNewObject(key, data)
 	case err != nil, isLatestKey(key):
 		b.model.observeNewObject(key, data)
 	case bytes.Equal(previous, data), isHintKey(key):
@@ -64,10 +64,10 @@ func (b *bucket) putObject(sender, key string, data []byte) error {
 	return b.Put(context.Background(), key, objstore.NewBody(data))
 }
 
-func (b *bucket) createObject(sender, key string, data []byte) error {
+func (b *bucket) createObject(key string, data []byte) error {
 	err := b.Create(context.Background(), key, data)
 	if err == nil && isDamagedKey(key) {
-		b.chain.observeNewObject(sender, key, data)
+		b.chain.observeNewObject(key, data)
 		if slot, _ := keys.ParseSlotKey(key); b.lostHead > 0 && slot > b.lostHead && b.isLostHeadUncovered() {
 			b.detachedSlotCount = max(b.detachedSlotCount, slot-b.lostHead)
 		}

@@ -21,7 +21,7 @@ type chainModel struct {
 }
 
 type storedUpload struct {
-	sender, key string
+	key string
 	// position is that of the last slot that its author had applied.
 	position repostate.Position
 }
@@ -31,25 +31,25 @@ func isDamagedKey(key string) bool {
 	return name == damagedName
 }
 
-func (m *chainModel) observeNewObject(sender, key string, data []byte) {
+func (m *chainModel) observeNewObject(key string, data []byte) {
 	if upload, isUpload := keys.ParseUploadKey(key); isUpload {
 		end := len(data) - 4
 		if manifest, err := repostate.DecodeManifest(data[end-int(binary.BigEndian.Uint32(data[end:])) : end]); err != nil {
 			m.reportViolation(checkHistory, "%s: %v", key, err)
 		} else {
-			m.uploads[repostate.UploadID(upload.Hash[:])] = storedUpload{sender, key, *manifest.Operation.Position}
+			m.uploads[repostate.UploadID(upload.Hash[:])] = storedUpload{key, *manifest.Operation.Position}
 		}
 	} else if slot, _ := keys.ParseSlotKey(key); isSlotKey(key) {
 		if record, err := repostate.DecodeRecord(data, slot); err != nil {
 			m.reportViolation(checkHistory, "%s: %v", key, err)
 		} else {
-			m.observeRecord(sender, record)
+			m.observeRecord(record)
 		}
 	}
 }
 
-// observeRecord requires that record accepts no upload of another instance that relies on a lost slot.
-func (m *chainModel) observeRecord(sender string, record *repostate.Record) {
+// observeRecord requires that record accepts no upload that relies on a lost slot.
+func (m *chainModel) observeRecord(record *repostate.Record) {
 	for _, decision := range record.Decisions {
 		m.addEvent("%s slot %d (%.4s after %.4s): %s of %s: %s %s", damagedName, record.Slot, record.GetPosition().Hash, record.PredecessorHash,
 			decision.Operation.GetKind(), decision.Operation.Actor, decision.Verdict.Code, decision.Verdict.Message)
@@ -72,7 +72,7 @@ func (m *chainModel) observeRecord(sender string, record *repostate.Record) {
 		for ancestor.Slot > expected.Slot {
 			ancestor = m.predecessors[ancestor]
 		}
-		if ancestor.Slot == expected.Slot && ancestor != expected && m.lastWritten[expected.Slot] != expected && m.uploads[decision.ID].sender != sender {
+		if ancestor.Slot == expected.Slot && ancestor != expected && m.lastWritten[expected.Slot] != expected {
 			m.reportViolation(checkHistory, "slot %d accepts an upload of %s that relies on a lost slot %d", record.Slot, decision.Operation.Actor, expected.Slot)
 		}
 	}

@@ -35,11 +35,11 @@ func (c connection) Put(ctx context.Context, key string, body *io.SectionReader)
 		return err
 	}
 	c.simulation.runLocked(func() { c.simulation.model.observeWrite(ctx) })
-	return c.sendWrite(ctx, "put "+key, func(delivery) error { return c.simulation.bucket.putObject(c.name, key, data) })
+	return c.sendWrite(ctx, "put "+key, func(delivery) error { return c.simulation.bucket.putObject(key, data) })
 }
 
 func (c connection) Create(ctx context.Context, key string, data []byte) error {
-	return c.sendWrite(ctx, "create "+key, func(delivery) error { return c.simulation.bucket.createObject(c.name, key, data) })
+	return c.sendWrite(ctx, "create "+key, func(delivery) error { return c.simulation.bucket.createObject(key, data) })
 }
 
 func (c connection) Delete(ctx context.Context, keys ...string) error {

@@ -36,8 +36,7 @@ var mutations = []struct {
 			if isWon || err != nil {
 				return
 			}
-			reader := w.log.(interface{ ReadRecord(context.Context, uint64) (*repostate.Record, error) })
-			if stored, err := reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
+			if stored, err := w.log.LoadAnchor(record.Slot); err == nil && stored == record.GetPosition() {
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
 				for _, announced := range w.listStoredLocked() {
@@ -119,7 +118,7 @@ var mutations = []struct {
 	{"restoration of a ref compares with cached state", []patch{{"service/repoadmin/restore_ref.go",
 		"state, err := LoadExisting(ctx, repo)", `if cached := repo.Log.NewCursor().State; cached.Exists() && cached.CreatedSlot <= slot && slot <= cached.Slot {
 			ref, _ := repo.Log.Refs.GetRef(ctx, cached, refName)
-			if id, _, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
+			if id, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
 				return &RefRestoration{Ref: refName, Old: id.String(), New: id.String(), Slot: cached.Slot}, nil
 			}
 		}

@@ -62,8 +62,13 @@ func (c *Cooperative) HandleResult(action *Action, result Result) {
 	c.role.handleResult(action, result)
 }
 
-// wakeBy makes a Wait end at deadline or earlier.
+// wakeBy makes a Wait end at deadline or earlier. It postpones deadline while every action in flight is
+// stalled, so that the wakeups grow with the logarithm of the stall. See journal/bugs/committer-polls-during-stall.md.
 func (s *step) wakeBy(deadline time.Time) {
+	const stallDivisor = 256
+	if len(s.inFlight) > 0 {
+		deadline = getLater(deadline, s.Now.Add(s.Now.Sub(s.inFlight[len(s.inFlight)-1].startedAt)/stallDivisor))
+	}
 	if s.wakeAt.IsZero() || deadline.Before(s.wakeAt) {
 		s.wakeAt = deadline
 	}

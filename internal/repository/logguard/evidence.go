@@ -40,7 +40,7 @@ type evidenceRead struct {
 	err    error
 }
 
-// evidenceWindow holds the evidence of the last applied slots, newest first. A slot that a checkpoint skipped has nil.
+// evidenceWindow holds the evidence of the last applied slots, newest first. A slot before a checkpoint or a Reset has nil.
 type evidenceWindow [1 + MaxDetachedSlotCount]*slotEvidence
 
 // evidenceTracker knows which request has last shown each of the newest applied slots, and reads a slot again if that is too old.
@@ -53,10 +53,11 @@ type evidenceTracker struct {
 	suspects suspectSet
 }
 
-func (t *evidenceTracker) addSlot(added *slotEvidence) {
+// addSlot forgets the earlier slots if added is a Reset, which does not rely on them.
+func (t *evidenceTracker) addSlot(added *slotEvidence, isReset bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if newEpoch, last := t.log.startEpoch(), t.window[0]; last != nil && last.slot+1 == added.slot {
+	if newEpoch, last := t.log.startEpoch(), t.window[0]; last != nil && last.slot+1 == added.slot && !isReset {
 		last.successorEpoch = newEpoch
 	} else {
 		clear(t.window[:])
@@ -69,6 +70,16 @@ func (t *evidenceTracker) getWindow() evidenceWindow {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.window
+}
+
+// findLastSlotShownBefore returns the last applied slot if only requests before epoch have shown it, and otherwise nil.
+func (t *evidenceTracker) findLastSlotShownBefore(epoch Epoch) *slotEvidence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last := t.window[0]; last != nil && last.epoch > 0 && last.epoch < epoch {
+		return last
+	}
+	return nil
 }
 
 // startConfirmation reads each of slots that no request of minEpoch or later shows. The returned function waits for those reads.

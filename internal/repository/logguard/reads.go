@@ -57,7 +57,7 @@ func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromChec
 	if !isFromCheckpoint {
 		c.damage.addSlot(state.Slot)
 	}
-	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, receivedAt: time.Now()})
+	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, receivedAt: time.Now()}, state.LastReset.Slot == state.Slot)
 }
 
 // HandleHead takes a slot that no later one followed at freshAt.
@@ -149,7 +149,20 @@ func (c ListingCheck) ConfirmListing(ctx context.Context, listing logstore.Listi
 // StartSkipCheck precedes a skip by a checkpoint, which names no predecessor and so may be of another history.
 // It reads the known slot, unless a request of this sync has shown that. The returned function waits for the read.
 func (c ListingCheck) StartSkipCheck() (awaitRead func(context.Context) error) {
-	return c.evidence.startReads([]*slotEvidence{c.known}, func(*slotEvidence) Epoch { return c.epoch }).awaitAll
+	getMinEpoch := func(*slotEvidence) Epoch { return c.epoch }
+	reads := c.evidence.startReads([]*slotEvidence{c.known}, getMinEpoch)
+	return func(ctx context.Context) error {
+		if err := reads.awaitAll(ctx); err != nil {
+			return err
+		}
+		// A delayed reply may have applied a lost slot meanwhile.
+		return c.evidence.startReads([]*slotEvidence{c.evidence.findLastSlotShownBefore(c.epoch)}, getMinEpoch).awaitAll(ctx)
+	}
+}
+
+// StartSkipCheck is that of a ListingCheck for a skip outside a sync by a listing.
+func (c *ReadChecks) StartSkipCheck() (awaitRead func(context.Context) error) {
+	return ListingCheck{evidence: c.evidence, known: c.evidence.getWindow()[0], epoch: c.log.startEpoch()}.StartSkipCheck()
 }
 
 // observeETag reports whether etag is empty, or equals the first one that was listed for the slot of evidence.

@@ -41,8 +41,9 @@ func (a *recordApplier) applyBlockedRecords(ctx context.Context) error {
 
 // skipLostTable prefers a full checkpoint after the cached state to a replay of the whole log up to that state.
 func (a *recordApplier) skipLostTable(ctx context.Context, lostSlot uint64) error {
+	awaitConfirmation := a.checks.StartSkipCheck()
 	latest, err := a.history.Checkpoints.TryReadLatestCheckpoint(ctx)
-	if err == nil {
+	if err == nil && awaitConfirmation(ctx) == nil {
 		a.applied.publishCheckpoint(latest)
 	}
 	_, err = a.replaceLostTable(ctx, lostSlot)

@@ -30,7 +30,7 @@ func (f *slotFetcher) skipToNewestCheckpoint(ctx context.Context) bool {
 	listing, err := f.checks.ListLog(ctx)
 	appliedSlot := f.applied.getState().Slot
 	names := slices.DeleteFunc(listing.ChooseCheckpoints(0, listing.Head), func(name keys.Checkpoint) bool { return name.Slot <= appliedSlot })
-	return err == nil && len(names) > 0 && f.fetchCheckpoints(ctx, names, f.checks.StartLastSlotCheck()) == nil
+	return err == nil && len(names) > 0 && f.fetchCheckpoints(ctx, names, f.checks.StartSkipCheck()) == nil
 }
 
 // startCheckpointSkip runs skipToNewestCheckpoint in the background, unless it is in progress. The

@@ -1,15 +1,24 @@
 package repolog
 
 import (
+	"context"
 	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestPushInFlightDuringASilentLossStaysReadable(t *testing.T) {
@@ -59,4 +68,50 @@ func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
 			require.Equal(t, 1, recorder.GetStats().RoundTrips)
 		})
 	}
+}
+
+func TestCheckpointDoesNotSkipALostSlotWhoseReplyArrivesDuringTheSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 2)
+		var isArmed atomic.Bool
+		released := make(chan struct{})
+		releaseReply := sync.OnceFunc(func() { close(released) })
+		defer releaseReply()
+		warm := openLog(t, objstore.Intercept(storetest.NewRecorder(memory, testLatency), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			response, err := send(ctx)
+			if isArmed.Load() && request.Key == keys.GetSlotKey(testRepository, 3) {
+				<-released
+			} else if isArmed.Load() && request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, keys.GetCheckpointsPrefix(testRepository)) {
+				releaseReply()
+				time.Sleep(time.Millisecond)
+			}
+			return response, err
+		}), Options{})
+		syncLog(t, warm)
+		createBranches(t, writer, 3, 3)
+		isArmed.Store(true)
+		warm.Reader.StartSync()
+		time.Sleep(2 * testLatency)
+		deleteNewestSlots(t, memory, 1)
+		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 130)
+		time.Sleep(time.Minute)
+		require.NoError(t, memory.Delete(t.Context(), keys.GetTailKey(testRepository), keys.GetLatestKey(testRepository)))
+
+		_, err := warm.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "has lost slot 3")
+	})
+}
+
+func TestPushAfterAResetDoesNotRelyOnEarlierSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistory(t, 5)
+		replacement := &repostate.Record{Slot: 5, Stamp: repostate.Stamp{WriterID: 1}}
+		reset := (&repostate.Reset{State: syncLog(t, warm).NewCheckpoint(0)}).NewRecord("repair", repostate.Stamp{WriterID: 2})
+		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, reset.Slot), reset.Encode()))
+		require.Equal(t, reset.Slot, syncLog(t, warm).Slot)
+		require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, replacement.Slot), objstore.NewBody(replacement.Encode())))
+		result, err := submitPush(t.Context(), warm, newBranchUpdate(6, object.ID{}, newID(6)))
+		require.NoError(t, err)
+		require.Equal(t, reset.Slot+1, result.Slot)
+	})
 }
