@@ -21,7 +21,7 @@ On `2e547ddc`, with versitygw on 12 shards, `burst-clones` had a push p99 of 1,2
 saturated the store, at a mean round trip of 400-1,900 ms. Each of 460,000 listings went to every shard, at about 1 ms of CPU time each, and the sweeps' listings of `uploads/`,
 which walk directories, timed out. One front end ran out of file descriptors.
 
-`dev-shard` now keeps keys in a B-tree in memory, and a small repository on one shard. It stripes content over all shards, because 14 front ends that read a new pack of 200 MB
+`store-shard` now keeps keys in a B-tree in memory, and a small repository on one shard. It stripes content over all shards, because 14 front ends that read a new pack of 200 MB
 would occupy one shard's link for 8 s. The second cluster asks the same questions of that store, with 10 shards.
 
 ## The second attempt saturated the instances

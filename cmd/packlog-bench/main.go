@@ -54,6 +54,8 @@ type commandLine struct {
 	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
 	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 	CheckHistory    bench.CheckHistory    `cmd:"" help:"Check a record that chaos --history wrote."`
+	StoreShard      storeShardCommand     `cmd:"" hidden:"" help:"Run one shard of a store in memory."`
+	StoreFrontend   storeFrontendCommand  `cmd:"" hidden:"" help:"Serve the S3 API of those shards."`
 }
 
 const description = `Measures packlog under its target workloads, and checks every answer.

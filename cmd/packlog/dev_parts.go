@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/dev/balancer"
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/devcluster/gateway"
-	"github.com/veltrane/packlog/internal/dev/devcluster/shardstore"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
@@ -43,42 +42,6 @@ func (c *devStoreCommand) Run(ctx context.Context, _ *console) error {
 		HealthPath: devcluster.StoreHealthPath,
 		Sync:       c.Sync,
 	})
-}
-
-type devShardCommand struct {
-	Listen string `required:"" placeholder:"ADDR" help:"Address for the front ends."`
-}
-
-func (c *devShardCommand) Run(ctx context.Context, _ *console) error {
-	listener, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	if err := shardstore.ServeShard(listener); ctx.Err() == nil {
-		return err
-	}
-	return nil
-}
-
-type devFrontendCommand struct {
-	Listen       string     `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
-	SpreadPrefix string     `default:"bench" help:"Distribute the keys of a repository over all shards if its name has this prefix."`
-	Shards       []hostPort `arg:"" help:"Addresses of the shards, in the same order for every front end."`
-}
-
-func (c *devFrontendCommand) Run(ctx context.Context, _ *console) error {
-	frontend, err := shardstore.DialFrontend(formatAddresses(c.Shards), c.SpreadPrefix)
-	if err != nil {
-		return err
-	}
-	defer frontend.Close()
-	server := &http.Server{Addr: c.Listen, Handler: frontend, ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ListenAndServe(); ctx.Err() == nil {
-		return err
-	}
-	return nil
 }
 
 type devProxyCommand struct {

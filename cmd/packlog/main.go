@@ -36,8 +36,6 @@ type commandLine struct {
 	Doctor      doctorCommand      `cmd:"" help:"Test a bucket's permissions, conditional writes and latency."`
 	Dev         devCommand         `cmd:"" help:"Run a local cluster with an embedded store."`
 	DevStore    devStoreCommand    `cmd:"" hidden:"" help:"Run only the development cluster's S3 store."`
-	DevFrontend devFrontendCommand `cmd:"" hidden:"" help:"Serve the S3 API of a sharded store in memory."`
-	DevShard    devShardCommand    `cmd:"" hidden:"" help:"Run one shard of that store."`
 	DevProxy    devProxyCommand    `cmd:"" hidden:"" help:"Run only the development cluster's fault proxy."`
 	DevBalancer devBalancerCommand `cmd:"" hidden:"" help:"Run only the development cluster's balancer."`
 }
