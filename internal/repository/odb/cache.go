@@ -66,6 +66,7 @@ type Cache struct {
 	store     objstore.Store
 	blocks    *blockcache.Cache
 	derived   *packreader.DerivedCache
+	orders    packlist.OrderCache
 	resources Resources
 }
 

@@ -31,7 +31,7 @@ type Snapshot struct {
 
 // OpenSnapshot does no I/O. If refresh is nil, a deleted pack is an error. For preferred, see packlist.NewPreferring.
 func (c *Cache) OpenSnapshot(state *repostate.State, refresh RefreshFunc, preferred ...*repostate.Pack) *Snapshot {
-	return Source{Packs: packlist.NewPreferring(state.Format, preferred, state.Packs, c.derived), cache: c, refresh: refresh}.OpenSnapshot()
+	return Source{Packs: packlist.NewPreferring(state.Format, preferred, c.orders.GetOrder(state.Packs), c.derived), cache: c, refresh: refresh}.OpenSnapshot()
 }
 
 // Source identifies the packs of a Snapshot. It pins no data, so it may outlive a request.

@@ -50,7 +50,7 @@ func TestSharedFilterRunsMatchThePrivateTable(t *testing.T) {
 	uploads, cache := generateUploads(400, 10, keyLimit), newCountingRunCache()
 	// The second and third lists have different runs with the same FilterRunKey.
 	for _, preferred := range [][]*repostate.Pack{nil, {uploads[15]}, {uploads[16]}, {uploads[399], uploads[0]}} {
-		shared, private := NewPreferring(object.SHA1, preferred, uploads, cache), NewPreferring(object.SHA1, preferred, uploads, nil)
+		shared, private := NewPreferring(object.SHA1, preferred, NewOrder(uploads), cache), NewPreferring(object.SHA1, preferred, NewOrder(uploads), nil)
 		for key := range uint32(keyLimit) {
 			require.NotEmpty(t, private.ListFilterMatches(key))
 			require.Equal(t, private.ListFilterMatches(key), shared.ListFilterMatches(key))
@@ -62,7 +62,7 @@ func TestNewListBuildsOnlyTheTablesOfChangedSlots(t *testing.T) {
 	uploads, cache := generateUploads(2*minSharedPackCount, 16, 1000), newCountingRunCache()
 	countBuilds := func(live []*repostate.Pack) int {
 		cache.buildCount = 0
-		NewPreferring(object.SHA1, nil, live, cache).ListFilterMatches(0)
+		NewPreferring(object.SHA1, nil, NewOrder(live), cache).ListFilterMatches(0)
 		return cache.buildCount
 	}
 	require.Zero(t, countBuilds(uploads[:minSharedPackCount-1]))
@@ -81,12 +81,13 @@ func TestManyLookupsUseOneTable(t *testing.T) {
 }
 
 func BenchmarkFirstLookups(b *testing.B) {
+	var orders OrderCache
 	uploads := generateUploads(20_000, 200, 1<<32-1)
 	for _, cache := range []FilterRunCache{nil, newCountingRunCache()} {
 		b.Run(fmt.Sprint("shared=", cache != nil), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				list := NewPreferring(object.SHA1, []*repostate.Pack{uploads[rand.N(len(uploads))]}, uploads, cache)
+				list := NewPreferring(object.SHA1, []*repostate.Pack{uploads[rand.N(len(uploads))]}, orders.GetOrder(uploads), cache)
 				for range 30 {
 					list.ListFilterMatches(rand.Uint32())
 				}

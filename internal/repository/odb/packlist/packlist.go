@@ -37,6 +37,8 @@ type List struct {
 	PreferredCount int
 	groups         []packGroup
 	runCache       FilterRunCache
+	// order keeps the argument of NewPreferring in its OrderCache.
+	order *Order
 }
 
 // packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
@@ -117,12 +119,13 @@ func (l *List) GetMemorySize() int { return 200 * len(l.Ordered) }
 
 // PrependPack returns a list in which first precedes the packs of l.
 func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
-	list := &List{Format: format, Ordered: append([]*repostate.Pack{first}, l.Ordered...), groups: slices.Clone(l.groups)}
+	list := &List{Format: format, Ordered: []*repostate.Pack{first}, groups: slices.Clone(l.groups)}
 	for index := range list.groups {
 		group := &list.groups[index]
 		group.first, group.firstFiltered, group.end = group.first+min(index, 1), group.firstFiltered+1, group.end+1
 	}
-	list.computeStarts()
+	list.Starts = append(make([]Location, 1, len(l.Starts)+1), first.ObjectCount)
+	list.appendRange(l, 0, len(l.Ordered))
 	return list
 }
 

@@ -8,51 +8,62 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// NewPreferring returns a list that searches preferred, in that order, before the other packs of live. A
+// NewPreferring returns a list that searches preferred, in that order, before the other live packs of order. A
 // preferred pack need not be live, but uncondemned live packs must hold all its objects. runCache may be nil.
-func NewPreferring(format object.Format, preferred, live []*repostate.Pack, runCache FilterRunCache) *List {
-	list := &List{Format: format, Live: live, Ordered: make([]*repostate.Pack, 0, len(preferred)+len(live)), runCache: runCache}
-	if len(preferred) == 0 {
-		list.appendLivePacks(live)
-		return list
-	}
-	sizes := map[int64]bool{} // Most of thousands of live packs need no comparison of keys.
-	isListed := func(candidate *repostate.Pack) bool {
-		return sizes[candidate.Size] && slices.ContainsFunc(list.Ordered, func(listed *repostate.Pack) bool { return listed.Key == candidate.Key })
-	}
+func NewPreferring(format object.Format, preferred []*repostate.Pack, order *Order, runCache FilterRunCache) *List {
+	list := &List{Format: format, Live: order.live, Ordered: make([]*repostate.Pack, 0, len(preferred)+len(order.live)), runCache: runCache, order: order}
+	isPreferred := map[string]bool{}
 	for _, candidate := range preferred {
-		if !isListed(candidate) {
-			list.Ordered, sizes[candidate.Size] = append(list.Ordered, candidate), true
+		if !isPreferred[candidate.Key] {
+			list.Ordered, isPreferred[candidate.Key] = append(list.Ordered, candidate), true
 		}
 	}
 	list.PreferredCount = len(list.Ordered)
 	list.groupPreferredPacks()
-	list.appendLivePacks(list.appendNewPacks(slices.DeleteFunc(slices.Clone(live), isListed)))
+	list.computeStarts()
+	isListed := func(candidate *repostate.Pack) bool { return isPreferred[candidate.Key] }
+	if list.HasLayers() && len(slices.DeleteFunc(slices.Clone(order.oldPacks), isListed)) >= 2 {
+		list.appendOtherPacks(order.getNewFirst())
+	} else {
+		list.appendOtherPacks(order.getUsual())
+	}
 	return list
 }
 
-// appendNewPacks puts the trusted uploads and merged packs before the segments, if there are several. It returns the rest of live.
-func (l *List) appendNewPacks(live []*repostate.Pack) (rest []*repostate.Pack) {
-	if !l.HasLayers() {
-		return live
-	}
-	uploads := make([]*repostate.Pack, 0, len(live))
-	var merged []*repostate.Pack
-	for _, candidate := range live {
-		switch {
-		case candidate.Condemned || storedpack.IsOptimized(candidate.Summary):
-			rest = append(rest, candidate)
-		case IsFiltered(candidate):
-			uploads = append(uploads, candidate)
-		default:
-			merged = append(merged, candidate)
+// appendOtherPacks appends the groups of source without the preferred packs.
+func (l *List) appendOtherPacks(source indexedList) {
+	var skippedOrdinals []int
+	for _, preferred := range l.ListPreferred() {
+		if ordinal, isLive := source.ordinalByKey[preferred.Key]; isLive {
+			skippedOrdinals = append(skippedOrdinals, ordinal)
 		}
 	}
-	if len(rest) < 2 {
-		return live
+	slices.Sort(skippedOrdinals)
+	l.Starts = slices.Grow(l.Starts, len(source.Ordered))
+	appendUnskipped := func(first, end int) (endOrdinal int) {
+		for ; len(skippedOrdinals) > 0 && skippedOrdinals[0] < end; skippedOrdinals = skippedOrdinals[1:] {
+			l.appendRange(source.List, first, skippedOrdinals[0])
+			first = skippedOrdinals[0] + 1
+		}
+		l.appendRange(source.List, first, end)
+		return len(l.Ordered)
 	}
-	l.groups = append(l.groups, l.appendGroup(uploads, false, false), l.appendGroup(merged, false, false))
-	return rest
+	for _, sourceGroup := range source.groups {
+		group := packGroup{first: len(l.Ordered)}
+		group.firstFiltered = appendUnskipped(sourceGroup.first, sourceGroup.firstFiltered)
+		group.end = appendUnskipped(sourceGroup.firstFiltered, sourceGroup.end)
+		group.filters = newFilterIndex(l.Ordered[group.firstFiltered:group.end], l.runCache)
+		l.groups = append(l.groups, group)
+	}
+}
+
+// appendRange appends the ordinals [first, end) of source to Ordered and Starts.
+func (l *List) appendRange(source *List, first, end int) {
+	offset := l.Starts[len(l.Ordered)] - source.Starts[first] // It may wrap around, and the sums then wrap back.
+	l.Ordered = append(l.Ordered, source.Ordered[first:end]...)
+	for _, start := range source.Starts[first+1 : end+1] {
+		l.Starts = append(l.Starts, start+offset)
+	}
 }
 
 // groupPreferredPacks keeps their order: each group is a run without filters, and then a run with filters.

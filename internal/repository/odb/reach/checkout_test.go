@@ -28,7 +28,7 @@ func TestCheckoutSetsOfOneCacheFollowChangingPacks(t *testing.T) {
 			f.Random.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
 			f.AddPack(ids[:len(ids)/20], nil)
 			copies := slices.Clone(f.State.Packs[max(len(original), len(f.State.Packs)-3):])
-			snapshot := source.NewSource(packlist.NewPreferring(f.Format, copies, original, nil)).OpenSnapshot()
+			snapshot := source.NewSource(packlist.NewPreferring(f.Format, copies, packlist.NewOrder(original), nil)).OpenSnapshot()
 
 			set, err := reach.NewCheckoutSet(f.Context, snapshot, f.GetTree(commit), false)
 
@@ -52,7 +52,7 @@ func TestCheckoutSetHoldsOneOfTwoCopies(t *testing.T) {
 	snapshot := f.OpenColdSnapshot()
 	before, err := reach.NewCheckoutSet(f.Context, snapshot, f.GetTree(first), false)
 	require.NoError(t, err)
-	packs := packlist.NewPreferring(f.Format, []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}, live, nil)
+	packs := packlist.NewPreferring(f.Format, []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}, packlist.NewOrder(live), nil)
 
 	after, err := reach.NewCheckoutSet(f.Context, snapshot.NewSource(packs).OpenSnapshot(), f.GetTree(second), false)
 
