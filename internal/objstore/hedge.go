@@ -12,6 +12,8 @@ const (
 	maxHedgedSize = 1 << 20
 	// maxHedgeCount limits the copies of one request, each of which follows the previous one by the hedge delay.
 	maxHedgeCount = 3
+	// A request gets no hedge after maxHedgeDelayCount delays, so a store that recovers from a stall gets no burst of them.
+	maxHedgeDelayCount = 8
 	// initialHedgeDelay caps the delay until maxLatencySamples requests have
 	// completed. The first few, at start-up, are often unusually slow.
 	initialHedgeDelay  = 150 * time.Millisecond
@@ -32,16 +34,14 @@ func WithHedging(store Store) Store {
 	reads, listings, writes := newHedger(gate), newHedger(gate), newHedger(gate)
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
-		case request.Size > maxHedgedSize && request.Kind == KindGet:
-			return reads.sendHedged(ctx, send, new(transfer))
+		case request.Kind == KindGet:
+			return reads.sendHedged(ctx, send)
+		case request.Kind == KindList:
+			return listings.sendHedged(ctx, send)
 		case request.Size > maxHedgedSize, request.Kind == KindDelete, request.Kind == KindAbort:
 			return send(ctx)
-		case request.Kind == KindGet:
-			return reads.sendHedged(ctx, send, nil)
-		case request.Kind == KindList:
-			return listings.sendHedged(ctx, send, nil)
 		default:
-			return writes.sendHedged(ctx, send, nil)
+			return writes.sendHedged(ctx, send)
 		}
 	})
 }

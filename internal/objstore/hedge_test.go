@@ -22,6 +22,7 @@ type attempt struct {
 	err     error
 	// transferTime follows latency, which ends with the first byte.
 	transferTime time.Duration
+	bodySize     int64
 }
 
 // hedgeFixture is a hedged store that has learned usualLatency.
@@ -64,7 +65,7 @@ func (f *hedgeFixture) runAttempt(ctx context.Context, _ objstore.Request, send 
 	}
 	select {
 	case <-time.After(next.latency):
-		if err == nil && !objstore.ClaimTransfer(ctx) {
+		if err == nil && !objstore.ClaimTransfer(ctx, next.bodySize) {
 			return objstore.Response{}, context.Canceled
 		}
 		time.Sleep(next.transferTime)
@@ -85,7 +86,7 @@ func TestHedgingReturnsTheFirstAnswer(t *testing.T) {
 		"slow request":       {[]attempt{{latency: time.Second}}, hedgeDelay + usualLatency, 1},
 		"slow hedge":         {[]attempt{{latency: time.Second}, {latency: time.Minute}}, 2*hedgeDelay + usualLatency, 2},
 		"slower hedges":      {append([]attempt{{latency: time.Second}}, slices.Repeat([]attempt{{latency: time.Minute}}, 3)...), time.Second, 3},
-		"failed hedge":       {[]attempt{{latency: time.Second}, {err: objstore.ErrTransient}}, time.Second, 1},
+		"failed hedge":       {[]attempt{{latency: time.Second}, {err: objstore.ErrTransient}}, 2*hedgeDelay + usualLatency, 2},
 		"slow first failure": {[]attempt{{latency: hedgeDelay + 1, err: objstore.ErrTransient}}, hedgeDelay + usualLatency, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,13 +123,14 @@ func TestHedgedCreateReportsASuccessThatCloselyFollowsTheHedge(t *testing.T) {
 
 func TestLargeReadIsHedgedOnlyUntilItsFirstByte(t *testing.T) {
 	const hedgeDelay = usualLatency * 5 / 4
-	prompt := attempt{latency: usualLatency, transferTime: time.Second}
+	prompt := attempt{latency: usualLatency, transferTime: time.Second, bodySize: 1<<20 + 1}
 	for name, test := range map[string]struct {
 		script             []attempt
 		expectedLatency    time.Duration
 		expectedHedgeCount int
 	}{
 		"slow transfer":                  {[]attempt{prompt}, usualLatency + time.Second, 0},
+		"slow transfer of 1 MiB":         {[]attempt{{latency: usualLatency, transferTime: time.Second, bodySize: 1 << 20}}, usualLatency + time.Second, 1},
 		"late first byte":                {[]attempt{{latency: time.Minute}, prompt}, hedgeDelay + usualLatency + time.Second, 1},
 		"first byte during the transfer": {[]attempt{{latency: time.Second / 2}, prompt}, hedgeDelay + usualLatency + time.Second, 1},
 	} {
@@ -136,7 +138,7 @@ func TestLargeReadIsHedgedOnlyUntilItsFirstByte(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := newHedgeFixture(t, test.script...)
 				start := time.Now()
-				data, err := store.Get(t.Context(), "key", objstore.Range{Length: 2 << 20})
+				data, err := store.Get(t.Context(), "key", objstore.Range{})
 				require.NoError(t, err)
 				assert.Equal(t, "data", string(data))
 				assert.Equal(t, test.expectedLatency, time.Since(start))
@@ -218,4 +220,21 @@ func TestHedgesStayInsideTheirBudget(t *testing.T) {
 func TestHedgesStopWhileEveryAnswerExceedsTheHedgeDelay(t *testing.T) {
 	assert.Equal(t, 3, countHedgesOfSlowReads(t, usualLatency*5/4+1))
 	assert.Equal(t, 3, countHedgesOfSlowReads(t, time.Minute))
+}
+
+func TestHedgeThatTheGateRefusedFollowsOnceItOpens(t *testing.T) {
+	for readCount, expectedDelayCount := range map[int]time.Duration{3: 1, 4: 2, 7: 3, 24: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			store, start := newHedgeFixture(t, slices.Repeat([]attempt{{latency: time.Minute}}, readCount)...), time.Now()
+			var reads sync.WaitGroup
+			for range readCount {
+				reads.Go(func() {
+					_, err := store.Get(t.Context(), "key", objstore.Range{})
+					assert.NoError(t, err)
+				})
+			}
+			reads.Wait()
+			assert.Equal(t, expectedDelayCount*usualLatency*5/4+usualLatency, time.Since(start), "readCount %d", readCount)
+		})
+	}
 }

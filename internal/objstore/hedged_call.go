@@ -10,84 +10,97 @@ import (
 	"github.com/veltrane/packlog/internal/process/growstack"
 )
 
-// transfer is the body of a large read, which only one of its attempts receives.
-type transfer struct{ claimedAt atomic.Pointer[time.Time] }
+type hedgedCallKey struct{}
 
-type transferKey struct{}
-
-// ClaimTransfer is called by a Store between the header and the body of a successful
-// response. If it returns false, another attempt is receiving that body, and the caller fails with context.Canceled.
-func ClaimTransfer(ctx context.Context) bool {
-	shared, isLargeRead := ctx.Value(transferKey{}).(*transfer)
-	return !isLargeRead || shared.claimedAt.CompareAndSwap(nil, new(time.Now()))
+// ClaimTransfer is called by a Store between the header and the body of a successful response. Only one attempt receives a body
+// above maxHedgedSize. If the result is false, another attempt is receiving it, and the caller fails with context.Canceled.
+func ClaimTransfer(ctx context.Context, bodySize int64) bool {
+	if bodySize <= maxHedgedSize {
+		return true
+	}
+	call, isHedged := ctx.Value(hedgedCallKey{}).(*hedgedCall)
+	return !isHedged || call.claimedAt.CompareAndSwap(nil, new(time.Now()))
 }
-
-func (t *transfer) isClaimed() bool { return t != nil && t.claimedAt.Load() != nil }
 
 // hedgedCall is the state that the attempts of one request share.
 type hedgedCall struct {
 	hedger *hedger
 	send   Sender
-	// transfer is nil unless the request is a large read.
-	transfer *transfer
-	cancel   context.CancelFunc
+	cancel context.CancelFunc
+	// claimedAt is set by ClaimTransfer.
+	claimedAt atomic.Pointer[time.Time]
+	hedges    sync.WaitGroup
 
-	mutex    sync.Mutex
-	response Response
-	err      error
-	// hasResult is set with response and err.
-	hasResult bool
+	mutex sync.Mutex
+	// timer starts the next hedge.
+	timer       *time.Timer
+	expiryCount int
+	// hedgeCount excludes the first attempt, and resultCount includes it.
+	hedgeCount, resultCount int
+	response                Response
+	err                     error
 }
 
 // sendHedged runs the first attempt on the calling goroutine, so that a request
 // that needs no hedge costs only a timer. All attempts end before it returns.
-func (h *hedger) sendHedged(ctx context.Context, send Sender, shared *transfer) (Response, error) {
-	call := &hedgedCall{hedger: h, send: send, transfer: shared}
-	if shared != nil {
-		ctx = context.WithValue(ctx, transferKey{}, shared)
-	}
+func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) {
+	call := &hedgedCall{hedger: h, send: send}
+	ctx = context.WithValue(ctx, hedgedCallKey{}, call)
 	if ctx.Value(unhedgedKey{}) != nil {
 		return call.sendTimed(ctx)
 	}
 	ctx, call.cancel = context.WithCancel(ctx)
 	defer call.cancel()
-	call.runAttempts(ctx, maxHedgeCount)
+	call.mutex.Lock()
+	call.timer = time.AfterFunc(h.getDelay(), func() { call.runHedge(ctx) })
+	call.mutex.Unlock()
+	defer call.timer.Stop()
+	call.recordResult(call.sendTimed(ctx))
+	call.hedges.Wait()
 	return call.response, call.err
 }
 
-// runAttempts makes one attempt, and up to hedgeCount more if that outlasts the hedge delay.
-func (c *hedgedCall) runAttempts(ctx context.Context, hedgeCount int) {
-	hedgesDone := make(chan struct{})
-	startedAt := time.Now()
-	timer := time.AfterFunc(c.hedger.getDelay(), func() {
-		defer close(hedgesDone)
-		if hedgeCount > 0 && !c.transfer.isClaimed() && !c.hasFinalOrThrottledResult() && c.hedger.spendTokens() {
-			growstack.Grow()
-			c.runAttempts(context.WithValue(ctx, hedgedKey{}, true), hedgeCount-1)
-		}
-	})
-	response, err := c.sendTimed(ctx)
-	if isHedge := hedgeCount < maxHedgeCount; isHedge && isConclusive(err) && !c.hasFinalOrThrottledResult() {
-		c.hedger.recordWinningHedge(time.Since(startedAt))
+func (c *hedgedCall) runHedge(ctx context.Context) {
+	if !c.admitHedge(ctx) {
+		return
 	}
-	c.recordResult(response, err)
-	if !timer.Stop() {
-		<-hedgesDone
+	defer c.hedges.Done()
+	growstack.Grow()
+	startedAt := time.Now()
+	response, err := c.sendTimed(context.WithValue(ctx, hedgedKey{}, true))
+	if c.recordResult(response, err) {
+		c.hedger.recordWinningHedge(c.measureLatency(startedAt))
 	}
 }
 
-func (c *hedgedCall) hasFinalOrThrottledResult() bool {
+// admitHedge also schedules the next hedge, which replaces this one if the budget or the gate refuses it.
+func (c *hedgedCall) admitHedge(ctx context.Context) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.hasResult && (isConclusive(c.err) || errors.Is(c.err, ErrThrottled))
+	hasEnded := c.resultCount > c.hedgeCount || c.hasAnswerLocked() || ctx.Err() != nil
+	if hasEnded || c.hedgeCount == maxHedgeCount || c.claimedAt.Load() != nil {
+		return false
+	}
+	isAdmitted := c.hedger.spendTokens()
+	if isAdmitted {
+		c.hedgeCount++
+		c.hedges.Add(1)
+	}
+	if c.expiryCount++; c.expiryCount < maxHedgeDelayCount {
+		c.timer.Reset(c.hedger.getDelay())
+	}
+	return isAdmitted
 }
+
+func (c *hedgedCall) hasAnswerLocked() bool { return c.resultCount > 0 && isConclusive(c.err) }
 
 // recordResult prefers a success to another answer, that to a failure, and that to a cancellation.
-func (c *hedgedCall) recordResult(response Response, err error) {
+func (c *hedgedCall) recordResult(response Response, err error) (isFirstAnswer bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.hasResult || rankResult(err) > rankResult(c.err) {
-		c.response, c.err, c.hasResult = response, err, true
+	isFirstAnswer = isConclusive(err) && !c.hasAnswerLocked()
+	if c.resultCount++; c.resultCount == 1 || rankResult(err) > rankResult(c.err) {
+		c.response, c.err = response, err
 	}
 	if errors.Is(err, ErrExists) {
 		// The cause may be another attempt, whose success saves the caller a read of the object.
@@ -95,6 +108,7 @@ func (c *hedgedCall) recordResult(response Response, err error) {
 	} else if isConclusive(err) {
 		c.cancel()
 	}
+	return isFirstAnswer
 }
 
 func rankResult(err error) int {
@@ -113,11 +127,17 @@ func rankResult(err error) int {
 func (c *hedgedCall) sendTimed(ctx context.Context) (Response, error) {
 	start := time.Now()
 	response, err := c.send(ctx)
-	if err == nil && c.transfer.isClaimed() {
-		c.hedger.recordLatency(c.transfer.claimedAt.Load().Sub(start))
-	} else if isConclusive(err) {
-		c.hedger.recordLatency(time.Since(start))
+	if isConclusive(err) {
+		c.hedger.recordLatency(c.measureLatency(start))
 	}
 	reportFailure(ctx, err)
 	return response, err
+}
+
+// measureLatency excludes the transfer of a large body.
+func (c *hedgedCall) measureLatency(start time.Time) time.Duration {
+	if claimedAt := c.claimedAt.Load(); claimedAt != nil {
+		return claimedAt.Sub(start)
+	}
+	return time.Since(start)
 }

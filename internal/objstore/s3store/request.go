@@ -136,7 +136,7 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 		c.congestion.recordProgress(sentAt)
 	}
 	recordProgress()
-	if httpResponse.StatusCode < http.StatusMultipleChoices && !objstore.ClaimTransfer(httpRequest.Context()) {
+	if httpResponse.StatusCode < http.StatusMultipleChoices && !objstore.ClaimTransfer(httpRequest.Context(), httpResponse.ContentLength) {
 		return response{err: context.Canceled}, nil
 	}
 	result, err := readResponse(httpResponse, progressReader{httpResponse.Body, recordProgress})
