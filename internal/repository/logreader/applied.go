@@ -12,6 +12,10 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// A frame above maxConcurrentDecodeSize is decoded under appliedLog.mutex, which also holds back further
+// probes. Otherwise each probe that is sent meanwhile would read and decode its own copy.
+const maxConcurrentDecodeSize = 1 << 20
+
 // appliedLog holds the position, and advances it by the records and checkpoints that are published to it. It sends no request.
 type appliedLog struct {
 	*dependencies
@@ -87,17 +91,25 @@ func (a *appliedLog) observeListedHead(head uint64, sentAt time.Time) {
 func (a *appliedLog) hasRecord(slot uint64) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.hasRecordLocked(slot)
+}
+
+func (a *appliedLog) hasRecordLocked(slot uint64) bool {
 	return slot <= a.current.State.Slot || a.unapplied[slot].record != nil
 }
 
 // publishRecord applies a record of the log as soon as its predecessors are applied.
 func (a *appliedLog) publishRecord(record *repostate.Record, epoch logguard.Epoch) {
 	a.mutex.Lock()
+	a.addRecordLocked(record, epoch)
+	a.applyRecordsAndUnlock()
+}
+
+func (a *appliedLog) addRecordLocked(record *repostate.Record, epoch logguard.Epoch) {
 	if record.Slot > a.current.State.Slot {
 		a.unapplied[record.Slot] = receivedRecord{record, epoch}
 		a.current.raiseHead(record.Slot)
 	}
-	a.applyRecordsAndUnlock()
 }
 
 // publishFrame is publishRecord for the stored bytes of slot.
@@ -105,10 +117,19 @@ func (a *appliedLog) publishFrame(slot uint64, frame []byte, epoch logguard.Epoc
 	if a.hasRecord(slot) {
 		return nil
 	}
-	record, err := repostate.DecodeRecord(frame, slot)
+	decodeRecord := sync.OnceValues(func() (*repostate.Record, error) { return repostate.DecodeRecord(frame, slot) })
+	if len(frame) <= maxConcurrentDecodeSize {
+		_, _ = decodeRecord()
+	}
+	a.mutex.Lock()
+	defer a.applyRecordsAndUnlock()
+	if a.hasRecordLocked(slot) {
+		return nil
+	}
+	record, err := decodeRecord()
 	if err == nil {
 		a.store.Frames.AddFrame(slot, frame)
-		a.publishRecord(record, epoch)
+		a.addRecordLocked(record, epoch)
 	}
 	return err
 }
