@@ -20,6 +20,8 @@ const (
 	minHedgeDelay      = 25 * time.Millisecond
 	samplesPerEstimate = 4
 	maxLatencySamples  = 64
+	// A latency above outlierFactor times the median is what hedges avoid, so it must not raise their delay.
+	outlierFactor = 4
 	// Each answered request earns one token and each hedge costs hedgeCost, so
 	// that futile hedges add at most a tenth to the load.
 	hedgeCost      = 10
@@ -68,7 +70,7 @@ func newHedger(gate *hedgeGate) *hedger {
 	return &hedger{gate: gate, delay: initialHedgeDelay, tokens: maxHedgeTokens}
 }
 
-// recordLatency keeps the delay a quarter above the recent 90th percentile.
+// recordLatency keeps the delay a quarter above the recent 90th percentile, without outliers.
 func (h *hedger) recordLatency(latency time.Duration) {
 	h.gate.recordLatency(latency)
 	h.mutex.Lock()
@@ -82,7 +84,8 @@ func (h *hedger) recordLatency(latency time.Duration) {
 	latencies := h.latencies
 	sorted := latencies[:min(h.sampleCount, maxLatencySamples)]
 	slices.Sort(sorted)
-	h.delay = max(sorted[len(sorted)*9/10]*5/4, minHedgeDelay)
+	usualCount, _ := slices.BinarySearch(sorted, sorted[len(sorted)/2]*outlierFactor+1)
+	h.delay = max(sorted[usualCount*9/10]*5/4, minHedgeDelay)
 	if h.sampleCount < maxLatencySamples {
 		h.delay = min(h.delay, initialHedgeDelay)
 	}

@@ -54,3 +54,17 @@ func TestHedgesStayBoundedWhenMostRequestsAreSlow(t *testing.T) {
 		assert.Less(t, hedgesPerRead, 0.4)
 	}
 }
+
+func TestOnlyOutliersLeaveTheHedgeDelayUnchanged(t *testing.T) {
+	for slowLatency, expectedDelay := range map[time.Duration]time.Duration{4 * usualLatency: 5 * usualLatency, 4*usualLatency + 1: usualLatency * 5 / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newHedgeFixture(t, slices.Repeat([]attempt{{latency: slowLatency}, {latency: usualLatency}, {latency: usualLatency}}, 24)...)
+			for range len(store.script) {
+				_, _ = measureGet(objstore.DisableHedging(t.Context()), store)
+			}
+			store.script = []attempt{{latency: time.Minute}}
+			latency, _ := measureGet(t.Context(), store)
+			assert.Equal(t, expectedDelay+usualLatency, latency)
+		})
+	}
+}
