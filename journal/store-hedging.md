@@ -65,3 +65,26 @@ an overloaded store does not answer like that. In virtual time, at 200 reads a s
 | 20% | 923 ms | 0.11 | 263 ms | 0.23 |
 | 35% | 981 ms | 0.04 | 960 ms | 0.16 |
 | 50% | 987 ms | 0.02 | 985 ms | 0.04 |
+
+## Lost hedges
+
+A second reading (by a model) found four faults.
+
+- **A refused hedge was never repeated.** The gate admits three until a prompt answer, so the fourth slow read of a cold clone waited its full 3 s.
+  The timer now repeats, up to 8 times. Without that bound, a store that recovered from a stall got 61 hedges from one instance.
+- **A failed hedge ended the hedging** of its request, which is 2% of all requests in the brown-out.
+- **A read without a range was hedged during a large transfer,** since its size was unknown. The response's `Content-Length` now decides.
+- **Requests without hedging became the 90th percentile** in a brown-out. Latencies above four times the median are now omitted.
+
+Alternating runs on 32 cores. * marks a run during which the host was contended. The second column also has the next section's change.
+
+| | Before | The first three fixed |
+|---|---|---|
+| `burst-clones --store-tail 0.05`: slowest clone, s | 2.7*, 5.4*, 3.1 | 1.3*, 1.4, 1.4 |
+| The same: push p99, ms | 589*, 1,560*, 597 | 581*, 687, 619 |
+| `mixed --scale 0.1 --shape default --repositories 2000 --duration 20s --windows 2 --failures brown-out`: push p99 of the worst class, s | 4.9*, 5.6*, 3.0 | 3.6*, 2.4, 2.7 |
+
+## Random throttling of probes
+
+A reader stops hedging paced slots, and prefers the tail, for a minute after a series of throttled probes. That series was one probe, and then two within eight.
+By calculation, 0.5% of random `SlowDown` kept a reader with 50 probes a second in that mode for 45% of the time. With four, it is 0.1%.

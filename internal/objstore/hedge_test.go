@@ -223,7 +223,7 @@ func TestHedgesStopWhileEveryAnswerExceedsTheHedgeDelay(t *testing.T) {
 }
 
 func TestHedgeThatTheGateRefusedFollowsOnceItOpens(t *testing.T) {
-	for readCount, expectedDelayCount := range map[int]time.Duration{3: 1, 4: 2, 7: 3, 24: 8} {
+	for readCount, expectedDelayCount := range map[int]int{3: 1, 4: 2, 7: 3, 24: 8} {
 		synctest.Test(t, func(t *testing.T) {
 			store, start := newHedgeFixture(t, slices.Repeat([]attempt{{latency: time.Minute}}, readCount)...), time.Now()
 			var reads sync.WaitGroup
@@ -234,7 +234,7 @@ func TestHedgeThatTheGateRefusedFollowsOnceItOpens(t *testing.T) {
 				})
 			}
 			reads.Wait()
-			assert.Equal(t, expectedDelayCount*usualLatency*5/4+usualLatency, time.Since(start), "readCount %d", readCount)
+			assert.Equal(t, time.Duration(expectedDelayCount)*usualLatency*5/4+usualLatency, time.Since(start), "readCount %d", readCount)
 		})
 	}
 }
