@@ -63,6 +63,8 @@ Each cell has wall seconds, CPU seconds, and the peak resident MiB of the larges
   with all 18 lookup tables and waits for their rows. The rewrite takes 20-39 s.
 - **Import.** `git index-pack` takes 137 s and 67 s of CPU for 3 million objects. The bottleneck is `git pack-objects`, which on one thread rebuilds and compresses each object whose
   delta base is in a later batch. It now writes the next batch during the validation of the previous one.
+  No setting of git halves that. For a batch of 30,000 commits it took 15.2 s of CPU and 469 MiB; with bitmaps 16.1 s; without the limits on mapped packs 15.0 s and 802 MiB; with a delta base cache of 256 MiB
+  13.2 s and 620 MiB. The root commit took 25.1 s, and 23.8 s at compression level 1, for 6% more bytes. Two git processes at once would exceed the job's 1 GiB. One run each, on a loaded machine.
 - **Lost work.** The longest step of `gc` at 10 million took 109 s, and the search for paths with the first blob segment 104 s. Batches of the import took 60-187 s.
 - **A wrong guess.** The validation of late batches took up to 7 minutes, and larger batches of lookups did not end that. The check of tree depths prefetched more than the cache
   holds, and then read each tree in its own round trip.

@@ -16,6 +16,9 @@ acknowledged while versioning was enabled. After its suspension 24 of 24 were, w
 For a change without a header, a `Create` starts a race of four PUTs if the last one is 10 minutes old. That is at most $17 a month for 200
 instances, and nothing for idle ones.
 
+**What remains.** A slot write that was sent before the change can arrive after it, and overwrite a slot that is already acknowledged. No sender can recall it:
+the argument is that for [an overwrite on MinIO](bugs/minio-slot-overwritten.md), whose test covers both.
+
 **A wrong guess.** The first test repeated the failed pushes, and expected `ok`. Later slots had adopted some of their uploads, as after any outage.
 
 ## Related decisions

@@ -17,7 +17,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A response that was read after a pause widened the margin of late writes](paused-clock-sample-widens-margin.md)
 - [A deletion at a paused instance deleted a later repository](paused-lifecycle-call-applies-late.md)
 - [A delayed merge undid the rollback of a part of its source](paused-merge-undoes-rollback-of-rebased-source.md)
-- [A delayed merge undid the rollback of a file that its source had renamed (partly open)](paused-merge-undoes-rollback-of-renamed-file.md)
+- [A delayed merge undid the rollback of a file that its source had renamed](paused-merge-undoes-rollback-of-renamed-file.md)
 - [A paused purge destroyed a later deleted repository](paused-purge-destroys-later-deletion.md)
 - [A paused purge pruned a later repository](paused-purge-prunes-later-repository.md)
 - [A push at a paused instance undid a rollback after a rename, or with many refs](paused-push-still-undoes-rollback.md)
@@ -154,7 +154,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A restored fleet committed a repack whose output the backup lacked](restore-commits-missing-repack.md)
 - [A purge kept an upload from past the end of a restored log](restore-purge-keeps-secret.md)
 - [A restore reinstated revoked tokens](restore-reinstates-tokens.md)
-- [A restored Git LFS object is never collected (open)](restored-lfs-object-is-never-collected.md)
+- [A restored Git LFS object is never collected](restored-lfs-object-is-never-collected.md)
 - [A restored pin without a fork was never released](restored-orphan-pin-is-never-released.md)
 - [A restored push of 0.2.0 was committed if its timestamp followed an instance's start](restored-push-with-later-timestamp.md)
 - [After a restore, `verify` reported an intact renamed repository as damaged](restored-rename-with-fork-fails-verify.md)
@@ -325,7 +325,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [One committer starved the merges into its branch](merges-starved-by-one-committer.md)
 - [A `group` instance starved a cooperative one](mixed-strategies-starved.md)
 - [The oldest merge request was never served](oldest-merge-request-starved.md)
-- [Instances neither repack nor offer a pack that exceeds the spool (partly open)](packs-above-spool-size.md)
+- [Instances neither repack nor offer a pack that exceeds the spool](packs-above-spool-size.md)
 - [A pruning was refused the disk space that it had reserved](pruning-exhausts-own-spool-share.md)
 - [Pruning failed above one pack's objects](pruning-fails-above-pack-limit.md)
 - [HTTP/2 clients that read lost responses, also those of applied writes](reading-http2-clients-lose-responses.md)
@@ -413,10 +413,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 
 ## The behavior of git-lfs was guessed
 
-- [A first push omitted its Git LFS objects again (partly open)](first-push-omits-lfs-objects-again.md)
+- [A first push omitted its Git LFS objects again](first-push-omits-lfs-objects-again.md)
 - [A first push succeeded without its Git LFS objects](first-push-omits-lfs-objects.md)
 - [The documented import steps omitted Git LFS objects](import-steps-omit-lfs-objects.md)
-- [The check for missing Git LFS objects rejected complete pushes (partly open)](lfs-check-rejects-complete-push.md)
+- [The check for missing Git LFS objects rejected complete pushes](lfs-check-rejects-complete-push.md)
 - [A long history of .gitattributes made a complete push fail](lfs-check-rejects-long-attributes-history.md)
 - [A pointer without an object reached a branch through a review ref](lfs-check-skips-stored-pointer.md)
 - [A push succeeded without its damaged Git LFS object](lfs-corrupt-upload-succeeds.md)
@@ -433,7 +433,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 ## A proxy or connection ended or repeated a request
 
 - [A balancer ended silent responses](balancer-times-out-silent-responses.md)
-- [An API write yields to a merge for longer than HAProxy's timeout (open)](commit-yields-past-proxy-timeout.md)
+- [An API write yields to a merge for longer than HAProxy's timeout](commit-yields-past-proxy-timeout.md)
 - [A stopping instance dropped the first request of an accepted connection](drain-drops-accepted-connection.md)
 - [A stopping instance cut off the end of an HTTP/2 response, and exited with 0](drain-truncates-http2-response.md)
 - [An event stream was silent while its instance waited for the store](event-stream-is-silent-in-stall.md)
@@ -481,14 +481,14 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 
 ## Releases or formats disagreed
 
-- [A keyed merge got another answer from release 0.2.0 (partly open)](keyed-merge-copy-differs-on-last-release.md)
-- [A Git LFS push to a former name failed during an upgrade (partly open)](lfs-push-to-old-url-fails-in-upgrade.md)
+- [A keyed merge got another answer from release 0.2.0](keyed-merge-copy-differs-on-last-release.md)
+- [A Git LFS push to a former name failed during an upgrade](lfs-push-to-old-url-fails-in-upgrade.md)
 - [A Git LFS transfer failed beside the previous build](lfs-transfer-fails-beside-previous-build.md)
 - [Two kinds of maintenance record had no checksum, and one could fail every collection](maintenance-records-lack-a-frame.md)
 - [After a restore, one sweep of 0.2.0 destroyed another fork](old-release-unpins-other-fork.md)
 - [A Git LFS token from the SSH server of 0.2.0 failed](old-ssh-lfs-token-is-not-repeated.md)
 - [0.2.0 refused the new token for Git LFS](ssh-lfs-token-fails-on-last-release.md)
-- [A rolling upgrade from 0.1.0 fails pushes (open)](upgrade-from-format-1-fails-pushes.md)
+- [A rolling upgrade from 0.1.0 fails pushes](upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](upgrade-truncates-event-feed.md)
 
 ## Input was parsed or limited wrongly

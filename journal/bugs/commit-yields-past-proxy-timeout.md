@@ -1,4 +1,4 @@
-# An API write yields to a merge for longer than HAProxy's timeout (open)
+# An API write yields to a merge for longer than HAProxy's timeout
 
 - **Found by:** a model, as a lead. The wait was reproduced in virtual time, and not behind a real HAProxy.
 - **Symptom:** A merge's attempt takes two minutes, and it has lost three times. A write to its branch then waits for over 90 s. Git gets keepalives, but an API call is silent, so the shipped HAProxy file ends it with 504.
@@ -7,3 +7,5 @@
 - **Tried:** Ending every yield after 75 s. Merges with attempts of 2 and 12 minutes then starved again, in the test below and in `TestRequestThatIsSlowerThanTheLongestYieldIsMerged`. No limit can work: the attempt needs an unchanged
   ref for longer than the write may wait. Only cheaper repeated attempts would serve both.
 - **Test:** `TestPushYieldsForLessThanTheTimeoutOfHAProxy`, an expected failure.
+
+**Since 0.4.0** [reservations](../merge-reservations.md) replace the yield, and the test passes.

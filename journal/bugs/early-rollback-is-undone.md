@@ -28,3 +28,5 @@ No rule passes both tests in general. Their instances get the same request and t
 That holds for every kind of write. A threshold only selects which of the two fails.
 
 **Cost.** One read of a slot for a write that is over 2 s late, if its instance did not know the last change of its refs and the repository has had a discard since.
+
+**Since 0.4.0** [the store's clock orders a late write](../late-writes.md), so the two tests of a skewed writer are no longer expected to fail. The stall under 2 s remains.

@@ -1,4 +1,4 @@
-# A first push omitted its Git LFS objects again (partly open)
+# A first push omitted its Git LFS objects again
 
 - **Found by:** a tester (a model) who reviewed the preceding fixes.
 - **Symptom:** The push got `ok`, and clones failed: for a rejected push that another subject repeated, for `git push --mirror` from a bare clone, and if `locks/verify` had reached 0.2.0.
@@ -10,3 +10,5 @@
   for each ref, which is false. Every status but 404 and 501 prints a message, and a bare clone still sends nothing.
 - **Test:** `TestRejectedLFSPushIsRejectedForAnotherSubject`, `TestPushWithoutTheLFSHookWarnsOfMissingObjects`. `TestMirrorPushLeavesNoLFSObjectMissing` is an expected failure.
 - **Cost:** One more GET for a missing object, and one more PUT for a rejection. The warning needs the search for a pointer's path in accepted pushes too, also with the push option.
+
+**Since 0.4.0** [one setting](../missing-lfs-objects.md) replaces the markers, and `TestMirrorPushLeavesNoLFSObjectMissing` passes.

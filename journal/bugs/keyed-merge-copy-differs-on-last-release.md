@@ -1,4 +1,4 @@
-# A keyed merge got another answer from release 0.2.0 (partly open)
+# A keyed merge got another answer from release 0.2.0
 
 - **Found by:** the fourth tester of changes (a model).
 - **Symptom:** In a mixed fleet, the copy of a merge that changed nothing got `stale` after the branch had moved, or was merged if the
@@ -11,3 +11,5 @@
 - **Still open:** That 504, until the upgrade is complete. The test's last step expects it as a failure.
   0.2.0 takes an outcome only from an accepted push that names the ref (`refHistory.addRecord`). If that does not move the ref, it sets `EmptyMergeSlot`,
   so no record gives the answer without rejecting the merges into other branches.
+
+**Since 0.4.0** no fleet mixes releases.

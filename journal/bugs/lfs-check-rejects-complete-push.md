@@ -1,4 +1,4 @@
-# The check for missing Git LFS objects rejected complete pushes (partly open)
+# The check for missing Git LFS objects rejected complete pushes
 
 - **Found by:** the seventh tester of changes (a model).
 - **Symptom:** A push was rejected for a test fixture with the text of a pointer, and for a first push whose objects are on the server that the git
@@ -16,3 +16,5 @@
   `TestPushToARepositoryWithoutLFSObjectsRequiresThem`. The last two have an expected failure each.
 - **Cost:** A push with a pointer whose object the cached state lacks reads its trees again, and their `.gitattributes` blobs.
   `locks/verify` costs a PUT, and a pointer in a repository without objects up to two GETs.
+
+**Since 0.4.0** [one setting](../missing-lfs-objects.md) replaces the markers, and no test is expected to fail.

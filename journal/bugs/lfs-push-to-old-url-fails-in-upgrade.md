@@ -1,4 +1,4 @@
-# A Git LFS push to a former name failed during an upgrade (partly open)
+# A Git LFS push to a former name failed during an upgrade
 
 - **Found by:** a tester of changes (a model).
 - **Symptom:** With a token in `http.OLD_URL.extraHeader`, the push failed with `could not read Username` once one transfer had reached an instance of 0.2.0.

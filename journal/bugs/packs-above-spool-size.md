@@ -1,4 +1,4 @@
-# Instances neither repack nor offer a pack that exceeds the spool (partly open)
+# Instances neither repack nor offer a pack that exceeds the spool
 
 - **Found by** the reviewer of the manual (a model), as the cost of [keeping repacks within `--spool-size`](repack-exceeds-spool-size.md).
 - **Symptom.** Above a third of `--spool-size`, a repository stays in several packs, and an imported pack needs `packlog gc`. Above two thirds, clones get no signed URL. All requests still succeed.
@@ -10,3 +10,5 @@
   A changed block, or a third retry from before the buffer, ends the write, and clones are served as before. With a spool of 64 MiB, git cloned 200 MiB from such a pack and `git fsck` passed.
 - **Cost.** Such a pack is generated twice, and holds half of its share of the spool, at most 4 GiB, meanwhile.
 - **Test.** `TestPackLargerThanTheSpoolIsOffered`, `TestRegeneratedPackDetectsAChangedPassAndADamagedWindow`. A subtest of `TestSweepsLeavePackThatExceedsTheSpoolToTheCommand` is expected to fail.
+
+**Since 0.4.0** a repack works in [segments](../segments.md) that fit the spool: `TestSweepsOptimizePackThatExceedsTheSpool`.

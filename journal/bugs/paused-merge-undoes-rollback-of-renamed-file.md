@@ -1,4 +1,4 @@
-# A delayed merge undid the rollback of a file that its source had renamed (partly open)
+# A delayed merge undid the rollback of a file that its source had renamed
 
 - **Found by** a tester of changes (a model), who read the [comparison of paths](paused-merge-undoes-rollback-of-rebased-source.md). It is a regression of [the narrower refusals](stall-check-refuses-valid-writes.md).
 - **Symptom.** A source's new file was cherry-picked or squashed, the branch was rolled back, and the source renamed the file. A delayed merge brought it back under the new path. Only Go tests showed it.
@@ -9,3 +9,5 @@
   `TestDelayedMergeOfARewrittenSourceWithARenamedFileIsRefused` is expected to fail.
 - **Failed.** Comparing blob IDs refused that merge, but also the three valid merges of the first test, whose unrelated files have equal content. It would miss a rename with an edit too.
 - **Cost.** Only for a delayed merge after a rewind: a tree diff per unmerged commit. It is refused if its sources have over 1,000 such commits.
+
+**Since 0.4.0** a [late merge](../late-merges.md) fails after any rewind of its branch, and both tests pass.

@@ -1,4 +1,4 @@
-# A rolling upgrade from 0.1.0 fails pushes (open)
+# A rolling upgrade from 0.1.0 fails pushes
 
 **Found by.** Known from the runs on separate machines.
 
@@ -34,3 +34,5 @@ These runs had no other violation, and both kinds are those that the first run s
 
 The old clients cannot judge the current release. A run with them also reported two answers that were added on purpose: 404 for the former name of a
 deleted repository, and an unknown outcome for a repeated push.
+
+**Since 0.4.0** an upgrade replaces the whole fleet at once, so the tests of a rolling one are gone.

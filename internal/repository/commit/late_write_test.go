@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -179,6 +180,15 @@ func TestTimelyHeadOrdersARollbackRightBeforeTheArrival(t *testing.T) {
 		lateWrite{operation: operation, earlier: earlier, commitDelay: time.Minute}.requireApplied(t)
 		lateWrite{operation: operation, earlier: earlier, headDelay: getMaxDelay(&operation) / 2, writerSkew: clockSkew}.requireApplied(t)
 	})
+}
+
+func TestCopyWithAShortStallDoesNotUndoARollback(t *testing.T) {
+	push, rollback := newPush(1, 1, 1, 2), newPush(1, 1, 2, 1)
+	result, violation := lateWrite{operation: push, later: operations{push, rollback}, headDelay: maxWriteDelay / 4}.commitWrite(t)
+	if violation == nil && result.Verdict.IsAccepted() {
+		violation = errors.New("the copy undid the rollback")
+	}
+	knownbug.ExpectFailure(t, violation, "undid the rollback")
 }
 
 func TestStatedSlotDecidesWithoutAClock(t *testing.T) {
