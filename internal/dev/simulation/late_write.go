@@ -55,7 +55,10 @@ func (m *model) checkLateWrite(log *logModel, operation *repostate.Operation) {
 		return other.Actor == late.repeatActor && other.GetKind() == operation.GetKind()
 	})
 	isRollback := func(other acceptedOperation) bool { // A push rolls a deletion back only if it takes the free name.
-		return other.Actor == late.undoActor && (operation.Delete == nil || other.isCreation)
+		if operation.Delete != nil {
+			return other.isCreation && (other.Actor == late.undoActor || other.acceptedAt.After(late.sentAt))
+		}
+		return other.Actor == late.undoActor
 	}
 	if copyIndex >= 0 && slices.ContainsFunc(log.operations[copyIndex:], isRollback) {
 		m.reportViolation(checkLateWrite, "%s of %s, sent %s ago, undoes the rollback by %s", operation.GetKind(), operation.Actor, time.Since(late.sentAt), late.undoActor)

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -166,5 +167,36 @@ func TestSyncEndsIfItsRefTableIsLostAndItsLastSlotIsReplaced(t *testing.T) {
 		_, err = reader.ReadState(ctx, Fresh)
 		require.ErrorIs(t, err, objstore.ErrUnavailable)
 		require.True(t, reader.IsOutdated())
+	})
+}
+
+func TestPushesAndReadsTolerateConstantShrinkingOfTheirStates(t *testing.T) {
+	const instanceCount, pushCount = 3, 12
+	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, settler *Log) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var instances sync.WaitGroup
+		for instance := range instanceCount {
+			log := openLog(t, storetest.NewRecorder(store, testLatency), Options{MaxInlineRefCount: 100})
+			go func() {
+				for ctxtime.Sleep(ctx, testLatency/3) {
+					log.Refs.UnloadBlocks()
+					log.Refs.StartReload()
+				}
+			}()
+			instances.Go(func() {
+				for index := range pushCount {
+					branch := 1 + instance + 240*index
+					push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(branch, newID(branch), newID(-branch))}}
+					result, err := log.Submit(t.Context(), repostate.Operation{ValidatedAt: 1, Push: push}, nil)
+					if assert.NoError(t, err) && assert.Zero(t, result.Verdict) {
+						assert.NoError(t, settler.Settle(t.Context())) // It replaces the ref table.
+						requireBranch(t, log, result.GetStateAfterOperation(), branch, newID(-branch))
+						requireBranch(t, log, syncLog(t, log), branch+100, newID(branch+100))
+					}
+				}
+			})
+		}
+		instances.Wait()
 	})
 }
