@@ -38,5 +38,7 @@ A build that regrouped the result again, with every segment as a source, gave 2,
 
 ## What failed
 
+- **A cache of 1 MiB over the new pack, to shorten the first repack.** Before the regrouping, the delta search takes 26% of the CPU time, the path index 17% and the change lists 15%;
+  reads of the spool, within and beside those, take 18%. For 1 million objects the cache lowered the CPU time from 89 to 78 s, but not the wall time: 90 s against 84, one run each on a loaded machine. Not kept.
 - **Two jobs at once.** A server and `gc` split the same pack, and every segment stayed live twice. A check of the cached state before each segment left a race, so the log now numbers them.
 - **Reading the log before each `retire`.** A regrouping retires one pack per segment, and each time listed the values of the whole retention period, although nothing can need a rescue.

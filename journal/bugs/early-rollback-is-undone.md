@@ -29,4 +29,4 @@ That holds for every kind of write. A threshold only selects which of the two fa
 
 **Cost.** One read of a slot for a write that is over 2 s late, if its instance did not know the last change of its refs and the repository has had a discard since.
 
-**Since 0.4.0** [the store's clock orders a late write](../late-writes.md), so the two tests of a skewed writer are no longer expected to fail. The stall under 2 s remains.
+**Since 0.4.0** [the store's clock orders a late write](../late-writes.md), and `TestStalledCreationIsRejectedForAnImmediateDeletionByASkewedWriter` passes. The other test of a skewed writer was removed. The stall under 2 s remains.
