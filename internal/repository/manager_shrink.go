@@ -27,6 +27,7 @@ func (m *Manager) unloadBlocksLocked() {
 			return
 		}
 		byteCount -= oldest.repository.estimateSize()
+		oldest.repository.Account.retainCharge()
 		oldest.repository.Log.Refs.UnloadBlocks()
 		byteCount += oldest.repository.estimateSize()
 	}
@@ -42,6 +43,7 @@ func (m *Manager) startReloadsLocked() {
 		log := cached.repository.Log
 		if time.Since(cached.reloadedAt) >= minReloadInterval && log.NewCursor().State.Refs.CountChanges() >= minReloadedChangeCount {
 			cached.reloadedAt = time.Now()
+			cached.repository.Account.retainCharge()
 			log.Refs.StartReload()
 			if reloadCount++; reloadCount == maxReloadsPerTrim {
 				return

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -104,4 +105,33 @@ func TestRepositoryInUseMovesToTheNewestRefTable(t *testing.T) {
 			require.Equal(t, test.branchCount, countAllRefs(t, repo))
 		})
 	}
+}
+
+func TestUnloadedRefsStayChargedUntilTheEarlierRequestsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := admission.PoolOptions{Capacity: 1 << 30}
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.States: pool, admission.Refs: pool}})
+		ctx := budget.NewContext(t.Context(), "acme/unloaded", admission.High)
+		logs := repolog.NewClient(objstore.NewMemory(), repolog.Options{MaxInlineRefCount: 100})
+		defer logs.Close()
+		manager, names := NewManager(logs, nil, Options{MemoryLimit: 1}), []reponame.Name{"acme/exempt", "acme/unloaded"}
+		defer manager.Close()
+		for _, name := range names {
+			createWithRefTable(t, logs.Open(name), 2000, "refs/heads/0")
+			countAllRefs(t, manager.Open(name))
+		}
+		repo := manager.Open(names[1])
+		releaseEarlier := repo.Account.AdmitWrite(ctx)
+		loadedBytes := admission.GetUsage(ctx, admission.Refs).Held
+		keepInUse(manager, 3*time.Second, names...)
+		require.NotEmpty(t, repo.Log.NewCursor().State.ListUnloadedBlocks(repostate.NewPrefixRange("")))
+
+		defer repo.Account.AdmitWrite(ctx)()
+		repo.Account.AdmitWrite(ctx)()
+		keepInUse(manager, 3*time.Second, names...)
+		require.Equal(t, loadedBytes, admission.GetUsage(ctx, admission.Refs).Held)
+		releaseEarlier()
+		keepInUse(manager, 3*time.Second, names...)
+		require.Less(t, admission.GetUsage(ctx, admission.Refs).Held, loadedBytes/10)
+	})
 }

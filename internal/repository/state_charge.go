@@ -54,13 +54,16 @@ type stateCharge struct {
 	wasCold          bool
 	// heldBytes is the charged size of the state, and streamedBytes its value at the last admission of a stream.
 	heldBytes, streamedBytes int64
+	// The requests that preceded the last of shrinkCount calls of retainCharge, of which retainingCount still run, may hold retainedBytes.
+	shrinkCount, retainingCount int
+	retainedBytes               int64
 }
 
 // AdmitWrite counts a running request until release is called, which evicts other states if it has loaded a large one.
 // It never waits, because the preconditions of a write refer to the state at its arrival.
 func (a *StateAccount) AdmitWrite(ctx context.Context) (release func()) {
-	charge := a.openCharge(ctx)
-	return func() { a.closeCharge(charge) }
+	_, release = a.openCharge(ctx)
+	return release
 }
 
 // AdmitRead is AdmitWrite, but waits while the store is overloaded, and for room
@@ -69,27 +72,27 @@ func (a *StateAccount) AdmitRead(ctx context.Context) (release func(), err error
 	if err := admission.AwaitStoreCapacity(ctx, string(a.name)); err != nil {
 		return nil, err
 	}
-	charge := a.openCharge(ctx)
+	charge, release := a.openCharge(ctx)
 	if charge != nil && !a.tryAdmitLoad(charge) {
 		if err := a.awaitLoadAdmission(ctx, charge); err != nil {
-			a.closeCharge(charge)
+			release()
 			return nil, err
 		}
 	}
-	return func() { a.closeCharge(charge) }, nil
+	return release, nil
 }
 
 func (a *StateAccount) isCold() bool { return a.log.NewCursor().State.Slot == 0 }
 
-// openCharge returns nil if admission.States has no limit.
-func (a *StateAccount) openCharge(ctx context.Context) *stateCharge {
+// openCharge returns a nil charge if admission.States has no limit.
+func (a *StateAccount) openCharge(ctx context.Context) (_ *stateCharge, release func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.charge == nil {
 		ctx = admission.WithPriority(ctx, admission.High)
 		lease := admission.OpenEmptyLease(ctx, admission.States)
 		if lease == nil {
-			return nil
+			return nil, func() {}
 		}
 		charge := &stateCharge{
 			waitPermit: make(chan struct{}, 1), lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: a.isCold(),
@@ -98,8 +101,9 @@ func (a *StateAccount) openCharge(ctx context.Context) *stateCharge {
 		a.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { a.updateCharge(charge) })
 		a.chargeStateLocked(charge)
 	}
-	a.charge.requestCount++
-	return a.charge
+	charge, shrinkCount := a.charge, a.charge.shrinkCount
+	charge.requestCount++
+	return charge, func() { a.closeCharge(charge, shrinkCount) }
 }
 
 func (a *StateAccount) tryAdmitLoad(charge *stateCharge) bool {
@@ -178,9 +182,20 @@ func (a *StateAccount) updateCharge(charge *stateCharge) {
 func (a *StateAccount) chargeStateLocked(charge *stateCharge) {
 	charge.heldBytes = 0
 	if state := a.log.NewCursor().State; isLargeState(state) {
-		charge.heldBytes = min(estimateTableSize(state), charge.capacity/maxHeldShare)
+		charge.heldBytes = min(max(estimateTableSize(state), charge.retainedBytes), charge.capacity/maxHeldShare)
 	}
 	charge.refsLease.ForceResize(charge.heldBytes)
+}
+
+// retainCharge precedes the replacement of the cached state by a smaller one. Its size stays charged until the running requests have ended.
+func (a *StateAccount) retainCharge() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if charge := a.charge; charge != nil {
+		if size := estimateTableSize(a.log.NewCursor().State); size >= charge.retainedBytes {
+			charge.shrinkCount, charge.retainingCount, charge.retainedBytes = charge.shrinkCount+1, charge.requestCount, size
+		}
+	}
 }
 
 // ChargeLoadedRefs is called after many refs were loaded. Otherwise the states that a
@@ -226,11 +241,13 @@ func (a *StateAccount) AdmitStream(ctx context.Context) error {
 }
 
 // closeCharge makes room in the Manager for a newly loaded state, before the next load is admitted.
-func (a *StateAccount) closeCharge(charge *stateCharge) {
-	if charge == nil {
-		return
-	}
+func (a *StateAccount) closeCharge(charge *stateCharge, initialShrinkCount int) {
 	a.mutex.Lock()
+	if initialShrinkCount < charge.shrinkCount {
+		if charge.retainingCount--; charge.retainingCount == 0 {
+			charge.retainedBytes = 0
+		}
+	}
 	charge.requestCount--
 	isLastRequest := charge.requestCount == 0
 	if isLastRequest {
