@@ -46,7 +46,7 @@ func (h *refHistory) readMissingSlots(ctx context.Context, afterSlot uint64) err
 		lastRelevantSlot = state.Slot
 	}
 	for _, bounds := range [][2]uint64{{afterSlot, h.afterSlot}, {h.lastSlot, state.Slot}} {
-		for record, err := range h.target.repo.Log.History.ReadRecords(ctx, bounds[0]+1, min(bounds[1], lastRelevantSlot)) {
+		for record, err := range h.target.repo.Log.History.ReadCachedRecords(ctx, bounds[0]+1, min(bounds[1], lastRelevantSlot)) {
 			if err == nil {
 				err = h.addRecord(ctx, record)
 			}
