@@ -35,3 +35,13 @@ On `743dcc80` and 25 instance machines, `mixed` at scale 1 and 7,500 pushes a se
 | About half of the bytes read in `mixed` | Without a tree snapshot, a lazy fetch of 90 blobs read 70-190 uploads, which had copies of them as delta bases. | IDs that match more than 16 uploads are searched in the segments first. Not timed alone. |
 
 The third cluster asks whether these changes suffice, and answers question 3. It has 40 instance machines and 18 front ends, whose links had reached 373 MB/s. It starts 8 spare machines, and releases the 8 with the most steal time.
+
+## The third attempt saturated the store's links
+
+On `d1585bbd`, `mixed` at scale 1 with random routing read 2.8-4.7 GB/s in 90,000-105,000 requests a second. R was 110-210 ms, and one front end had 63% steal time. The instances' machines were 60% busy instead of 84%.
+
+At 7,500 pushes a second, filter tables still took 36% of the CPU time. The wrong guess was that requests have equal runs: each omitted its own ref's uploads, and cached those variants too.
+The runs now keep such packs, and a lookup skips them.
+
+The remaining questions need two clusters. The fourth runs `burst-clones`, and scale 1 with affinity for 10 minutes, followed by the loss of machines; its 18 shards can hold the 550 MB/s of writes even if nothing is collected.
+The fifth runs random routing at a scale that the links carry, and the peak rate.

@@ -47,6 +47,8 @@ type FilterRunCache interface {
 // each request, so the first lookups probe one shared table per slot. See journal/full-target.md.
 type filterIndex struct {
 	packs []*repostate.Pack
+	// skippedIndexes is sorted, and selects the packs that the group omits. They stay in the runs, which are then equal for all requests.
+	skippedIndexes []int
 	// cache may be nil.
 	cache      FilterRunCache
 	probeCount atomic.Int64
@@ -94,13 +96,19 @@ func (x *filterIndex) selectRuns() []*FilterRun {
 // visitMatches calls visit with the ascending ordinals of the packs that match key, where the first pack
 // has firstOrdinal. It returns false as soon as visit does.
 func (x *filterIndex) visitMatches(key uint32, firstOrdinal int, visit func(ordinal int, isFilterMatch bool) bool) bool {
+	runStart := 0
 	for _, run := range x.selectRuns() {
 		for link := run.table.heads[run.table.getBucket(key)]; link != 0; link = run.table.nodes[link].next {
-			if node := run.table.nodes[link]; node.key == key && !visit(firstOrdinal+int(node.packIndex), true) {
+			node := run.table.nodes[link]
+			if node.key != key {
+				continue
+			}
+			packIndex := runStart + int(node.packIndex)
+			if skippedCount, isSkipped := slices.BinarySearch(x.skippedIndexes, packIndex); !isSkipped && !visit(firstOrdinal+packIndex-skippedCount, true) {
 				return false
 			}
 		}
-		firstOrdinal += len(run.packs)
+		runStart += len(run.packs)
 	}
 	return true
 }

@@ -48,9 +48,15 @@ func generateUploads(packCount, packsPerSlot int, keyLimit uint32) (packs []*rep
 func TestSharedFilterRunsMatchThePrivateTable(t *testing.T) {
 	const keyLimit = 1000
 	uploads, cache := generateUploads(400, 10, keyLimit), newCountingRunCache()
-	// The second and third lists have different runs with the same FilterRunKey.
-	for _, preferred := range [][]*repostate.Pack{nil, {uploads[15]}, {uploads[16]}, {uploads[399], uploads[0]}} {
-		shared, private := NewPreferring(object.SHA1, preferred, NewOrder(uploads), cache), NewPreferring(object.SHA1, preferred, NewOrder(uploads), nil)
+	for _, testCase := range []struct{ preferred, live []*repostate.Pack }{
+		{nil, uploads},
+		{[]*repostate.Pack{uploads[399], uploads[0], uploads[15]}, uploads},
+		// These two have different runs with the same FilterRunKey.
+		{nil, slices.Concat(uploads[:15], uploads[16:])},
+		{nil, slices.Concat(uploads[:16], uploads[17:])},
+	} {
+		shared := NewPreferring(object.SHA1, testCase.preferred, NewOrder(testCase.live), cache)
+		private := New(object.SHA1, shared.Ordered)
 		for key := range uint32(keyLimit) {
 			require.NotEmpty(t, private.ListFilterMatches(key))
 			require.Equal(t, private.ListFilterMatches(key), shared.ListFilterMatches(key))
@@ -60,14 +66,15 @@ func TestSharedFilterRunsMatchThePrivateTable(t *testing.T) {
 
 func TestNewListBuildsOnlyTheTablesOfChangedSlots(t *testing.T) {
 	uploads, cache := generateUploads(2*minSharedPackCount, 16, 1000), newCountingRunCache()
-	countBuilds := func(live []*repostate.Pack) int {
+	countBuilds := func(live []*repostate.Pack, preferred ...*repostate.Pack) int {
 		cache.buildCount = 0
-		NewPreferring(object.SHA1, nil, NewOrder(live), cache).ListFilterMatches(0)
+		NewPreferring(object.SHA1, preferred, NewOrder(live), cache).ListFilterMatches(0)
 		return cache.buildCount
 	}
 	require.Zero(t, countBuilds(uploads[:minSharedPackCount-1]))
 	require.Equal(t, minSharedPackCount/16, countBuilds(uploads[:minSharedPackCount]))
 	require.Zero(t, countBuilds(slices.Clone(uploads[:minSharedPackCount])))
+	require.Zero(t, countBuilds(uploads[:minSharedPackCount], uploads[20]))
 	require.Equal(t, 1, countBuilds(uploads[16:minSharedPackCount+16]))
 }
 

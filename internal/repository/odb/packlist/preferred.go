@@ -51,8 +51,12 @@ func (l *List) appendOtherPacks(source indexedList) {
 	for _, sourceGroup := range source.groups {
 		group := packGroup{first: len(l.Ordered)}
 		group.firstFiltered = appendUnskipped(sourceGroup.first, sourceGroup.firstFiltered)
+		if group.filters = newFilterIndex(source.Ordered[sourceGroup.firstFiltered:sourceGroup.end], l.runCache); group.filters != nil {
+			for _, ordinal := range skippedOrdinals {
+				group.filters.skippedIndexes = append(group.filters.skippedIndexes, ordinal-sourceGroup.firstFiltered)
+			}
+		}
 		group.end = appendUnskipped(sourceGroup.firstFiltered, sourceGroup.end)
-		group.filters = newFilterIndex(l.Ordered[group.firstFiltered:group.end], l.runCache)
 		l.groups = append(l.groups, group)
 	}
 }
