@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -17,7 +18,8 @@ type chainModel struct {
 	// acceptedSlots holds the slots, of any history, that accepted an operation of each actor.
 	acceptedSlots map[string][]uint64
 	// hasReusedSlot means that some slot has had two contents other than a placeholder.
-	hasReusedSlot, hasReset bool
+	hasReusedSlot bool
+	resetCount    atomic.Int32
 }
 
 type storedUpload struct {
@@ -58,7 +60,9 @@ func (m *chainModel) observeRecord(record *repostate.Record) {
 		m.hasReusedSlot = true
 	}
 	m.lastWritten[record.Slot] = record.GetPosition()
-	m.hasReset = m.hasReset || record.GetReset() != nil
+	if record.GetReset() != nil {
+		m.resetCount.Add(1)
+	}
 	if record.PredecessorHash.IsZero() { // It is the first slot, a placeholder or a reset.
 		return
 	}

@@ -47,6 +47,7 @@ var workload = []struct {
 	{1, 0, (*client).protectAndUnprotect},
 	{1, 0, (*client).renameAndRenameBack},
 	{1, 0, (*client).collectDuringRenames},
+	{2, 0, (*client).compactDuringPruning},
 }
 
 // client runs one operation on one repository. Each of its requests goes to a random instance.

@@ -63,6 +63,9 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 		inputs := current.resolveInputs(operation.Replace)
 		m.checkInputsAreOwn(log, inputs)
 		for _, key := range inputs {
+			if current.packs[key] {
+				m.reportViolation(checkGarbage, "%s retains the objects of the condemned pack %s", operation.Pack.Key, key)
+			}
 			if !m.packs[operation.Pack.Key].objects.containsAll(m.packs[key].objects) {
 				m.reportViolation(checkSelfContained, "%s lacks objects of its input %s", operation.Pack.Key, key)
 			}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -38,12 +41,41 @@ func (c *client) collectDuringRenames(ctx context.Context) {
 	source, target := c.repository, c.drawTarget()
 	var hasRun atomic.Bool
 	hook := func(call objstore.Request) {
-		if call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.PacksRoot) && !hasRun.Swap(true) {
+		if isPackWrite(call) && !hasRun.Swap(true) {
 			c.newClient(source).sendRename(ctx, target)
 			c.newClient(target).sendRename(ctx, source)
 		}
 	}
 	c.collectRepository(withRequestHook(ctx, hook))
+}
+
+// compactDuringPruning stores a merged pack after a pruning has condemned its inputs, and before it retires them.
+func (c *client) compactDuringPruning(ctx context.Context) {
+	var isStarted atomic.Bool
+	pruning, resumeMerge := context.WithCancel(ctx)
+	defer resumeMerge()
+	delayRetirement := func(call objstore.Request) {
+		isUpload := call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.UploadsRoot)
+		if isUpload && slices.Contains(slices.Collect(maps.Values(c.getLatest().packs)), true) && pruning.Err() == nil {
+			resumeMerge()
+			ctxtime.Sleep(ctx, time.Second)
+		}
+	}
+	c.compactRepository(withRequestHook(ctx, func(call objstore.Request) {
+		if isPackWrite(call) && !isStarted.Swap(true) {
+			c.startOperation(ctx, c.repository, func(pruner *client, ctx context.Context) {
+				defer resumeMerge()
+				policy := c.scenario.getPolicy()
+				policy.Exhaustive = true
+				pruner.collectWithPolicy(withRequestHook(ctx, delayRetirement), policy)
+			})
+			<-pruning.Done()
+		}
+	}))
+}
+
+func isPackWrite(call objstore.Request) bool {
+	return call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.PacksRoot)
 }
 
 func (c *client) sweepBucket(ctx context.Context) {

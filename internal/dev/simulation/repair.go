@@ -35,8 +35,8 @@ type lossPhase struct {
 	// isMergeLost means that the slot and the upload of a merge of packs are lost.
 	isMergeLost bool
 	lossCount   atomic.Int32
-	// lostHistoryCount counts the repairs that could not rebuild some slot.
-	lostHistoryCount atomic.Int32
+	// hasLostHistory means that a repair could not rebuild some slot.
+	hasLostHistory atomic.Bool
 }
 
 // loseSlotsAndRepair requires that no push is lost, and that all instances agree after the repair without a restart.
@@ -116,14 +116,14 @@ func (p *lossPhase) pushBranch(ctx context.Context, c *client) error {
 func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, tip *gitObject) error {
 	plan.addUpdate(name, tip)
 	push, lossCount := ingest.Request{Actor: plan.actor, Updates: plan.updates}, p.lossCount.Load()
-	lostHistoryCount := p.lostHistoryCount.Load()
+	resetCount := p.bucket.chain.resetCount.Load()
 	if objects := p.objects.listObjects(plan.needed.subtract(plan.known)); len(objects) > 0 {
 		data, _ := buildPack(plan.random, objects, nil)
 		push.Pack = bytes.NewReader(data)
 	}
 	request := plan.sendRequest(ctx, "push "+name, func(ctx context.Context, server *instance) error {
 		result, err := server.Ingester.Push(ctx, server.Repositories.Open(damagedName), push)
-		if err == nil && result.Verdict.Code == repostate.Stale && p.lostHistoryCount.Load() > lostHistoryCount {
+		if err == nil && result.Verdict.Code == repostate.Stale && p.hasLostHistory.Load() && p.bucket.chain.resetCount.Load() > resetCount {
 			return errors.New(result.Verdict.Message) // Nothing shows whether the lost slots changed the ref.
 		}
 		if err == nil && !result.Verdict.IsAccepted() {
@@ -153,7 +153,7 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 			plan = conflict.Plan
 		} else if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost {
 			p.recorder.incrementCount("repair: lost history")
-			p.lostHistoryCount.Add(1)
+			p.hasLostHistory.Store(true)
 			if plan = lost.Plan; p.lostUploadRef == "" && !p.isMergeLost {
 				return err // Every upload is stored, so the slots must be rebuilt.
 			}
