@@ -107,6 +107,10 @@ At commit dd9f2b7 the set had 47 mutations, and all were detected. The last were
 Later both seemed to be detected at seed 625, which failed without them too: a stalled request took an empty page of a listing for a missing slot.
 The test now requires that the detecting seed passes on the unchanged source.
 
+At commit e91dd763, 69 of 72 mutations were detected. Two of the others no longer built or ran, and were detected once they did. `no-condemned-input` passed 5,000 seeds:
+it breaks closure only if a merge takes some of the condemned packs. An operation now holds a merge until a pruning has condemned its inputs, and the check `garbage`
+forbids that merge directly, which detects the mutation at seed 54. Unlike the other checks, that one restates the server's rule.
+
 ## Long runs
 
 On a shared 32-core machine, in 10 processes.
