@@ -14,6 +14,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The only writer of a branch failed after a stall, above 16,384 refs](own-branch-unordered.md)
 - [After a stall, an earlier rollback failed the deletion of its branch](own-rollback-fails-push-after-stall.md)
 - [A push on a partitioned instance reverted a rollback](partitioned-body-reverts-rollback.md)
+- [A paused checkpoint stored erased ref names again](paused-checkpoint-outlives-erasure.md)
 - [A response that was read after a pause widened the margin of late writes](paused-clock-sample-widens-margin.md)
 - [A deletion at a paused instance deleted a later repository](paused-lifecycle-call-applies-late.md)
 - [A delayed merge undid the rollback of a part of its source](paused-merge-undoes-rollback-of-rebased-source.md)

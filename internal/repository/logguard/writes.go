@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -117,12 +118,12 @@ func (c *WriteChecks) ListConfirmedLog(ctx context.Context, lastSlot uint64) (lo
 	return listing, c.evidence.verifier.confirmListedSlots(ctx, listing, lastSlot)
 }
 
-// PutDerivedObject stores data, unless it may derive from a slot that the store has lost.
-func (c *WriteChecks) PutDerivedObject(ctx context.Context, key string, data []byte) error {
+// PutDerivedObject stores body, unless it may derive from a slot that the store has lost.
+func (c *WriteChecks) PutDerivedObject(ctx context.Context, key string, body *io.SectionReader) error {
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}
-	return checkEachAttempt(ctx, func(ctx context.Context) error { return c.log.store.Bucket.Put(ctx, key, objstore.NewBody(data)) },
+	return checkEachAttempt(ctx, func(ctx context.Context) error { return c.log.store.Bucket.Put(ctx, key, body) },
 		func(ctx context.Context, _ error) error { return c.evidence.confirmSuspects(ctx) })
 }
 

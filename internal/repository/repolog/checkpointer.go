@@ -3,6 +3,7 @@ package repolog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logguard"
@@ -97,9 +99,25 @@ func (c *checkpointer) writeLatestWhenIdle(ctx context.Context, slot uint64) {
 	}
 }
 
-func (c *checkpointer) putLatest(ctx context.Context, data []byte) error {
+func (c *checkpointer) putLatest(ctx context.Context, slot uint64, data []byte) error {
 	c.wonSlotCount.Store(0)
-	return c.checks.PutDerivedObject(ctx, keys.GetLatestKey(c.store.Name), data)
+	return c.putUnlessErased(ctx, slot, keys.GetLatestKey(c.store.Name), data)
+}
+
+var errErased = errors.New("the log was erased after the slot of the checkpoint")
+
+// putUnlessErased stores data, which holds ref names and actors of the state after slot. It checks the log before the
+// last byte, so an instance that was paused across an erasure stores nothing. A recent state needs no request for that.
+func (c *checkpointer) putUnlessErased(ctx context.Context, slot uint64, key string, data []byte) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	return c.checks.PutDerivedObject(ctx, key, objstore.NewCheckedBody(objstore.NewBody(data), func() error {
+		current, err := c.reader.ReadState(ctx, Bounded)
+		if err == nil && current.LastReset.ErasesSlot(slot) {
+			cancel(errErased)
+		}
+		return cmp.Or(err, context.Cause(ctx))
+	}))
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless one is in progress.
@@ -179,15 +197,15 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 	}
 	name = keys.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
 	if name.BaseSlot == 0 && c.needsDetachedRefs(state) {
-		if err := c.checks.PutDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, state.Slot), checkpoint.DetachRefs()); err != nil {
+		if err := c.putUnlessErased(ctx, state.Slot, keys.GetRefTableKey(c.store.Name, state.Slot), checkpoint.DetachRefs()); err != nil {
 			return name, err
 		}
 	}
 	data := checkpoint.Encode()
-	if err := c.checks.PutDerivedObject(ctx, name.GetKey(c.store.Name), data); err != nil || name.BaseSlot != 0 {
+	if err := c.putUnlessErased(ctx, state.Slot, name.GetKey(c.store.Name), data); err != nil || name.BaseSlot != 0 {
 		return name, err
 	}
-	return name, c.putLatest(ctx, data)
+	return name, c.putLatest(ctx, state.Slot, data)
 }
 
 // buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
@@ -210,7 +228,7 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) error {
 	checkpoint, err := c.buildCheckpoint(ctx, state, 0)
 	if err == nil {
-		err = c.putLatest(ctx, checkpoint.Encode())
+		err = c.putLatest(ctx, state.Slot, checkpoint.Encode())
 	}
 	if err != nil {
 		return fmt.Errorf("write latest checkpoint of %s: %w", c.store.Name, err)

@@ -2,13 +2,16 @@ package offboard_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/service/offboard"
 )
 
@@ -66,4 +69,29 @@ func TestRepeatedErasureKeepsALaterRepository(t *testing.T) {
 			assert.NotEmpty(t, maintenancetest.ListKeys(t, store, key))
 		})
 	}
+}
+
+func TestCheckpointThatWasPausedAcrossAnErasureIsNotStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		paused, eraser := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		runSweeps := func() {
+			for range 3 {
+				time.Sleep(2 * time.Hour)
+				require.NoError(t, eraser.Sweep(t.Context(), maintenance.Policy{Grace: time.Hour, Retention: time.Hour}, time.Hour))
+			}
+		}
+		pause := paused.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && request.Key == keys.GetLatestKey(erasedName)
+		})
+		pushBranch(paused, erasedName, personalText)
+		<-pause.Reached
+		require.Empty(t, purgeNamespace(t, eraser, true))
+		runSweeps()
+
+		pause.Resume()
+		runSweeps()
+
+		requireErased(t, store)
+	})
 }
