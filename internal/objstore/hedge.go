@@ -37,13 +37,13 @@ func WithHedging(store Store) Store {
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
 		case request.Kind == KindGet:
-			return reads.sendHedged(ctx, send)
+			return reads.sendHedged(ctx, request, send)
 		case request.Kind == KindList:
-			return listings.sendHedged(ctx, send)
+			return listings.sendHedged(ctx, request, send)
 		case request.Size > maxHedgedSize, request.Kind == KindDelete, request.Kind == KindAbort:
 			return send(ctx)
 		default:
-			return writes.sendHedged(ctx, send)
+			return writes.sendHedged(ctx, request, send)
 		}
 	})
 }

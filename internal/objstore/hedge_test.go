@@ -238,3 +238,12 @@ func TestHedgeThatTheGateRefusedFollowsOnceItOpens(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeRangeWithoutContentLengthIsNotHedgedDuringItsTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newHedgeFixture(t, attempt{latency: usualLatency, transferTime: time.Second, bodySize: -1})
+		_, err := store.Get(t.Context(), "key", objstore.Range{Length: 2 << 20})
+		require.NoError(t, err)
+		assert.Zero(t, store.hedgeCount)
+	})
+}

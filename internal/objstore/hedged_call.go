@@ -15,11 +15,8 @@ type hedgedCallKey struct{}
 // ClaimTransfer is called by a Store between the header and the body of a successful response. Only one attempt receives a body
 // above maxHedgedSize. If the result is false, another attempt is receiving it, and the caller fails with context.Canceled.
 func ClaimTransfer(ctx context.Context, bodySize int64) bool {
-	if bodySize <= maxHedgedSize {
-		return true
-	}
 	call, isHedged := ctx.Value(hedgedCallKey{}).(*hedgedCall)
-	return !isHedged || call.claimedAt.CompareAndSwap(nil, new(time.Now()))
+	return !isHedged || max(bodySize, call.requestedSize) <= maxHedgedSize || call.claimedAt.CompareAndSwap(nil, new(time.Now()))
 }
 
 // hedgedCall is the state that the attempts of one request share.
@@ -27,6 +24,8 @@ type hedgedCall struct {
 	hedger *hedger
 	send   Sender
 	cancel context.CancelFunc
+	// requestedSize is Request.Size, for a response that does not state its size.
+	requestedSize int64
 	// claimedAt is set by ClaimTransfer.
 	claimedAt atomic.Pointer[time.Time]
 	hedges    sync.WaitGroup
@@ -43,8 +42,8 @@ type hedgedCall struct {
 
 // sendHedged runs the first attempt on the calling goroutine, so that a request
 // that needs no hedge costs only a timer. All attempts end before it returns.
-func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) {
-	call := &hedgedCall{hedger: h, send: send}
+func (h *hedger) sendHedged(ctx context.Context, request Request, send Sender) (Response, error) {
+	call := &hedgedCall{hedger: h, send: send, requestedSize: request.Size}
 	ctx = context.WithValue(ctx, hedgedCallKey{}, call)
 	if ctx.Value(unhedgedKey{}) != nil {
 		return call.sendTimed(ctx)
