@@ -10,6 +10,7 @@
   Over SSH the pack's end is then found by its checksum, without an inflater. At 256 MiB, 1,020 stalled pushes over HTTP passed with a peak of 235 MiB, and 595 over SSH with 238 MiB.
 - **Why a limit remains.** A push that waits still has its connection, of about 50 KiB over HTTP and over twice that over SSH. With a larger share, 850 pushes over SSH reached 272 MiB.
   Only a connection that is not yet accepted costs nothing, and its repository is unknown, so that queue would stop all tenants and the health checks.
+  The share that runs out already pays for little but those connections, so a queue would only be a larger share. One process can have two of: no refusal, bounded memory, and isolation of tenants.
 - **Backpressure.** 1,500 pushes of 270 KB stalled in their bodies on one instance of 256 MiB, one run each. Directly, 477 were refused.
   A prototype that accepted no connection while 700 requests ran refused none, but `/readyz` got no answer in 5 s: one tenant could stop the instance. Not kept.
 - **Fix behind HAProxy.** It counts a repository's unbuffered writes, and queues those beyond 1,000. None was refused, `/readyz` took 13 ms, and the peak was 244 MiB.
