@@ -46,3 +46,11 @@ Each row adds one change. The figures are median CPU seconds of builds that ran 
 | Eight times the sources per index. Not kept. | | 1.42 |
 
 The patch takes 2.00 against git's 2.29, and took 2.25. The first request of a cold instance takes 1.85, and 2.48 as a patch.
+
+A later series, with the whole build before and after, had a smaller margin. The last row was not used for tuning.
+
+| Request | Before | After | git |
+|---|---:|---:|---:|
+| Renames and line counts, 11 ranges | 2.16 | 1.71 | 1.81 |
+| The patch, 9 ranges | 2.72 | 2.37 | 2.42 |
+| Renames and line counts, 9 ranges that are 6,000 commits older | 1.65 | 1.34 | 1.33 |
