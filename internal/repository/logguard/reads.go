@@ -110,8 +110,9 @@ func (c *ReadChecks) ListLog(ctx context.Context) (logstore.Listing, error) {
 type ListingCheck struct {
 	evidence *evidenceTracker
 	// known is nil for a cold reader.
-	known *slotEvidence
-	epoch Epoch
+	known     *slotEvidence
+	epoch     Epoch
+	startedAt time.Time
 }
 
 // StartListingCheck precedes the listing of a reader that last synced at freshAt. It starts to read the suspect slots, unless the caller expectsProof by the tail.
@@ -122,7 +123,7 @@ func (c *ReadChecks) StartListingCheck(freshAt time.Time, expectsProof bool) Lis
 	if !expectsProof {
 		c.evidence.startSuspectCheck()
 	}
-	return ListingCheck{evidence: c.evidence, known: known, epoch: epoch}
+	return ListingCheck{evidence: c.evidence, known: known, epoch: epoch, startedAt: time.Now()}
 }
 
 // ConfirmListing returns nil only if listing continues the applied slots. provenSlot is one that the hash chain of a listed slot covers, or 0.
@@ -146,23 +147,34 @@ func (c ListingCheck) ConfirmListing(ctx context.Context, listing logstore.Listi
 	return nil
 }
 
+// maxSharedSyncAge is about the time in which other instances can replace a lost slot and store a checkpoint.
+const maxSharedSyncAge logruntime.RoundTrips = 4
+
 // StartSkipCheck precedes a skip by a checkpoint, which names no predecessor and so may be of another history.
-// It reads the known slot, unless a request of this sync has shown that. The returned function waits for the read.
+// It reads the last applied slot. The returned function waits for the read.
+func (c *ReadChecks) StartSkipCheck() (awaitRead func(context.Context) error) {
+	return c.evidence.startSkipCheck(c.evidence.getWindow()[0], c.log.startEpoch())
+}
+
+// StartSkipCheck is that of ReadChecks, but accepts any request of a sync that has not stalled.
 func (c ListingCheck) StartSkipCheck() (awaitRead func(context.Context) error) {
-	getMinEpoch := func(*slotEvidence) Epoch { return c.epoch }
-	reads := c.evidence.startReads([]*slotEvidence{c.known}, getMinEpoch)
+	t := c.evidence
+	if t.log.runtime.GetAge(c.startedAt) > maxSharedSyncAge {
+		return t.startSkipCheck(t.getWindow()[0], t.log.startEpoch())
+	}
+	return t.startSkipCheck(c.known, c.epoch)
+}
+
+// startSkipCheck confirms known by a request of minEpoch or later, and then any slot that a delayed reply has added.
+func (t *evidenceTracker) startSkipCheck(known *slotEvidence, minEpoch Epoch) (awaitRead func(context.Context) error) {
+	getMinEpoch := func(*slotEvidence) Epoch { return minEpoch }
+	reads := t.startReads([]*slotEvidence{known}, getMinEpoch)
 	return func(ctx context.Context) error {
 		if err := reads.awaitAll(ctx); err != nil {
 			return err
 		}
-		// A delayed reply may have applied a lost slot meanwhile.
-		return c.evidence.startReads([]*slotEvidence{c.evidence.findLastSlotShownBefore(c.epoch)}, getMinEpoch).awaitAll(ctx)
+		return t.startReads([]*slotEvidence{t.findLastSlotShownBefore(minEpoch)}, getMinEpoch).awaitAll(ctx)
 	}
-}
-
-// StartSkipCheck is that of a ListingCheck for a skip outside a sync by a listing.
-func (c *ReadChecks) StartSkipCheck() (awaitRead func(context.Context) error) {
-	return ListingCheck{evidence: c.evidence, known: c.evidence.getWindow()[0], epoch: c.log.startEpoch()}.StartSkipCheck()
 }
 
 // observeETag reports whether etag is empty, or equals the first one that was listed for the slot of evidence.

@@ -70,7 +70,9 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 		s.startListedSlotReads(listing)
 		awaitProof := s.startListedHeadProbes(listing)
 		if known.State.Slot == 0 && (listing.HasLatest || !provesHead) {
-			s.publishLatest() // A push validates on it while the later slots load.
+			if err := s.publishLatest(ctx); err != nil { // A push validates on it while the later slots load.
+				return err
+			}
 		}
 		if !provesHead {
 			if len(listing.Slots) > 0 {
@@ -109,10 +111,17 @@ func (s *listingSync) findChainedSlot(listing logstore.Listing) uint64 {
 	return state.Slot
 }
 
-func (s *listingSync) publishLatest() {
-	if latest := s.copies.awaitLatest(); latest != nil {
-		s.applied.publishCheckpoint(latest)
+// publishLatest skips to the latest checkpoint, if that follows the applied state.
+func (s *listingSync) publishLatest(ctx context.Context) error {
+	latest := s.copies.awaitLatest()
+	if latest == nil || latest.Metadata.Slot <= s.applied.getState().Slot {
+		return nil
 	}
+	if err := s.check.StartSkipCheck()(ctx); err != nil {
+		return err
+	}
+	s.applied.publishCheckpoint(latest)
+	return nil
 }
 
 // publishTail publishes the records of the tail that are new and proven to be in the log.
@@ -161,11 +170,10 @@ func (s *listingSync) findProvenSlot(ctx context.Context, tail *logstore.Tail, l
 // closeGapBefore advances the state to firstSlot, the first of tailSlotCount published slots, by the latest checkpoint.
 // Without that, it reads the slots of a short gap, which also name the recent pushes.
 func (s *listingSync) closeGapBefore(ctx context.Context, firstSlot uint64, tailSlotCount int) error {
-	if s.applied.getState().Slot < firstSlot && s.copies.awaitLatest() != nil {
-		if err := s.check.StartSkipCheck()(ctx); err != nil {
+	if s.applied.getState().Slot < firstSlot {
+		if err := s.publishLatest(ctx); err != nil {
 			return err
 		}
-		s.publishLatest()
 	}
 	appliedSlot := s.applied.getState().Slot
 	if !s.listener.NeedsRecords() || firstSlot > appliedSlot+uint64(min(maxGapRatio*tailSlotCount, maxGapSlotCount)) {

@@ -93,7 +93,7 @@ func TestCheckpointDoesNotSkipALostSlotWhoseReplyArrivesDuringTheSync(t *testing
 		warm.Reader.StartSync()
 		time.Sleep(2 * testLatency)
 		deleteNewestSlots(t, memory, 1)
-		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 130)
+		createBranches(t, openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: logwriter.Group}), 101, 130)
 		time.Sleep(time.Minute)
 		require.NoError(t, memory.Delete(t.Context(), keys.GetTailKey(testRepository), keys.GetLatestKey(testRepository)))
 
@@ -113,5 +113,30 @@ func TestPushAfterAResetDoesNotRelyOnEarlierSlots(t *testing.T) {
 		result, err := submitPush(t.Context(), warm, newBranchUpdate(6, object.ID{}, newID(6)))
 		require.NoError(t, err)
 		require.Equal(t, reset.Slot+1, result.Slot)
+	})
+}
+
+func TestStalledSyncConfirmsItsLastSlotBeforeACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		var isStalled atomic.Bool
+		resumed := make(chan struct{})
+		stalled := openLog(t, objstore.Intercept(storetest.NewRecorder(memory, testLatency), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindList && !isStalled.Swap(true) {
+				<-resumed
+			}
+			return send(ctx)
+		}), Options{})
+		stalled.Reader.StartSync()
+		time.Sleep(testLatency)
+		require.Equal(t, uint64(3), syncLog(t, stalled).Slot)
+		deleteNewestSlots(t, memory, 1)
+		createBranches(t, openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: logwriter.Group}), 101, 130)
+		require.NoError(t, memory.Delete(t.Context(), keys.GetTailKey(testRepository)))
+		close(resumed)
+		time.Sleep(time.Second)
+
+		_, err := stalled.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "has lost slot 3")
 	})
 }
