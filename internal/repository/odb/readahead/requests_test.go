@@ -4,6 +4,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -72,6 +73,7 @@ func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
 			snapshot := f.OpenColdSnapshot()
 			readAhead(snapshot)
 			operation(f, snapshot, commit)
+			synctest.Wait() // A reply that the operation did not need must not count toward the next one.
 			return f.GetCost().RoundTrips, f.Recorder.GetStats().BytesRead
 		}
 		readTree := func(snapshot *odb.Snapshot) { snapshot.ReadAheadTree(f.Context, tip) }
