@@ -13,5 +13,6 @@ from the last one (seed 85). Then probes of slots that were already read, which 
 
 **Fix.** A wait lasts at least 1/256 of the age of the newest action in flight, in every role. That needs no state. A stall of 30 days
 takes fewer than 4,000 wakeups, and one of 3 s changes no wait of 12 ms. The prediction is deleted.
+The same bound applies to a waiting write that repeats a failed sync, which did so every second (seed 194).
 
 **Test.** `TestWakeupsGrowWithTheLogarithmOfAStall`.

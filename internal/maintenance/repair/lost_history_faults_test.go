@@ -135,7 +135,7 @@ func TestForcedRepairCanCrashOrPauseAtEveryRequest(t *testing.T) {
 					f.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
 				}
 				pause.Resume()
-				<-done
+				_ = <-done // The event may fail the repair.
 				if event == "deletion" {
 					_, err := f.startInstance().Node.Admin.Restore(t.Context(), "admin", project, repoadmin.RestoreOptions{})
 					require.NoError(t, err)

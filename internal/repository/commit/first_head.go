@@ -15,8 +15,9 @@ const (
 	promptRoundTrips = 4
 	// maxUploadRoundTrips is how long after the start of the first upload the head beside it is late.
 	maxUploadRoundTrips = 16
-	// syncRetryInterval applies while a request waits and the store fails.
-	syncRetryInterval = time.Second
+	// While a request waits and its syncs fail, they are repeated after minSyncRetryInterval, or 1/syncRetryDivisor of the wait.
+	minSyncRetryInterval = time.Second
+	syncRetryDivisor     = 256
 )
 
 // firstHead finds the first head that a log reads after the arrival of a request. Every later slot follows the
@@ -128,7 +129,7 @@ func (h *firstHead) readHead() {
 		if state, err := h.log.ReadState(h.ctx, repolog.Fresh); err == nil {
 			h.advance(state.Slot, true)
 		} else {
-			ctxtime.Sleep(h.ctx, syncRetryInterval)
+			ctxtime.Sleep(h.ctx, max(minSyncRetryInterval, time.Since(h.startedAt)/syncRetryDivisor))
 		}
 	}
 }
