@@ -135,7 +135,7 @@ func TestForcedRepairCanCrashOrPauseAtEveryRequest(t *testing.T) {
 					f.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
 				}
 				pause.Resume()
-				_ = <-done // The event may fail the repair.
+				t.Log("result of the interrupted repair:", <-done)
 				if event == "deletion" {
 					_, err := f.startInstance().Node.Admin.Restore(t.Context(), "admin", project, repoadmin.RestoreOptions{})
 					require.NoError(t, err)
