@@ -45,7 +45,7 @@ MinIO reads every listed key under one mutex (`walkReadMu` in `cmd/metacache-wal
 | Change | Model p99, R | Kept |
 |---|---|---|
 | The probes for the head run beside the second round of a cold sync | 14.0 to 13.6 without the queue, together with [other changes](burst-onset.md#a-second-pass-for-040) | Yes |
-| A contender's first write claims the role, and only the winner lists | **32.6 to 13.3**. At 2 pushes a second: 16.5 to 14.6, for 2.5 more LISTs per push. | Yes |
+| A contender's first write claims the role, and only the winner lists | **32.6 to 13.3**. At 2 pushes a second: 16.5 to 14.6, for 2.5 more LISTs per push. | Only [at a sign of contention](bugs/minio-election-damages-log.md) |
 | A fetch waits for the listing in flight, and then probes | 13.3 to 12.8 | Yes |
 | The combiner lists 4 slots of uploads, not 8 | 12.9 | No |
 | Followers probe twice as often | 12.2; but 15.2 to 17.3 if MinIO is short of CPU | No |

@@ -214,6 +214,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A damaged list of tips on MinIO stalled clones](minio-damaged-clone-tips-stall-clones.md)
 - [One flipped bit in a large ref table made a repository unreadable on MinIO](minio-damaged-large-ref-table.md)
 - [A damaged tip hint on MinIO failed every gc](minio-damaged-tip-hint-fails-gc.md)
+- [The election of a combiner turned MinIO's overwrite into a damaged log (partly open)](minio-election-damages-log.md)
 - [An unreadable newest slot made `verify` call slot 1 missing on MinIO](minio-empty-slot-misleads-verify.md)
 - [An empty listing gave stale refs and 404](minio-file-limit.md)
 - [MinIO could overwrite the first copy of a keyed merge (partly open)](minio-first-merge-overwritten.md)

@@ -78,8 +78,10 @@ func (c *contender) chooseAction(s *step) *Action {
 
 // claimsRole reports whether the next slot elects the combiner. With serial listings, the
 // rankings of all contenders would delay its first batches. See journal/minio-bursts.md.
+// It needs a sign of contention: if the store overwrites one claim by another, both winners write the next slot, which damages the log.
 func (c *contender) claimsRole(s *step) bool {
-	return s.ListingsAreSerial && s.Backlog.HasPush && !s.Log.IsOwn && s.Log.Slot > 0 && c.lostRaceCount < s.tuning.MaxLostRaceCount
+	expectsOthers := c.lostRaceCount > 0 || c.claimedSlot > s.Log.Slot || s.suspectsContention()
+	return s.ListingsAreSerial && expectsOthers && s.Backlog.HasPush && !s.Log.IsOwn && s.Log.Slot > 0 && c.lostRaceCount < s.tuning.MaxLostRaceCount
 }
 
 func (c *contender) handleResult(action *Action, result Result) {
