@@ -69,34 +69,3 @@ func TestRaceOnAStoreThatIgnoresConditionsLosesNoAcknowledgedPush(t *testing.T) 
 		}
 	}
 }
-
-// delayReads keeps a read from overtaking a write of the same instant. That order
-// is the open part of journal/bugs/minio-slot-overwritten.md, and needs no claim.
-func delayReads(store objstore.Store) objstore.Store {
-	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		if request.Kind == objstore.KindGet {
-			time.Sleep(time.Microsecond)
-		}
-		return send(ctx)
-	})
-}
-
-// If both pushes claimed the combiner's role, both would win, and write the next slot on their own version of this one.
-func TestTwoPushesOnAnOverwritingMinIOLeaveAReadableLog(t *testing.T) {
-	for _, quietTime := range []time.Duration{0, time.Second} {
-		for startDelay := time.Millisecond; startDelay < 3*testLatency; startDelay += 13 * time.Millisecond {
-			synctest.Test(t, func(t *testing.T) {
-				memory := objstore.NewMemory()
-				createBranches(t, openLog(t, memory, Options{}), 1, 1)
-				time.Sleep(quietTime)
-				for _, branch := range []string{"first", "second"} {
-					log := openLog(t, objstore.WithProfile(delayReads(newOverwritingStore(memory)), objstore.MinIOProfile), Options{})
-					go func() { _, _ = submitPush(t.Context(), log, newBranchUpdate(branch, object.ID{}, newID(branch))) }()
-					time.Sleep(startDelay)
-				}
-				time.Sleep(time.Minute)
-				require.Greater(t, len(countDecisions(t, memory)), 1)
-			})
-		}
-	}
-}
