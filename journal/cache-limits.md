@@ -23,6 +23,28 @@ is loaded. So fifteen states of any size stayed, and growth was never seen. It n
 recently opened. Two exceptions remain. A state that was opened in the last second stays, because its requests hold it anyway: that is
 the peak above, where every repository is always in use. And one state that alone exceeds the limit stays, or each request would load it again.
 
+## Repositories in use
+
+The state cache evicts no repository that has requests or pushes, and a loaded block of refs stayed for as long as its state. One instance with `--memory-limit 256MiB`
+served 28 forks of 300,000 refs, 17 MB each. Two clients kept each fork in use, while four others listed all refs of one fork after another. One run per cell, on a shared machine:
+
+| The forks are in use by | Before: peak resident MiB; seconds for the listings | After |
+|---|---|---|
+| Nothing | 186; 6 | |
+| API reads | 230; 20 | 216-245; 8-18 |
+| Pushes | 246; 35 | 246; 7 |
+| Stalled pushes | 245; 8 | 242-244; 7-12 |
+| Event streams from `now` | 418; 28, with the first version of the change | 246-250; 9-12 |
+
+Above four times its size, the cache now replaces such a state by an equal one without the loaded blocks. Running requests keep the old state, which stays charged until they have ended.
+Unloading in place was rejected: every reader of all refs would have to pin its blocks. The first version freed nothing under event streams, because the log's guard held the last state too.
+
+The changed refs of a state also accumulated for as long as it was in use, at 176 bytes each: by arithmetic 158 MB an hour at 250 new branches a second.
+While the cache is over its size, a state with 32,768 of them is now reloaded from the newest ref table.
+
+**Not fixed:** a slot is decoded whole. The creation of one such fork takes over 200 MB, and the instance reached 367 MiB while it wrote them, 549-644 MiB while streams replayed them,
+and 310-469 MiB in other runs with pushes. In both heap profiles of those, it was reading such slots to compare the anchor of an upload.
+
 ## Chunks that requests pin
 
 A request pins up to 64 MiB of the chunks that it used last, also those that the cache has evicted. For a clone, most of that has already

@@ -14,7 +14,7 @@
 ## Measured
 
 `74fe06f4`, `mixed --scale 0.2 --repositories 25000 --duration 36s`, three runs each on a quiet machine with 32 cores, which were 65-76% busy. No operation failed.
-No longer run was made on a quiet machine, so drift is not measured.
+They used the shape `default`.
 
 | p99 in ms | Random routing | Target | `--affinity` | Target |
 |---|---:|---:|---:|---:|
@@ -26,8 +26,60 @@ No longer run was made on a quiet machine, so drift is not measured.
 | From push to fetch | 1,520-1,590 | 1,500 | 1,200-1,570 | 1,500 |
 | Store requests per push, all traffic included | 30 | | 13 | |
 
-With `--scale 0.03 --instances 9 --small-pushes --affinity` and all seven failures, one run on a shared machine lost nothing. Push p99 stayed below 0.7 s after kills and in the rolling restart,
-below 1 s during the backup and the purge, and below 1.4 s with paused or cut-off instances. It was 4.9 s in the brown-out, before hedges were refunded. Fetches wait for a paused instance, since HAProxy never aborts them.
+## Failures
+
+`mixed --scale 0.04 --instances 9 --affinity --duration 175s --windows 35 --failures kill,pause,cut-off,restart,backup,purge`, one run on 12 cores of a shared machine. No operation failed, and every check passed.
+
+| Failure | Worst p99 of a class of pushes in 5 s, ms | If the first retry keeps the repository's hash |
+|---|---:|---:|
+| None | 735 | |
+| 3 of 9 instances killed | 765 | 761 |
+| Paused for 10 s | 1,200 | 1,440 |
+| Cut off from the store for 10 s | 1,370 | 1,250 |
+| Rolling restart | 906 | |
+| Backup, 30 s | 1,190 | |
+| Purge, of whose 90 s the first 20 had load | 1,060 | |
+
+Keeping the hash gained nothing, and was not adopted; that run was stopped during its final checks. HAProxy repeats neither a fetch nor a push above 256 KiB, so those that were in flight waited for the paused or cut-off instance:
+the slowest push took 10.7 s, and fetch p99 was 11 s in the window in which each of those failures ended. Aborting fetches would also abort the clones of a draining instance.
+Each failure can kill the running repack, so the unoptimized packs grew from 100 to 800 MiB. An earlier run had a push p99 of 4.9 s in a brown-out, before hedges were refunded.
+
+## Merges
+
+Merges lagged behind their rate, and many conflicted. The workload was wrong twice: the shape `default` has 1,500 files where the target has 500,000, and a conflict used up an arrival. At 4 arrivals a second:
+
+| Repository | Conflicts | Merges a second | p50; p99 of a merge, ms |
+|---|---:|---:|---|
+| 1,500 files | 72% | 1.1 | 1,110; 1,730 |
+| **50,000 files, and the next branch after a conflict** | 14% | 4.0 | 1,700-2,290; 2,680-3,450 per minute |
+
+The server has a limit too. On separate machines at scale 1, with a saturated store, round trips of 110-210 ms and 5,000-15,000 live packs, 186 of 301 calls got 504 after 15 s.
+An attempt then outlasts the fixed takeover delays of 1.5-6 s, so every call builds the whole batch, with up to 7,000 reads, and the call with the oldest request times out first.
+That is not fixed. A call now takes the slots that it has synced from the cache, which saves it a round trip per batch; the gain was not timed.
+
+## Drift at high push rates
+
+`sustained --agents 5000` on 12 cores, one run each. They cannot offer 2,500 pushes a second, so these runs reach the limit of the CPU at a lower rate.
+
+| Commit; instances; rate | Push p99 per window, s | Live packs, peak |
+|---|---|---:|
+| `7379acaa`; 3; 1,000 | 0.8, 0.9, 1.4, 1.5, 2.4, 7.4, 17, 29, 35, 42; goodput fell to 377/s | 3,056 |
+| `c453701d`; 3; 1,000 | 1.3, 1.9, 5.1, 9.1, 14, 21, 25, 32, 40, 48; goodput fell to 649/s | 3,622 |
+| `c453701d`; 3; 600 | 0.65, 0.68, 0.79, 0.86, 0.86, 0.94, 0.93, 0.88, 0.84, 0.88 | 725 |
+
+Profiles show two effects, which fit the [late rise of latency and live packs](bugs/leads-scale.md) in 0.2.0. That run itself was not profiled.
+
+1. **A push gets more expensive for the first minutes.** An agent's files spread over its earlier uploads, so a push goes from no read to 2.5. The recent pushes, which each push scanned, also grew to 114,688. The cost then levels off, as in the last row.
+2. **Near the limit of the CPU, the cost fed back.** Live packs are the push rate times the duration of a pack merge, and each request did work for each live pack. So late merges took the CPU time that the merges needed.
+
+| Work per request | Share of the instances' CPU time | Change |
+|---|---:|---|
+| A table of all packs' filters | 23% or more | [One table per slot](full-target.md) |
+| The order of the live packs | 27% at 10,000 packs | One order per state, from which a request copies ranges |
+| A scan of the recent pushes | 6% | A map by ref |
+
+None of the three is in the later profile, and overload now costs less goodput. The second row is still overloaded, and from its first window, on a host that was busier: the server needs 8 ms per push, and the store, proxy and generator 5.6.
+The largest remaining share, 13%, is the search of up to 48 cached indexes for a thin push's bases.
 
 ## Found only in combination
 

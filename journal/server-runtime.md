@@ -40,6 +40,9 @@ heap, and at least 64 MiB and an eighth of the heap. One instance with `GOMAXPRO
 | The live heap (85ffaa4) | 923, 926, 923 | 5.00, 5.50, 5.67 |
 | Its scanned part (a32f240) | 599, 604, 604 | 5.21, 5.27, 5.19 |
 
+Under [mixed traffic](mixed-workload.md) that rule gave a collection every second and 31% of the CPU time, at a quarter of the memory limit. So the headroom is now four times the scanned part,
+up to the live heap, while the goal stays below half of the limit. Collections per GB allocated fell from 20 to 13, and marking to 19% of the CPU time; the two runs had slightly different rates.
+
 [cache-limits.md](cache-limits.md) has what else an instance holds beyond its caches.
 
 ## Idle memory
