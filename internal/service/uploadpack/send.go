@@ -66,7 +66,7 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 		}
 		defer time.AfterFunc(maxClaimHoldTime, releaseClaim).Stop()
 	}
-	fetch.walker = nil // The reservation for the write does not cover its commits.
+	fetch.discardReadData() // The reservation for the write does not cover it, and a paused write has none.
 	pauser := &slowClientPauser{session: s, plan: plan, channel: channel, retained: admission.NewRequestMeter(ctx)}
 	defer pauser.close()
 	if err := pauser.reserveWriteMemory(ctx); err != nil {
