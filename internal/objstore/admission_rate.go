@@ -13,6 +13,9 @@ const (
 	// Below spareThrottleShare, which hardly delays a push, the backlog drains.
 	spareThrottleShare = 1.0 / 8
 	integralGain       = 1.0 / 16
+	// After settlingIntervalCount intervals with a backlog, the requests that preceded the limit have ended, and a higher gain is stable.
+	settlingIntervalCount = 30
+	settledIntegralGain   = 3.0 / 16
 	// The nth consecutive interval with less than negligibleThrottledCount raises the rate by n times growthGain.
 	negligibleThrottledCount = 1.0 / 2
 	growthGain               = 1.0 / 64
@@ -42,7 +45,7 @@ type admissionRate struct {
 	// hasDeferred is set if a new request has joined the backlog in this interval.
 	hasDeferred bool
 	// These count consecutive intervals.
-	unthrottledCount, emptyBacklogCount int
+	unthrottledCount, backlogCount, emptyBacklogCount int
 }
 
 func (a *admissionRate) isLimited() bool { return a.integralRate > 0 }
@@ -98,13 +101,17 @@ func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
 func (a *admissionRate) updateIntegralRate(hasBacklog bool) {
 	a.unthrottledCount = countConsecutive(a.unthrottledCount, hasBacklog && a.reads.throttled < negligibleThrottledCount)
 	a.emptyBacklogCount = countConsecutive(a.emptyBacklogCount, !hasBacklog && !a.hasDeferred)
+	gain := integralGain
+	if a.backlogCount = countConsecutive(a.backlogCount, hasBacklog); a.backlogCount > settlingIntervalCount {
+		gain = settledIntegralGain
+	}
 	switch factor := a.getProportionalFactor(); {
 	case !a.isLimited(), a.emptyBacklogCount >= releaseIntervalCount && factor > 1:
 		a.integralRate = 0
 	case a.unthrottledCount > 1:
 		a.integralRate *= 1 + float64(a.unthrottledCount)*growthGain
 	case a.hasDeferred || factor < 1: // An unused rate would grow without bound.
-		a.integralRate = max(a.integralRate*(1+(factor-1)*integralGain), minAdmissionRate)
+		a.integralRate = max(a.integralRate*(1+(factor-1)*gain), minAdmissionRate)
 	}
 }
 
