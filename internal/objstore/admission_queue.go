@@ -19,6 +19,8 @@ const (
 	// The backlog admits its newest entry, so that the few requests deferred after an
 	// overload wait briefly. One turn in oldestTurnPeriod goes to the oldest, which prevents starvation.
 	oldestTurnPeriod = 4
+	// Random throttling of half of the reads can make one wait up to maxRandomPermitWait for its permit.
+	maxRandomPermitWait = 2 * time.Second
 	// backlogPollInterval separates the admissions from the backlog.
 	backlogPollInterval = 50 * time.Millisecond
 )
@@ -163,7 +165,7 @@ func (q *admissionQueue) recordRead(isThrottled bool) {
 
 // recordPermitWait takes the time for which a read of priority High has waited for its permit.
 func (q *admissionQueue) recordPermitWait(wait time.Duration) {
-	if wait > controlInterval {
+	if wait > maxRandomPermitWait {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.rate.futility.recordQueueing()
