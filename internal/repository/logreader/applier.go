@@ -63,7 +63,7 @@ func (a *recordApplier) replaceLostTable(ctx context.Context, lostSlot uint64) (
 	}
 	reloaded, err := a.history.LoadPartialStateAt(ctx, cached.Slot, func(repostate.RefView) {}, lostSlot)
 	if err == nil && reloaded.Stamp != cached.Stamp {
-		err = a.checks.FailLog(fmt.Errorf("%w: it has replaced slot %d of %s", objstore.ErrUnavailable, cached.Slot, a.store.Name))
+		err = a.reportReplacedSlot(cached.Slot)
 	}
 	if err != nil {
 		a.applied.endReload(nil)
@@ -74,6 +74,11 @@ func (a *recordApplier) replaceLostTable(ctx context.Context, lostSlot uint64) (
 	}
 	a.applied.endReload(reloaded)
 	return reloaded, nil
+}
+
+// reportReplacedSlot fails the log, and returns its error.
+func (a *recordApplier) reportReplacedSlot(slot uint64) error {
+	return a.checks.FailLog(fmt.Errorf("%w: it has replaced slot %d of %s", objstore.ErrUnavailable, slot, a.store.Name))
 }
 
 // checkNextRecord fails the Reader if the record after its state was written on another history.

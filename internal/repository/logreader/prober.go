@@ -38,7 +38,12 @@ func (p *Prober) RequestSlot(ctx context.Context, slot uint64) error {
 }
 
 // PublishRecord applies a record whose slot a request of epoch has created.
+// If the Reader has read another record in that slot, the store has replaced that one, and the log fails.
 func (p *Prober) PublishRecord(record *repostate.Record, epoch logguard.Epoch) {
+	if anchor, isCached := p.reader.history.FindAnchor(record.Slot); isCached && anchor != record.GetPosition() {
+		_ = p.reader.applier.reportReplacedSlot(record.Slot) // Every later request returns it.
+		return
+	}
 	p.reader.applied.publishRecord(record, epoch)
 }
 

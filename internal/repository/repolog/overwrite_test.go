@@ -12,7 +12,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // newOverwritingStore returns a store that ignores every condition, and whose listings identify it.
@@ -68,4 +70,20 @@ func TestRaceOnAStoreThatIgnoresConditionsLosesNoAcknowledgedPush(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestWriterThatOverwritesAnAppliedSlotDoesNotBuildOnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, competitor := newHistory(t, 1)
+		var log *Log
+		log = openLog(t, interceptOnce(newOverwritingStore(memory), objstore.KindCreate, func(send func() error) error {
+			record := competitor.Reader.GetState().MustViewRefs().Decide(nil, repostate.Stamp{WriterID: 1, Time: repostate.NewTimestamp(time.Now())})
+			assert.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, 2), record.Seal()))
+			time.AfterFunc(testLatency-time.Millisecond, func() { log.prober.PublishRecord(record, 0) }) // The reply to an earlier read.
+			return send()
+		}), Options{})
+		_, err := submitPush(t.Context(), log, newBranchUpdate(2, object.ID{}, newID(2)))
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		require.Equal(t, 2, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+	})
 }
