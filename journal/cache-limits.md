@@ -62,6 +62,10 @@ The wrong guess was that 32 writers would keep the store busy whatever each load
 The shared budget (b53c549) was removed again. On repositories of 19 MB, which fit in one writer's 16 MiB and window, it had lowered the peak
 of 96 clients only from 741, 783 and 709 MiB to 694, 659 and 656, and raised the median full clone from 558, 511 and 459 ms to 666, 592 and 581.
 
+The reader that had planned a clone stayed reachable while the response was paused or queued, and so had no reservation. In `noisy --loads all --scale 0.25 --memory-mib 512`, 60 of them pinned 5 MB each.
+Releasing it before the write lowered the peak from 472-503 MiB in four runs to 304 in one. Two wrong guesses were the collector's new headroom, with 472 MiB before it and 474 after, and the pack writer's own pins.
+No test covers this: one with a small repository passed without the fix too.
+
 So the resident size is bounded by the caches plus up to about 20 MiB for each clone in flight, and not by the caches alone.
 
 A clone of a 1,000 MiB file still passes through the memory cache and peaks at 600 MiB. Bypassing the cache would lower that, but the

@@ -2,8 +2,8 @@
 
 ## Drift at 2,500 pushes a second
 
-The rise of live packs and p99 at the end of [two runs on separate machines](../separate-machines.md#the-final-runs-of-020) was **not reproduced**, and its cause remains unknown.
-Two experiments looked for growth in packlog itself.
+The rise of live packs and p99 at the end of [two runs on separate machines](../separate-machines.md#the-final-runs-of-020) has [a probable cause](../mixed-workload.md#drift-at-high-push-rates), found later near the limit of the CPU.
+Two earlier experiments, which did not reach that limit, looked for growth in packlog itself.
 
 - **Real processes.** `packlog-bench sustained --shape small --instances 8 --agents 300 --rates 150 --duration 10m --windows 20` on 4 shared cores, with
   `--maintenance-memory 64MiB`, so that merges reach their object limit as at full size. None of 90,000 pushes failed. Live packs were typically 137, at most 179, and 153 at the end. The
