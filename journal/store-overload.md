@@ -75,9 +75,10 @@ A store may throttle a share of the requests at any rate. Any fixed target share
 | Admit all new requests after 10 s in which 7 of 8 were deferred in vain, until a read queues | An instance with 1 or 2 pushes a second never deferred that many, and admitted 0.5. And a 70 s overload had windows of 126. |
 | **The same after 15 s in which the answered reads had fallen: a quota keeps them constant** | Goodput 196-231 during overloads of 3 times for 70 s and 7 times for 15 s, and 156-192 in the 5 s after. Shares of 30-50% are accepted after 15-85 s. |
 
-A mistake is cheap, because the backlog then gets no more than the new requests. At a random share of 25%, an instance with 2 pushes a second can still settle at 0.7, because the rate neither falls nor rises.
+A mistake of a few instances is cheap, because the backlog then gets no more than the new requests. At a random share of 25%, an instance with 2 pushes a second can still settle at 0.7, because the rate neither falls nor rises.
 Alternating the target between 25% and 12% every 30 s fixed that share, but 32 of 100 runs then stalled at a share of 20%. It was not kept.
-Three times the integral gain after 15 s of backlog moves no equilibrium. A share of 30% is then accepted within 65 s, not 85, and the longest wait at 25% was 4 minutes in 8 runs, not 29.
+Three times the integral gain after 15 s of backlog moves no equilibrium. A share of 30% is then accepted within 65 s, not 85, and 11 of 12 runs at 25% waited at most 5 minutes. The other waited 72.
+With 500 instances, each has fewer than 13 answered reads a second, so an overload looks futile: goodput fell to 126, and 3,356 reads failed, in one run.
 
 A budget that was neutral at 50% made reads queue at that share, with a p99 of 7-15 s. It is neutral at 60% now: 4-6 s.
 
