@@ -45,3 +45,5 @@ The runs now keep such packs, and a lookup skips them.
 
 The remaining questions need two clusters. The fourth runs `burst-clones`, and scale 1 with affinity for 10 minutes, followed by the loss of machines; its 18 shards can hold the 550 MB/s of writes even if nothing is collected.
 The fifth runs random routing at a scale that the links carry, and the peak rate.
+
+Affinity saturated the same links within a minute. The fourth cluster is therefore divided into two fleets, which run scale 0.3 with each routing at the same time, and it also takes over the questions of the fifth.
