@@ -23,7 +23,7 @@ const (
 )
 
 // mainTraffic merges branches into the default branch of the busiest repository, and checks that branch out.
-// It learns the trees that the server has merged from one blobless fetch for each new value that it sees.
+// It learns the trees that the server has merged from a blobless fetch whenever it sees an unknown value.
 type mainTraffic struct {
 	*mixedRun
 	replicaMutex sync.Mutex
@@ -79,17 +79,33 @@ func (t *mainTraffic) resolveCommit(ctx context.Context, results *recorder, id o
 	if commit, found := t.findCommit(id); found {
 		return commit, nil
 	}
+	if err := t.updateReplica(ctx, results); err != nil {
+		return mainCommit{}, err
+	}
+	commit, found := t.findCommit(id)
+	if !found {
+		return commit, fmt.Errorf("commit %s is not in the first-parent history of the default branch", id)
+	}
+	return commit, nil
+}
+
+// updateReplica fetches the current value of the default branch. One fetch for each value would fall behind the merges.
+func (t *mainTraffic) updateReplica(ctx context.Context, results *recorder) error {
 	var pack bytes.Buffer
+	var id object.ID
 	tip := t.getTip()
-	err := t.retryOperation(ctx, results, func(ctx context.Context) error {
+	err := t.retryOperation(ctx, results, func(ctx context.Context) (err error) {
 		pack.Reset()
-		_, err := t.busiest.client.Fetch(ctx, t.busiest.name, gitclient.FetchRequest{
+		if id, err = t.readHead(ctx); err != nil {
+			return err
+		}
+		_, err = t.busiest.client.Fetch(ctx, t.busiest.name, gitclient.FetchRequest{
 			Wants: []object.ID{id}, Haves: []object.ID{tip.ID}, FetchOptions: gitclient.FetchOptions{Filter: "blob:none", IsSelfContained: true, Output: &pack},
 		})
 		return err
 	})
 	if err != nil {
-		return tip, fmt.Errorf("fetch of the default branch: %w", err)
+		return fmt.Errorf("fetch of the default branch: %w", err)
 	}
 	merges, err := t.replica.ApplyPack(ctx, id, &pack)
 	t.mutex.Lock()
@@ -98,7 +114,7 @@ func (t *mainTraffic) resolveCommit(ctx context.Context, results *recorder, id o
 		tip = mainCommit{Merge: merge, position: tip.position + 1}
 		t.commits = appendBounded(t.commits, tip, retainedMergeCount)
 	}
-	return tip, err
+	return err
 }
 
 // appendBounded appends element, and drops the oldest elements beyond maxCount.
