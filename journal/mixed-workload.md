@@ -26,6 +26,28 @@ They used the shape `default`.
 | From push to fetch | 1,520-1,590 | 1,500 | 1,200-1,570 | 1,500 |
 | Store requests per push, all traffic included | 30 | | 13 | |
 
+## One hour
+
+`mixed --scale 0.03 --duration 1h --windows 30` with random routing, shortly before `c453701d`, on 12 cores of a shared machine. The instances had `--memory-limit 2GiB --disk-cache-size 256MiB --grace 2m --sweep-interval 2m`.
+None of 295,511 pushes failed, and every check passed. The CPU bounded the scale: 0.04 with sweeps every minute had used 8-9 of the cores. The store held under 31 GB, of 120 GB written.
+
+| Minutes | R, ms | Push p99, ms: busiest; ranks 1-10; new | Push to fetch p99, ms | Live packs | Unoptimized MiB | Repositories that await collection | Mean resident MiB | Server cores |
+|---|---:|---|---:|---:|---:|---:|---:|---:|
+| 0-2 | 68 | 827; 810; 582 | 1,380 | 35 | 36 | 0 | 408 | 2.6 |
+| 8-10 | 76 | 1,200; 1,120; 727 | 1,960 | 61 | 132 | 622 | 514 | 3.4 |
+| 20-22, the worst | 119 | 4,000; 3,380; 2,170 | 6,470 | 111 | 611 | 1,574 | 587 | 2.9 |
+| 36-38 | 65 | 788; 831; 506 | 1,310 | 98 | 83 | 902 | 566 | 3.9 |
+| 48-50 | 66 | 761; 818; 562 | 1,420 | 93 | 32 | 331 | 610 | 4.3 |
+| 58-60 | 64 | 734; 767; 491 | 1,240 | 108 | 44 | 971 | 590 | 3.9 |
+
+- **Latency did not drift:** the last p99 of each class of pushes was 0.84-1.16 times the first. It followed R, since the hypervisor took 1-5.5 of the cores. Over the whole hour the busiest repository's p99 was 2,010 ms, and no window met 700.
+- **Live packs tripled,** because each 200-384 MiB of pushes leaves a segment. With segments of 40 MiB, 184 live packs cost a push no more time than 47. Thousands of segments were not measured.
+- **Memory rose by 45% and CPU time by half,** most of it in the first 15 minutes, as sweeps began and the state cache filled. In the second half hour memory rose by another 6%.
+- One repository has one repack at a time, which took 11-17 MB/s here. Above that push rate, a fifteenth of scale 1, the unoptimized packs must grow.
+
+Two earlier runs were stopped after 8 and 10 minutes, with sweeps every minute. The first showed 31% of the CPU time in the [garbage collector](server-runtime.md#headroom-above-a-large-heap).
+It had 4 merges a second, which add binary files to `main`, so its sparse checkouts grew and their p99 doubled. In the second, push p99 rose from 617 ms to 708-991 as the cores became busy.
+
 ## Failures
 
 `mixed --scale 0.04 --instances 9 --affinity --duration 175s --windows 35 --failures kill,pause,cut-off,restart,backup,purge`, one run on 12 cores of a shared machine. No operation failed, and every check passed.
