@@ -1,6 +1,6 @@
 # Benchmark runs on one machine
 
-The runs behind [docs/performance.md](../docs/performance.md), which has the setup, and the report of version 0.1.0. "New" is commit `a276eed`, and "old" is
+[docs/performance.md](../docs/performance.md) has the setup, and rests on [the runs of 0.4.0](#the-runs-of-040). In the earlier sections, "new" is commit `a276eed`, and "old" is
 `6d53ec1`, the release 0.1.0. Each ran its own `packlog-bench`. Latencies are in milliseconds. No operation failed unless a row says so.
 
 ## The final runs of 0.2.0
@@ -273,3 +273,56 @@ on the instance that created it.
 | Push p99 on MinIO, ms | 4,659, 883, 1,051 | 944, 1,216, 815 |
 
 The p99 is unchanged within the noise. No run of 0.4.0 diverged on MinIO, but three runs do not prove that none will.
+
+## The runs of 0.4.0
+
+The last day's builds, in order: A precedes `f888670d`, which is B; C is `d88e4b96`, D `e7815d17`, E `f2282d24`, and F `72fb2566`, the final code. No operation failed.
+Before its first run, each machine but the first wrote 56 GB to tmpfs and deleted it; the slow first runs of earlier sets did not recur. † marks 30 s or more of CPU steal.
+
+| Workload | Push p99 of each run, ms |
+|---|---|
+| `burst-clones`, alternating with the next two rows | C: 459, 373, 402; p50 253-289 |
+| `0da66602`, with the current `packlog-bench` | 430, 419, 380; p50 295-304; 43-45 s of CPU |
+| `b1b295c`, with its own | 818, 771; 104-111 s of CPU. Its third run failed the start-up probe, and the repetition on another machine took 1,217. |
+| `burst-clones`, later | C: 411. D: 393, 420, 431, 380, 396, 384, 382, on a host where all CPU times were a quarter higher. E: 369. F: 352, 387, 380. |
+| D without [B's changes](catch-up-requests.md#a-second-attempt), alternating with D | 381, 391, 387, 384, 447, 389, 372: they gain nothing here |
+| `--affinity` | C: 324, 323, 339. F: 331. |
+| `--minio` | A: 903. D: 739, 845, 807, 736, 727, 712, 682, 666, 751, 728. E: 755, 846, 801. F: 818, 798, 748, 860, 666, 730, 778. |
+| TLS, bandwidth and late visibility | C: 444, 442, 447 |
+| `steady --duration 40s` at 1, 2, 5, 10 and 30 a second, as five clusters at once | C: 493, 568, 490, 514, 497 |
+| `steady --duration 50s --seed 7` at 5 and 10 a second | D: 498, 500; without B's changes 534, 524 |
+| `steady --affinity` | A: 291. C: 314. |
+| `fleet --repositories 10000` | A: 38,000 †, 497, 498. C: 479. |
+| `watchers`, event streams | A: 2,120 †, 491. E: 551 †. F: 495. |
+| `watchers`, listings | A: 3,880 †, 563. E: 2,100 †. F: 5,210. The cause of the rise is not isolated. |
+| `busy --throttle-bucket` | A: 528. E: 720 †. |
+| `sustained` at 600; at 1,000; with affinity | A: 488, E: 483; E: 628 †; E: 2,190 †, F: 541 |
+
+`--age`, `land`, `import` and `sweeps` ran on A; `history` and the large repository on B; the single loads of `noisy` on A and B; the other variants of the burst on E.
+The overload, `clone` and the last runs of `cost`, `wake`, `single` and `noisy --loads all` ran on F, up to three at once. On B, all loads of `noisy` had peaked at 2,000 MiB.
+`sustained --instances 24 --agents 5000 --rates 2500` saturated the machine on B, at about 1,150 pushes a second, and was interrupted.
+
+### Large repositories
+
+These builds precede `2e547ddc`. The table covers monorepos of `packlog-bench generate`, with a file per 20 objects and 10,000 commits since their import. Each figure is one run of a script's HTTP requests, on a loaded machine.
+Each cold answer and the last warm one were compared with git's. Git had one pack with bitmaps, a second with the 10,000 commits, and a commit graph. The bucket of 3 million objects held each segment twice.
+
+| Objects | 1 million | 3 million | 10 million |
+|---|---:|---:|---:|
+| **Warm server CPU in ms; git's in parentheses** | | | |
+| Fetch of one commit | 4 (22) | 5 (19) | 8 (33) |
+| Fetch of 300 commits | 43 (236) | 45 (300) | 80 (575) |
+| Blobless depth-1 clone of a new commit | 9 (580) | 21 (1,245) | 73 (3,476) |
+| Lazy fetch of a directory's files | 8 (46) | 10 (57) | 9 (134) |
+| **Cold instance** | | | |
+| Depth-1 clone: server CPU in s | 0.3 (8) | 1.2 (20) | 5.9 (43) |
+| Depth-1 clone: bytes read per byte sent; the next reads none | 1.08 | 1.09 | 1.11 |
+| Fetch of one commit: sequential store requests | 4 | 5 | 4 |
+| Fetch of 300 commits: the same | 9 | 9 | 13 |
+| A file: the same | 5 | 5 | 6 |
+| Changed paths of 300 commits: the same | 5 | 5 | 8 |
+| Merge of a branch 300 commits behind: the same | 17 | 12 | 17 |
+| A file's history in s; git's CPU in parentheses | 1.1 (0.7) | 2.0 (2.2) | 2.8 (8.7) |
+| 150 one-commit fetches in 2 s on 3 instances: p99 in s | 0.25 | 0.28 | 0.31 |
+
+At 10 million objects, stock git's push creates its slot after 5 sequential requests on a cold instance, and after 3 on one that has served a depth-1 clone.
