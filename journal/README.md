@@ -151,7 +151,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [checker-blind-spots](checker-blind-spots.md) | Review of what the checkers excused (model-labelled) | A failure needs a matching fault |
 | [differential-testing](differential-testing.md) | One script against packlog and `git http-backend` | Compares output, refs and objects after each command |
 | [independent-promise-check](independent-promise-check.md) | A second recorder and checker (model-labelled) | After its findings were fixed, all 32 verdicts held |
-| [promise-check-0.4.0](promise-check-0.4.0.md) | 21 promises against the records of three recorders (model-labelled) | No lost write or wrong answer; one stall |
+| [promise-check-0.4.0](promise-check-0.4.0.md) | 21 promises against the records of three recorders (model-labelled) | No lost write or wrong answer; one stall, and refusals of valid writes after pauses |
 | [newcomer-check](newcomer-check.md) | The guide, a deployment and a recovery, from the README alone (model-labelled) | No wrong answer; seven gaps in the manual |
 | [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |
 | [compatibility-review](compatibility-review.md) | Review against git's and S3's documents (model-labelled) | Findings and fixes |
