@@ -293,8 +293,9 @@ Before its first run, each machine but the first wrote 56 GB to tmpfs and delete
 | `steady --duration 50s --seed 7` at 5 and 10 a second | D: 498, 500; without B's changes 534, 524 |
 | `steady --affinity` | A: 291. C: 314. |
 | `fleet --repositories 10000` | A: 38,000 †, 497, 498. C: 479. |
-| `watchers`, event streams | A: 2,120 †, 491. E: 551 †. F: 495. |
-| `watchers`, listings | A: 3,880 †, 563. E: 2,100 †. F: 5,210. The cause of the rise is not isolated. |
+| `watchers`, event streams | A: 2,120 †, 491. E: 551 †. F: 495, 432, 589. |
+| `watchers`, listings | A: 3,880 †, 563. E: 2,100 †. F: 5,210, 612, 3,540. |
+| The same on F without `3181f09e`; without B's changes; without four changes to the admission limit | 908, 465, 938; 955, 634; 2,830, 6,410 †. Every run had listings of over 5 s, so no revert removes the cause. |
 | `busy --throttle-bucket` | A: 528. E: 720 †. |
 | `sustained` at 600; at 1,000; with affinity | A: 488, E: 483; E: 628 †; E: 2,190 †, F: 541 |
 
