@@ -34,6 +34,7 @@ const (
 func WithHedging(store Store) Store {
 	gate := &hedgeGate{}
 	reads, listings, writes := newHedger(gate), newHedger(gate), newHedger(gate)
+	listings.isRefusalFinal = true // Listings may queue in the store, where later copies delay its recovery.
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
 		case request.Kind == KindGet:
@@ -58,6 +59,8 @@ func DisableHedging(ctx context.Context) context.Context {
 // hedger holds the latency estimate and the budget of one class of requests.
 type hedger struct {
 	gate *hedgeGate
+	// isRefusalFinal means that a request gets no hedge after the budget or the gate has refused one.
+	isRefusalFinal bool
 
 	mutex       sync.Mutex
 	latencies   [maxLatencySamples]time.Duration

@@ -85,7 +85,7 @@ func (c *hedgedCall) admitHedge(ctx context.Context) bool {
 		c.hedgeCount++
 		c.hedges.Add(1)
 	}
-	if c.expiryCount++; c.expiryCount < maxHedgeDelayCount {
+	if c.expiryCount++; c.expiryCount < maxHedgeDelayCount && (isAdmitted || !c.hedger.isRefusalFinal) {
 		c.timer.Reset(c.hedger.getDelay())
 	}
 	return isAdmitted
