@@ -32,9 +32,7 @@ const (
 	throttledAttemptCount = 8
 	// For rateLimitedPeriod, it prefers the tail, shares more syncs and hedges no read of a paced slot.
 	rateLimitedPeriod = time.Minute
-	// A store also throttles single requests below its rate, so that period
-	// needs a series of minThrottledProbeCount, each within maxThrottledProbeDistance probes of the last.
-	minThrottledProbeCount    = 4
+	// A store also throttles single requests below its rate, so that period needs two within maxThrottledProbeDistance probes.
 	maxThrottledProbeDistance = 8
 )
 
@@ -42,11 +40,10 @@ const (
 type Activity struct {
 	*dependencies
 	applied *appliedLog
-	// throttledAt is nil until the store has throttled a probe, and rateLimitedAt until it has throttled a series.
+	// throttledAt is nil until the store has throttled a probe, and rateLimitedAt until it has throttled two within maxThrottledProbeDistance.
 	throttledAt, rateLimitedAt atomic.Pointer[time.Time]
 	// throttledProbeCount is probeCount at the last throttled attempt, or 0.
 	probeCount, throttledProbeCount atomic.Int64
-	throttledSeriesLength           atomic.Int64
 }
 
 // ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
@@ -123,10 +120,7 @@ func (a *Activity) isUrgent(current Position) bool {
 func (a *Activity) observeThrottling() {
 	a.throttledAt.Store(new(time.Now()))
 	count := a.probeCount.Load()
-	if count-a.throttledProbeCount.Swap(count) > maxThrottledProbeDistance {
-		a.throttledSeriesLength.Store(0)
-	}
-	if a.throttledSeriesLength.Add(1) >= minThrottledProbeCount {
+	if previousCount := a.throttledProbeCount.Swap(count); previousCount > 0 && count-previousCount <= maxThrottledProbeDistance {
 		a.rateLimitedAt.Store(new(time.Now()))
 	}
 }

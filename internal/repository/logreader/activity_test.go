@@ -9,10 +9,8 @@ import (
 func TestOnlyRepeatedThrottlingSlowsAReader(t *testing.T) {
 	for distance, isThrottled := range map[int64]bool{0: true, maxThrottledProbeDistance: true, maxThrottledProbeDistance + 1: false} {
 		var activity Activity
-		for range minThrottledProbeCount - 1 {
-			activity.probeCount.Add(1)
-			activity.observeThrottling()
-		}
+		activity.probeCount.Add(1)
+		activity.observeThrottling()
 		assert.False(t, activity.isRateLimited())
 		activity.probeCount.Add(distance)
 		activity.observeThrottling()
