@@ -72,6 +72,8 @@ A second reading (by a model) found four faults.
 
 - **A refused hedge was never repeated.** The gate admits three until a prompt answer, so the fourth slow read of a cold clone waited its full 3 s.
   The timer now repeats, up to 8 times. Without that bound, a store that recovered from a stall got 61 hedges from one instance.
+  Listings are exempt. With their hedges repeated, seed 1 of the `serial listings` case of `commitload` recovered too slowly. Of 160 seeds, 4 did so before that change,
+  4 with it and 1 with the exemption, so the slow recovery is older, and the exemption's gain may be chance.
 - **A failed hedge ended the hedging** of its request, which is 2% of all requests in the brown-out.
 - **A read without a range was hedged during a large transfer,** since its size was unknown. The response's `Content-Length` now decides.
 - **Requests without hedging became the 90th percentile** in a brown-out. Latencies above four times the median are now omitted.
@@ -88,3 +90,4 @@ Alternating runs on 32 cores. * marks a run during which the host was contended.
 
 A reader stops hedging paced slots, and prefers the tail, for a minute after a series of throttled probes. That series was one probe, and then two within eight.
 By calculation, 0.5% of random `SlowDown` kept a reader with 50 probes a second in that mode for 45% of the time. With four, it is 0.1%.
+Four was tried and reverted: among 2,000 ref listings a second at the quota, the push p99 was 612 to 5,210 ms with four (four runs), and 465 to 938 ms with two (three runs).
