@@ -1,17 +1,21 @@
 # The election of a combiner turned MinIO's overwrite into a damaged log (partly open)
 
-**Found by** an independent check (a model). Two pushes raced while MinIO's reads of their slot failed, and the repository then answered 500. Each run has up to 20 races, on a loaded machine.
+**Found by** an independent check (a model). Two pushes raced while MinIO's reads of their slot failed, and the repository then answered 500.
 
-| Build | Runs of 8 with a damaged log | With a lost push |
+**Cause.** MinIO [ignored the condition](minio-slot-overwritten.md), so both claims won. A winner listed the other push and wrote the next slot on its own claim, before it had read that back.
+Also without the election, a writer that had read its competitor's slot ignored that its own PUT then succeeded, and wrote the next slot on the replaced one.
+
+**Fix.** A push claims the role only after a lost race, or where it would otherwise list uploads beside its write. A PUT that succeeds for a slot with another known record fails the log.
+The modelled bursts keep their limits.
+
+| Build | Damaged logs in 8 runs on MinIO, of up to 20 races each | In 400 races in virtual time, where the slot is always overwritten |
 |---|---|---|
-| 0.3.0 | 0 | 0 |
-| Every push claims the role | 7 | 0 |
-| No election | 0 | 0 |
-| A claim needs a sign of contention | 0 | 1 |
+| 0.3.0 | 0 | |
+| Every push claims the role | 7 | 304 |
+| No election | 0 | 77 |
+| A claim needs a sign of contention | 0; one run on a loaded machine lost a push, which was not diagnosed | 74 |
+| The same, and an overwriting PUT fails the log | 0 | 3 |
 
-**Cause.** MinIO [ignored the condition](minio-slot-overwritten.md), so both claims won. Each winner listed the other push and wrote the next slot on its own claim, before it had read that back.
+**What remains.** Under contention a combiner builds on a slot that it has not read back, with or without the election.
 
-**Fix.** A push claims the role only after a lost race, or where it would otherwise list uploads beside its write. The modelled bursts keep their limits.
-Under contention a combiner still builds on a slot that it has not read back, with or without the election. The lost push is probably the open part of the overwrite, and was not diagnosed.
-
-**Test.** `TestTwoPushesOnAnOverwritingMinIOLeaveAReadableLog`. It orders a writer's read after its own PUT. With that order left random, the log is still damaged in 8 of 20 runs, and in 2 of 20 without the election.
+**Test.** `serial_listings_quiet.txt`, `TestWriterThatOverwritesAnAppliedSlotDoesNotBuildOnIt`. A race test with constant latencies passed without the fix, and was removed.
