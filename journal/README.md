@@ -171,7 +171,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
 | [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |
 | [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
-| [full-target](full-target.md) | The mixed workload at scale 1, lost machines, 4 million repositories and the peak rate | Questions and cluster size |
+| [full-target](full-target.md) | The mixed workload at scale 1, lost machines, 4 million repositories and the peak rate | Scale 0.3 holds; scale 1 saturates the test store |
 | [ten-times-inputs](ten-times-inputs.md) | Ten times the objects, refs and file size | Trees are now visited in delta order |
 | [real-repositories](real-repositories.md) | Push, clone, collect and verify five public repositories | `gc` took 2-10 times the CPU of `git gc` |
 | [usage-survey](usage-survey.md) | Round trips of everyday requests | Led to [the wider first read](recent-history.md) |

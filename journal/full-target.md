@@ -26,11 +26,11 @@ would occupy one shard's link for 8 s. The second cluster asks the same question
 
 ## The second attempt saturated the instances
 
-On `743dcc80` and 25 instance machines, `mixed` at scale 1 and 7,500 pushes a second both timed out, with 23,000-28,000 live packs. Some machines waited up to 67% of the time for their hosts.
+Shortly before `f793a254`, on 25 instance machines, `mixed` at scale 1 and 7,500 pushes a second both timed out, with 23,000-28,000 live packs. Some machines waited up to 67% of the time for their hosts.
 
 | Share of the instances' CPU time: `mixed`; peak | Cause | Change |
 |---|---|---|
-| 28%; 60% | Each request ordered all live packs, and built a hash table of their filters. Late merges made requests dearer, and so merges later. | Requests share one table per slot. With 20,000 uploads, a list and 30 lookups take 1.7 ms instead of 10.9. |
+| 28%; 60% | Each request ordered all live packs, and built a hash table of their filters. Late merges made requests slower, and so merges later. | Requests share one table per slot. With 20,000 uploads, a list and 30 lookups take 1.7 ms instead of 10.9. |
 | 10%; none | Each stream encoded the same page of events. | One encoding per instance. Not timed alone. |
 | About half of the bytes read in `mixed` | Without a tree snapshot, a lazy fetch of 90 blobs read 70-190 uploads, which had copies of them as delta bases. | IDs that match more than 16 uploads are searched in the segments first. Not timed alone. |
 
@@ -47,3 +47,17 @@ The remaining questions need two clusters. The fourth runs `burst-clones`, and s
 The fifth runs random routing at a scale that the links carry, and the peak rate.
 
 Affinity saturated the same links within a minute. The fourth cluster is therefore divided into two fleets, which run scale 0.3 with each routing at the same time, and it also takes over the questions of the fifth.
+
+## The final runs
+
+[docs/scale.md](../docs/scale.md) has the figures. The four clusters took 803 core-hours.
+
+- **The checker became the bottleneck.** It fetched each new value of `main` in turn, more slowly than the server merged, and checkouts waited for their check until arrivals were dropped.
+  The first guess was a wrong answer, but the servers logged no error. It now fetches the current value, and the repetition dropped none.
+- **Two final checks were cut short** by the next run: that of the first loss of machines, which was therefore repeated, and most of the peak's.
+- **Affinity did not reduce the reads at scale 1.** Presumably the slow store raised the number of active requests, and HAProxy then spread the busiest repository over all instances.
+- **The peak improved from about 3,500 to 7,000 pushes a second** in its first 30 s, with the skipped packs, a [shared pack order](mixed-workload.md) and other changes. None was measured alone, and the machines differed.
+  Its profile is now flat: garbage collection 14%, the pack order 6%, `keys.GetIdentity` 5%. Why the pack merges lag was not traced.
+- **A probe of steal time predicted little.** One of the best machines later had 63%.
+- `burst-clones` had a push p99 of 929 ms on the second cluster, with 25 instance machines.
+- **10 million objects were not run.** Their import and first collection take 41 minutes on faster cores. Checkouts of 2.4 MB at 50,000 files would also need about 7 GB/s at ten times that.

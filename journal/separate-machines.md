@@ -392,3 +392,96 @@ passed in the last run on each store; in the others, the next restart interrupte
 Push p99 is at the target of 11 R: it was met in the three runs on the large store and in two on the small one. The extrapolation rests on the layout: no request,
 start-up or sweep lists or reads anything of another, settled repository. Sweep cost follows the repositories that were written recently: one
 `packlog gc --concurrency 256` settled about 400 a second, without added latency.
+
+## The report of 0.2.0
+
+Unless stated, these figures are of release 0.2.0. They are from virtual machines connected through user-space tunnels, which use the machines' cores and add about 3 ms to a round trip.
+Processors differ by up to a factor of 2, and a few machines waited up to 26% of the time for their shared hosts. [performance.md](../docs/performance.md) has the figures of one machine.
+
+| Role | Machines | Content |
+|---|---|---|
+| Instances | 25 with 4 cores; 41 for `sustained` | 200 instances, default settings |
+| Store shards | 8 with 8 cores | versitygw on tmpfs |
+| Store front ends | 16 with 8 cores | `dev-frontend`, and the fault proxy at 30-80 ms per request |
+| Generators | 6 with 4 cores push, 16 with 4 cores clone | `packlog-bench` |
+
+[Development](../docs/development.md#several-machines) has the command of each part. Each generator runs:
+
+```sh
+packlog-bench WORKLOAD --ready-file ready.json --start-at TIME --push-generators 6 --generator INDEX   # burst-clones adds --clone-generators 16
+```
+
+Everything restarts before each run. Each front end first reads the settled pack and the tip hint once, since a cloud store does not serve an object from one machine.
+"Throttled" means S3's rates per prefix, with one quota for all proxies. Latencies are pooled from the generators' percentiles.
+
+### Pushes
+
+Each range covers three runs, or two of `sustained`, without a failed operation or a wrong answer. Another run of `sustained` failed, as described below.
+
+| Workload | Push p50 | Push p99 | Depth-1 p99 | Full clone p99 |
+|---|---:|---:|---:|---:|
+| `burst-clones` | 297-303 ms | 446-485 ms | 567-635 ms | 1.4-1.7 s |
+| `burst-clones --pushes 3000`, throttled | 428-539 ms | 930-1,118 ms | 842-1,030 ms | 2.3-3.1 s |
+| `burst-clones --pushes 20000 --spread 20s --clones 4000 --clone-window 20s` | 447-464 ms | 730-880 ms | 749-928 ms | 7.3-8.0 s |
+| `burst-clones --shape large` | 347-369 ms | 567-634 ms | 7.7-8.4 s | 16-17 s |
+| `sustained --rates 2500 --agents 5000`, throttled, 5 minutes | 543-560 ms | 912-984 ms | | |
+
+| Mean CPU | Instances | Shards | Front ends | Generators of pushes | Generators of clones |
+|---|---:|---:|---:|---:|---:|
+| `burst-clones` | 17-19% | 5-6% | 9-10% | 3% | 18-19% |
+| 3,000 pushes | 30-34% | 8-9% | 14-15% | 9-10% | 23-25% |
+| 20,000 pushes | 59-63% | 14-16% | 26-28% | 43-45% | 35-37% |
+| Large shape | 43-44% | 7-9% | 15-18% | 8-12% | 44-48% |
+| `sustained` | 33-34% | 27-31% | 31-32% | 50-53% | |
+
+- In `sustained`, p50 is steady, but the p99 of the last 30 s was 1.3 and 4.9 times that of the second window, with 8,171 and 11,208 live packs against the usual 4,500. [The cause is unknown](bugs/leads-scale.md#drift-at-2500-pushes-a-second), and longer runs at that rate were not measured. The first seconds exceed the log's read quota.
+- 2,500 pushes a second is at the limit. With clients that choose instances at random and use no health checks, one slow or lost machine stalls them all.
+  On 41 machines, the loss of one failed 4,813 pushes. On 25, a build before 0.2.0 fell to 700 a second after four minutes; on 50, its p99 was 1.7-4.9 s.
+- With the large shape, the clients request 79 GB in 10 s, while a machine's link carries about 350 MB/s. The instances' links need 9 s for that, and the generators' 14 s.
+- A machine that is too slow for its share, or silent, collects the waiting clients of a balancer that chooses at random. Let the balancer prefer the fewest connections.
+
+### Clone throughput
+
+`packlog-bench clone-throughput --kind depth-1`, with one warm instance of 0.1.0 per machine and clones of 3.5 MB, served 492, 1,495 and 2,147 clones a second on 5, 15 and 25 machines.
+
+### Faults
+
+`packlog-bench chaos --clients 600 --duration 150s --history FILE`, on instances with `--grace 0s --sweep-interval 30s`.
+**The checker found no violation of the [guarantees](../docs/guarantees.md) in 475,660 operations.** `packlog verify` passed on 853 repositories, about 70%, [before the store was reset](separate-machines.md#the-final-runs-of-020).
+A row covers all pushes that started during its fault of 10 s. The clients prefer the instance with the fewest requests in flight, and do not retry.
+
+| Fault | Pushes | p99 | Slowest | Without a verdict |
+|---|---:|---:|---:|---:|
+| None | 8,436 | 663 ms | 1.1 s | 0 |
+| Every instance that had just written a slot paused: 136, with all combiners | 8,235 | 11.1 s | 12.2 s | 0 |
+| The same killed: 129 | 8,870 | 643 ms | 1.1 s | 558, and 1,775 while they restarted |
+| The instances of 3 machines killed | 9,883 | 581 ms | 0.8 s | 166, and 547 while they restarted |
+| 3 machines cut off from the store | 8,551 | 675 ms | 11.7 s | 0 |
+| 2 machines paused | 8,538 | 687 ms | 11.4 s | 0 |
+| 2 machines at 20 Mbit/s, with 300 ms of delay | 6,928 | 975 ms | 11.8 s | 0 |
+| The whole store paused | 5,389 | 11.0 s | 12.4 s | 0 |
+
+#### Rolling upgrade
+
+The same load, while one machine per second went from 0.1.0 to a build shortly before 0.2.0. The checker found no violation in 174,425 operations, and
+`verify` passed on all 554 repositories. Push p99 was 637-956 ms per 10 s. During the roll 13% of the pushes got an error or no answer, as
+[old instances refuse](../docs/upgrade.md) a repository that a new one has written to.
+
+#### Power loss of MinIO
+
+One MinIO 2025-01-20 with [`MINIO_FS_OSYNC=on`](../docs/stores.md#minio), on 8 cores and one ext4 disk, served 200 instances of 0.1.0. In 33 power cuts under `chaos`, no guarantee was violated.
+It carries 100 clients, or 175 pushes a second at a p99 of 0.6 s. In the 5 s around a cut, p99 was 2.0-2.6 s.
+
+### Half a million repositories
+
+`packlog-bench fleet --existing N --repositories N`, on 200 cold instances of 0.1.0:
+
+| | 52,000 | 520,000 |
+|---|---:|---:|
+| Push p99 | 649-684 ms | 634-655 ms |
+| Depth-1 clone p99 | 561-583 ms | 561-585 ms |
+| Mean resident size of an instance | 40-50 MiB | 43-48 MiB |
+| Start-up to ready | 360-401 ms | 356-426 ms |
+| Objects in the bucket | 312,000, 0.34 GB | 3.1 million, 3.4 GB |
+
+Four million were not measured. No request, start-up or sweep lists or reads anything of another, settled repository.
