@@ -80,13 +80,25 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 	return c.current.Load().list, nil
 }
 
-// AddEntry stores a revision in which target has entry, and starts a refresh.
+// AddEntry stores a revision in which target has entry, and waits for a refresh that follows it.
 func (c *Cache) AddEntry(ctx context.Context, target Target, entry Entry) error {
+	if err := c.storeEntry(ctx, target, entry); err != nil {
+		return err
+	}
+	for range 2 { // The first refresh may have been sent before the write.
+		select {
+		case <-c.startRefresh(): // If it fails, the entry still applies within MaxAge.
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *Cache) storeEntry(ctx context.Context, target Target, entry Entry) error {
 	if err := c.writer.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.writer.Release(1)
-	defer c.startRefresh()
 	return AddEntry(ctx, c.store, target, entry)
 }
 
