@@ -21,6 +21,8 @@ const (
 	MinIOVariable = "TEST_MINIO_BINARY"
 	// PreviousReleaseVariable names the executable of release 0.3.0.
 	PreviousReleaseVariable = "TEST_LAST_RELEASE_BINARY"
+	// SameFormatReleaseVariable names the executable of release 0.4.0, which writes the same storage format as this build.
+	SameFormatReleaseVariable = "TEST_SAME_FORMAT_RELEASE_BINARY"
 	// LongVariable, if set, enables the tests that take more than a few seconds.
 	LongVariable = "TEST_LONG"
 	// RaceVariable, if set, builds the executable with the race detector.

@@ -17,9 +17,10 @@ import (
 )
 
 // A bucket fixture is a zip file of a bucket's objects and of what clients read
-// from it. The fixtures of released formats are never changed.
+// from it, and since format 3 of a backup of it. The fixtures of released formats are never changed.
 const (
 	fixtureBucketDirectory = "bucket"
+	fixtureBackupDirectory = "backup"
 	fixtureExpectationFile = "expected.json"
 )
 
@@ -46,7 +47,12 @@ func countEvents(operator *Workspace, name string) int {
 	return strings.Count(operator.RunPacklog("log", name, "--json"), "\n") + 1
 }
 
-func loadBucketFixture(t *testing.T, path string, store objstore.Store) (expected bucketExpectation) {
+func loadBucketFixture(t *testing.T, path string, store objstore.Store) bucketExpectation {
+	return loadFixtureDirectory(t, path, fixtureBucketDirectory, store, "")
+}
+
+// loadFixtureDirectory stores the files of directory under keyPrefix.
+func loadFixtureDirectory(t *testing.T, path, directory string, store objstore.Store, keyPrefix string) (expected bucketExpectation) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -56,9 +62,9 @@ func loadBucketFixture(t *testing.T, path string, store objstore.Store) (expecte
 		}
 		content, err := fs.ReadFile(archive, file.Name)
 		require.NoError(t, err)
-		if key, isObject := strings.CutPrefix(file.Name, fixtureBucketDirectory+"/"); isObject {
-			require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(content)))
-		} else {
+		if key, isObject := strings.CutPrefix(file.Name, directory+"/"); isObject {
+			require.NoError(t, store.Put(t.Context(), keyPrefix+key, objstore.NewBody(content)))
+		} else if file.Name == fixtureExpectationFile {
 			require.NoError(t, json.Unmarshal(content, &expected))
 		}
 	}
@@ -97,5 +103,12 @@ func requireExpectedContent(t *testing.T, cluster *Cluster, expected bucketExpec
 	}
 	for path, content := range expected.LargeObjects {
 		require.Equal(t, content, sendHTTPRequest(t, "GET", cluster.URL+path, cluster.Token, "").body, path)
+	}
+}
+
+// getBackupVariables names the backup under fixtureBackupDirectory in the store of cluster.
+func getBackupVariables(cluster *Cluster) []string {
+	return []string{
+		"PACKLOG_BACKUP_STORE=" + cluster.Env["PACKLOG_STORE"] + "/" + fixtureBackupDirectory, "PACKLOG_BACKUP_S3_ENDPOINT=" + cluster.DirectStoreURL,
 	}
 }

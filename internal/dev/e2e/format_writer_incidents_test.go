@@ -3,9 +3,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
-	"hash/crc32"
 	"strings"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,16 +74,15 @@ func (w *fixtureWriter) writeReusedNames() {
 	w.pushNewRepository(name, name)
 }
 
-// writeReplacementPin leaves a fork whose pin a copy of the bucket lacked, with its replacement pin and its link.
-func (w *fixtureWriter) writeReplacementPin(store objstore.Store) {
+// writeRecoveredFork leaves a fork whose pin a copy of the bucket lacked, with its link.
+func (w *fixtureWriter) writeRecoveredFork(store objstore.Store) {
 	const name, fork = "fixture/lost-pin", "fixture/lost-pin-fork"
 	w.pushNewRepository(name, name, fork)
 	copiedSlot := w.readState(store, name).Slot
 	w.operator.RunPacklog("repo", "fork", name, fork)
 	w.expected.Refs[fork] = w.expected.Refs[name]
 	w.truncateLog(store, name, copiedSlot)
-	w.operator.RunPacklog("gc", fork)
-	require.Len(w.t, w.readState(store, name).Pins, 1)
+	w.operator.RunPacklog("recover")
 }
 
 func (w *fixtureWriter) writeRepairedSlot(store objstore.Store) {
@@ -102,14 +99,23 @@ func (w *fixtureWriter) writeRepairedSlot(store objstore.Store) {
 	}
 }
 
-// writeMergeNotice logs the refusal with which a merge that keeps losing asks pushes to yield.
-func (w *fixtureWriter) writeMergeNotice(store objstore.Store) {
-	const name, refName = "fixture/merge-notice", "refs/heads/main"
+// writeReservation logs the reservation with which a merge that keeps losing asks pushes to wait.
+func (w *fixtureWriter) writeReservation(store objstore.Store) {
+	const name = "fixture/reserved"
 	w.pushNewRepository(name)
-	verdict := repostate.Verdict{Code: repostate.Stale, Ref: refName, Message: fmt.Sprintf("pushes yield to merge request %x", repostate.MergeRequestID{1})}
-	requestID := repostate.RequestID(crc32.ChecksumIEEE([]byte(refName)))<<32 | repostate.RequestID(uint32(time.Now().Add(5*time.Second).Unix()))
-	w.submitOperation(store, name, repostate.Operation{Actor: "fixture", RequestID: requestID, Refusal: repostate.NewRefusal(verdict, nil)})
-	w.operator.RunPacklog("gc", name) // It writes a checkpoint, which holds the receipt.
+	reservation := &repostate.ReserveRef{Ref: "refs/heads/main", Holder: repostate.MergeRequestID{1}, LifetimeSeconds: 5}
+	w.submitOperation(store, name, repostate.Operation{Actor: "fixture", ReserveRef: reservation})
+	w.operator.RunPacklog("gc", name) // It writes a checkpoint, which holds the reservation.
+}
+
+// writeErasedLog leaves a repository whose log begins with the erased slots of an earlier one.
+func (w *fixtureWriter) writeErasedLog() {
+	const namespace, name = "erased", "erased/reused"
+	w.pushNewRepository(name)
+	w.operator.RunPacklog("namespace", "purge", namespace, "--yes", "--no-wait")
+	w.operator.RunPacklog("namespace", "erase-logs", namespace, "--yes")
+	w.operator.RunPacklog("repo", "create", name)
+	w.pushNewRepository(name, name)
 }
 
 // writeFrozenRenames leaves one rename that crashed after its freeze, and one that crashed after it created its target.

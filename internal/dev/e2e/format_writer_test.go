@@ -5,7 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,7 +30,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// TestWriteBucketFixture writes the fixture of a new format version, before its release.
+// TestWriteBucketFixture writes the fixture of a new format version, before its release. It includes a backup of the bucket.
 func TestWriteBucketFixture(t *testing.T) {
 	path := os.Getenv("TEST_WRITE_BUCKET_FIXTURE")
 	if path == "" {
@@ -38,12 +41,18 @@ func TestWriteBucketFixture(t *testing.T) {
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
 		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
 	}}
-	writer.writeReplacementPin(store)
+	writer.writeRecoveredFork(store)
 	writer.writeRepairedSlot(store)
 	writer.writeReusedNames()
-	writer.writeMergeNotice(store)
+	writer.writeReservation(store)
+	writer.writeErasedLog()
+	writer.writeTreeSnapshot(store)
+	writer.writeWebhookReceipt(store)
 	writer.writeUnfinishedPurge()
 	writer.writeImports()
+	backupCluster, backupStore := startFixtureCluster(t)
+	backupOperator := writer.operator.WithEnv(getBackupVariables(backupCluster)...)
+	backupOperator.RunPacklog("backup", "create") // The second snapshot is then incremental.
 	writer.writeShardedUpload(store)
 	writer.writeSourceAndForks()
 	writer.writeRenamedAndDeleted()
@@ -51,6 +60,7 @@ func TestWriteBucketFixture(t *testing.T) {
 	writer.writeRequestsWithKeys()
 	writer.writeDetachedRefs()
 	writer.operator.RunPacklog("token", "revoke", "--subject", "revoked")
+	writer.operator.RunPacklog("token", "revoke", "--namespace", "revoked")
 	writer.writeSweepClaim(store)
 	writer.writeClonePack(store)
 	writer.writeDerivedMarkers(store)
@@ -59,6 +69,12 @@ func TestWriteBucketFixture(t *testing.T) {
 
 	files := writer.readBucket(store)
 	requireEveryStoredKind(t, files)
+	backupOperator.RunPacklog("backup", "create")
+	for _, key := range maintenancetest.ListKeys(t, backupStore, fixtureBackupDirectory+"/") {
+		content, err := backupStore.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		files[key] = &fstest.MapFile{Data: content}
+	}
 	output, err := os.Create(path)
 	require.NoError(t, err)
 	archive := zip.NewWriter(output)
@@ -101,6 +117,9 @@ func (w *fixtureWriter) writeSourceAndForks() {
 	require.Equal(w.t, 200, sendHTTPRequest(w.t, "PUT", w.cluster.URL+"/"+name+lfsPath, w.cluster.Token, content).status)
 	w.expected.LargeObjects["/"+name+lfsPath], w.expected.LargeObjects["/"+fork+lfsPath] = content, content
 	w.operator.RunPacklog("repo", "protect", name, "main")
+	newAPIClient(w.t, w.cluster).call(200, "PATCH /"+name, jsonObject{"ref_rules": []jsonObject{
+		{"pattern": "release/*", "required_checks": []string{"ci"}}, {"pattern": "refs/checks/*", "expire_after_seconds": 2592000},
+	}})
 	w.operator.RunPacklog("repo", "fork", name, purgedFork)
 	w.operator.RunPacklog("repo", "delete", purgedFork, "--yes")
 	w.purge(purgedFork)
@@ -266,6 +285,43 @@ func (w *fixtureWriter) writeShardedUpload(store objstore.Store) {
 	})
 }
 
+// writeTreeSnapshot leaves a segment, and a layer of the tree snapshot above it.
+func (w *fixtureWriter) writeTreeSnapshot(store objstore.Store) {
+	const name = "fixture/tree-snapshot"
+	source := InitRepository(w.t)
+	var stream strings.Builder
+	stream.WriteString(formatImportedCommit("refs/heads/main", "files"))
+	for index := range 8300 {
+		fmt.Fprintf(&stream, "M 644 inline %d/%d\ndata 4\n%04d\n", index%64, index, index)
+	}
+	importCommits(source, stream.String())
+	source.RunGit("reset", "--hard")
+	w.pushMirror(source, name)
+	w.purge(name)
+	commitCount := 0
+	waitUntil(w.t, "a layer", func() bool {
+		commitCount++
+		source.CommitFile("file", fmt.Sprint(commitCount))
+		w.pushMirror(source, name)
+		return len(w.readState(store, name).HeadHistory.ListLayerPacks()) > 0
+	})
+}
+
+func (w *fixtureWriter) writeWebhookReceipt(store objstore.Store) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	w.operator.WriteFile("secret", w.operator.RunPacklog("webhook", "secret"))
+	server := w.cluster.StartServer(w.t, "--webhook-url", receiver.URL, "--webhook-secret-file", filepath.Join(w.operator.Directory, "secret"), "--sweep-interval=1s")
+	const name = "fixture/webhooks"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	source.RunGit("push", FormatRemote(server.URL, w.cluster.Token, name), "main")
+	w.expected.Refs[name] = source.ListRefs(".")
+	waitUntil(w.t, "a receipt", func() bool { return w.hasKey(store, "^webhooks/"+name+"/") })
+	server.StartDraining()
+	server.Wait()
+}
+
 func (w *fixtureWriter) writeClonePack(store objstore.Store) {
 	header := "--config=http." + w.cluster.URL + "/.extraHeader=Authorization: Bearer " + w.cluster.Token
 	waitUntil(w.t, "a clone pack", func() bool {
@@ -316,12 +372,14 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 			}
 		}
 	}
-	require.Subset(t, operationKinds, strings.Fields("push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects refusal join_rename"))
+	require.Subset(t, operationKinds, strings.Fields(
+		"push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects refusal join_rename reserve_ref replace_layers reset",
+	))
 	for _, pattern := range []string{
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
-		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
+		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
-		`^links/`, `/repair-`, `/unpinned/`, `/lfs-write/`,
+		`^links/`, `/unpinned/`, `/lfs-write/`, `^heads/`, `^location/`, `^subscriptions/`, `^webhooks/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}

@@ -23,10 +23,7 @@ import (
 
 // startBackupStore returns the variables that name a backup in a store of its own.
 func startBackupStore(t *testing.T) []string {
-	cluster := StartCluster(t, devcluster.Options{InstanceCount: 1})
-	return []string{
-		"PACKLOG_BACKUP_STORE=" + cluster.Env["PACKLOG_STORE"] + "/backup", "PACKLOG_BACKUP_S3_ENDPOINT=" + cluster.DirectStoreURL,
-	}
+	return getBackupVariables(StartCluster(t, devcluster.Options{InstanceCount: 1}))
 }
 
 func requireExitCode(t *testing.T, expected int, result Result) Result {
@@ -112,24 +109,39 @@ func TestBucketsOfReleasedFormatsAreBackedUpAndRestored(t *testing.T) {
 			}
 			requireExpectedContent(t, serving, existing)
 
-			target, targetStore := startFixtureCluster(t)
-			// The instances have recorded their location, and a restore needs an empty prefix.
-			require.NoError(t, targetStore.Delete(t.Context(), maintenancetest.ListKeys(t, targetStore, keys.LocationRoot)...))
-			operator = target.NewWorkspace(t).WithEnv(backupEnv...)
-			operator.RunPacklog("backup", "restore")
-			for name, eventCount := range expected.EventCounts {
-				assert.Equal(t, eventCount, countEvents(operator, name), name)
-			}
-			for name, refs := range expected.DeletedRefs {
-				operator.RunPacklog("repo", "restore", name)
-				expected.Refs[name] = refs
-			}
-			operator.RunPacklog("gc", "--grace", "0s", "--retention", "0s")
-			requireExpectedContent(t, target, expected)
-			operator.RunPacklog("backup", "create")
-			operator.RunPacklog("backup", "verify")
+			requireBackupIsRestoredAndContinued(t, backupEnv, expected)
 		})
 	}
+}
+
+func TestBackupOfTheReleasedFormatIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	expected := loadFixtureDirectory(t, "testdata/bucket-format-3.zip", fixtureBackupDirectory, store, fixtureBackupDirectory+"/")
+	for _, snapshot := range []string{"1", "2"} {
+		cluster.NewWorkspace(t).WithEnv(getBackupVariables(cluster)...).RunPacklog("backup", "verify", "--snapshot", snapshot)
+	}
+	requireBackupIsRestoredAndContinued(t, getBackupVariables(cluster), expected)
+}
+
+func requireBackupIsRestoredAndContinued(t *testing.T, backupEnv []string, expected bucketExpectation) {
+	target, targetStore := startFixtureCluster(t)
+	// The instances have recorded their location, and a restore needs an empty prefix.
+	require.NoError(t, targetStore.Delete(t.Context(), maintenancetest.ListKeys(t, targetStore, keys.LocationRoot)...))
+	operator := target.NewWorkspace(t).WithEnv(backupEnv...)
+	// The original bucket of a stored backup no longer exists, and another process may listen on its port.
+	operator.RunPacklog("backup", "restore", "--source-s3-endpoint", target.DirectStoreURL)
+	for name, eventCount := range expected.EventCounts {
+		assert.Equal(t, eventCount, countEvents(operator, name), name)
+	}
+	for name, refs := range expected.DeletedRefs {
+		operator.RunPacklog("repo", "restore", name)
+		expected.Refs[name] = refs
+	}
+	operator.RunPacklog("gc", "--grace", "0s", "--retention", "0s")
+	requireExpectedContent(t, target, expected)
+	operator.RunPacklog("backup", "create")
+	operator.RunPacklog("backup", "verify")
 }
 
 func TestBackupCommandsNameEachFailureAndExitWithItsCode(t *testing.T) {

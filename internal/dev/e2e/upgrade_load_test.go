@@ -18,6 +18,8 @@ type upgradeLoad struct {
 	// acknowledged holds the last acknowledged value of each ref.
 	acknowledged map[string]string
 	roundCount   int
+	// hasSameFormat means that the earlier release must refuse nothing.
+	hasSameFormat bool
 }
 
 // runRound spreads the pushes over remotes, while each of collectorBinaries collects without a grace period.
@@ -57,7 +59,7 @@ func (l *upgradeLoad) runRound(remotes, collectorBinaries []string) {
 // pushWithFailover repeats a push on this release if the previous one may refuse the repository's format.
 func (l *upgradeLoad) pushWithFailover(remote, refspec string) Result {
 	result := l.TryGit("push", remote, refspec)
-	if result.ExitCode != 0 && remote != l.remote {
+	if result.ExitCode != 0 && remote != l.remote && !l.hasSameFormat {
 		return l.TryGit("push", l.remote, refspec)
 	}
 	return result

@@ -26,7 +26,12 @@ type mixedFleet struct {
 }
 
 func startMixedFleet(t *testing.T) *mixedFleet {
-	oldBinary := GetVariableOrSkip(t, PreviousReleaseVariable)
+	return startMixedFleetOf(t, PreviousReleaseVariable)
+}
+
+// startMixedFleetOf is startMixedFleet for the release that the environment variable binaryVariable names.
+func startMixedFleetOf(t *testing.T, binaryVariable string) *mixedFleet {
+	oldBinary := GetVariableOrSkip(t, binaryVariable)
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)
 	name := NewRepositoryName()
