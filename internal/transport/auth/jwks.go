@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/httpclient"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 // JWKSEndpoint is the URL of a JSON Web Key Set (RFC 7517).
 type JWKSEndpoint struct {
 	url    *url.URL
-	client http.Client
+	client *http.Client
 }
 
 // NewJWKSEndpoint requires HTTPS except on a loopback address, since whoever changes the response can sign tokens.
@@ -33,8 +35,7 @@ func NewJWKSEndpoint(text string) (*JWKSEndpoint, error) {
 	if err != nil || parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !isLoopbackHost(parsed.Hostname())) {
 		return nil, errors.New("invalid JWKS URL: expected https://HOST/PATH, or http:// with a loopback address")
 	}
-	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &JWKSEndpoint{url: parsed, client: http.Client{Timeout: jwksTimeout, CheckRedirect: refuseRedirect}}, nil
+	return &JWKSEndpoint{url: parsed, client: httpclient.New(jwksTimeout, 1)}, nil
 }
 
 func isLoopbackHost(host string) bool {
@@ -63,24 +64,21 @@ func (e *JWKSEndpoint) FetchKeys(ctx context.Context) ([]ed25519.PublicKey, erro
 	return set.decodeKeys()
 }
 
+// jsonWebKeySet leaves its keys undecoded, since those of other types may have any form.
 type jsonWebKeySet struct {
-	Keys []struct {
-		ID        string `json:"kid"`
-		Type      string `json:"kty"`
-		Curve     string `json:"crv"`
-		Use       string `json:"use"`
-		PublicKey string `json:"x"`
-	} `json:"keys"`
+	Keys []any `json:"keys"`
 }
 
 func (s jsonWebKeySet) decodeKeys() (keys []ed25519.PublicKey, _ error) {
-	for _, key := range s.Keys {
-		if key.Type != "OKP" || key.Curve != "Ed25519" || key.Use != "" && key.Use != "sig" {
+	for index, element := range s.Keys {
+		key, _ := element.(map[string]any)
+		if use := key["use"]; key["kty"] != "OKP" || key["crv"] != "Ed25519" || use != nil && use != "" && use != "sig" {
 			continue
 		}
-		decoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(key.PublicKey, "="))
+		encoded, _ := key["x"].(string)
+		decoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(encoded, "="))
 		if err != nil || len(decoded) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf(`member "x" of key %.40q is invalid: expected %d bytes in base64url`, key.ID, ed25519.PublicKeySize)
+			return nil, fmt.Errorf(`member "x" of the key at index %d is invalid: expected %d bytes in base64url`, index, ed25519.PublicKeySize)
 		}
 		keys = append(keys, decoded)
 	}
