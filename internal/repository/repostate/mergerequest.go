@@ -25,6 +25,8 @@ type MergeRequest struct {
 	Method        MergeMethod          `cbor:"12,keyasint,omitempty"`
 	// DeniedPaths holds the patterns of the paths that the credential may not change.
 	DeniedPaths []string `cbor:"13,keyasint,omitempty"`
+	// MaxBlobSize, unless 0, is the credential's limit on the inflated bytes of a new blob.
+	MaxBlobSize int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // MergeMethod selects the commits that a merge adds to its ref.
