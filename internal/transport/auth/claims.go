@@ -24,6 +24,9 @@ const (
 	maxClaimSeconds  = 1 << 53
 	// lfsIssuerPrefix starts the issuer of a token with Grant.IsLFSOnly, and its SourceAddress follows.
 	lfsIssuerPrefix = "packlog-ssh-lfs:"
+	// namespaceSeparator follows the nonce in the ID of such a token, and precedes Grant.originNamespaces.
+	// A claim of their own would make instances of release 0.4.0 refuse the token.
+	namespaceSeparator = ":"
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
@@ -59,6 +62,7 @@ func newClaims(grant *Grant) tokenClaims {
 	}
 	if grant.IsLFSOnly {
 		claims.Issuer = lfsIssuerPrefix + grant.SourceAddress
+		claims.ID += namespaceSeparator + strings.Join(grant.listRevocableNamespaces(), " ")
 	}
 	return claims
 }
@@ -81,6 +85,8 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 	}
 	if sourceAddress, found := strings.CutPrefix(c.Issuer, lfsIssuerPrefix); found {
 		grant.IsLFSOnly, grant.SourceAddress = true, sourceAddress
+		_, namespaces, hasNamespaces := strings.Cut(c.ID, namespaceSeparator)
+		grant.isDerived, grant.originNamespaces = hasNamespaces, strings.Fields(namespaces)
 	}
 	return grant
 }

@@ -53,6 +53,9 @@ type Grant struct {
 	isAnonymous, isReadOnly bool
 	// tokenRepositories holds the Repositories of the token that signed a transfer credential.
 	tokenRepositories []string
+	// isDerived marks a result of deriveGrant. originNamespaces then holds the revocable namespaces of the original credential.
+	isDerived        bool
+	originNamespaces []string
 }
 
 // ValidateSubject returns an error unless a credential may have subject.

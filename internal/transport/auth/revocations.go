@@ -3,7 +3,6 @@ package auth
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -82,8 +81,7 @@ func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
 	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 		return fmt.Errorf("%w: the credentials of subject %q were revoked at %s", ErrUnauthenticated, grant.Subject, entry.RevokedAt.Format(time.RFC3339))
 	}
-	for _, pattern := range grant.WithTokenRepositories().Repositories {
-		namespace, _, _ := strings.Cut(pattern, "/")
+	for _, namespace := range grant.listRevocableNamespaces() {
 		if entry, found := list.FindEntry(revocation.NewNamespaceTarget(namespace), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 			return fmt.Errorf("%w: the credentials for namespace %s were revoked at %s", ErrUnauthenticated, namespace, entry.RevokedAt.Format(time.RFC3339))
 		}

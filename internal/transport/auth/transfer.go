@@ -83,9 +83,9 @@ func (a *Authenticator) verifyTransfer(credential string) (*Grant, error) {
 	if parsed, err := reponame.Parse(name); err != nil || string(parsed) != name || !grant.Allows(parsed, scope) {
 		return nil, errors.New("the transfer credential allows more than its token")
 	}
-	grant.tokenRepositories = grant.Repositories
-	grant.Scope, grant.Repositories, grant.TransferOID = scope, []string{name}, oid
-	return grant, nil
+	derived := grant.deriveGrant(reponame.Name(name), scope)
+	derived.tokenRepositories, derived.TransferOID = grant.Repositories, oid
+	return derived, nil
 }
 
 // WithTokenRepositories returns g, or for a transfer credential a copy that covers its object in every repository of its token.

@@ -34,16 +34,8 @@ func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name repo
 	if options == nil {
 		return s.reportError(httperror.Errorf(http.StatusNotImplemented, "Git LFS over SSH is not enabled on this server; set lfs.url to the repository's HTTP URL followed by /info/lfs"))
 	}
-	narrowed := auth.Grant{Subject: grant.Subject, Scope: scope, Repositories: []string{string(name)}, ExpiresAt: options.Clock.ReadTime().Add(lfsTokenTTL)}
-	narrowed.IssuedAt = grant.IssuedAt // A revocation of grant then covers the token, even one that this instance has yet to see.
-	narrowed.IsLFSOnly, narrowed.SourceAddress = true, grant.SourceAddress
-	if scope == auth.ScopeWrite {
-		narrowed.Refs, narrowed.Limits = grant.Refs, grant.Limits
-	}
-	if !grant.ExpiresAt.IsZero() && grant.ExpiresAt.Before(narrowed.ExpiresAt) {
-		narrowed.ExpiresAt = grant.ExpiresAt
-	}
-	token, err := auth.SignToken(options.SigningKey, &narrowed)
+	narrowed := grant.DeriveLFSGrant(name, scope, options.Clock.ReadTime().Add(lfsTokenTTL))
+	token, err := auth.SignToken(options.SigningKey, narrowed)
 	if err != nil {
 		return s.reportError(err)
 	}

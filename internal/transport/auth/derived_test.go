@@ -1,0 +1,41 @@
+package auth_test
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
+)
+
+func TestDerivedCredentialIsRevokedExactlyWithItsOrigin(t *testing.T) {
+	publicKey, key := generateKey(t)
+	authenticator, expiresAt := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone), time.Now().Add(time.Hour)
+	authenticateLFS := func(headerName, value string) *auth.Grant {
+		grant, err := authenticator.AuthenticateLFSRequest(&http.Request{Header: http.Header{headerName: {value}}})
+		require.NoError(t, err)
+		return grant
+	}
+	for _, patterns := range [][]string{{"*"}, {"acme*/app"}, {"acme/app"}, {"acme/*", "globex/*"}, {"*", "globex/app"}} {
+		origin := &auth.Grant{Subject: "agent", Scope: auth.ScopeWrite, Repositories: patterns, Refs: []string{"refs/heads/a"}}
+		token, err := auth.SignToken(key, origin.DeriveLFSGrant("acme/app", auth.ScopeRead, expiresAt))
+		require.NoError(t, err)
+		transfer, err := auth.SignTransfer(&http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}},
+			auth.Transfer{Scope: auth.ScopeRead, Repository: "acme/app", OID: "abc", ExpiresAt: expiresAt})
+		require.NoError(t, err)
+		for _, derived := range []*auth.Grant{authenticateLFS("Authorization", "Bearer "+token), authenticateLFS(auth.LFSTransferHeader, transfer)} {
+			assert.False(t, derived.WithTokenRepositories().Allows("globex/app", auth.ScopeRead))
+			for _, target := range []revocation.Target{
+				revocation.NewNamespaceTarget("acme"), revocation.NewNamespaceTarget("globex"), revocation.NewSubjectTarget("agent"),
+			} {
+				revocations := loadRevocations(t, target, revocation.Entry{RevokedAt: time.Now()})
+				assert.Equal(t, revocations.FinishCheck(t.Context(), origin), revocations.FinishCheck(t.Context(), derived), "%v after the revocation of %s", patterns, target)
+			}
+		}
+	}
+}
