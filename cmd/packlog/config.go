@@ -84,7 +84,7 @@ func addConfigResolver(command *kong.Context) error {
 		if value == nil || isListOfAnotherCommand(value, flag, flags) {
 			return nil, nil
 		}
-		return formatConfigValue(value), nil
+		return formatConfigValue(value, flag), nil
 	}))
 	return nil
 }
@@ -123,11 +123,14 @@ func loadConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
 	return values, nil
 }
 
-// formatConfigValue returns value as a user would type it on the command line.
-func formatConfigValue(value any) string {
+// formatConfigValue returns value as a user would type it on the command line. For a flag without a separator, a list stays a list.
+func formatConfigValue(value any, flag *kong.Flag) any {
 	list, isList := value.([]any)
 	if !isList {
 		return fmt.Sprint(value)
+	}
+	if flag.Tag.Sep == -1 && len(list) > 0 { // An empty list becomes one empty pattern, which is refused.
+		return list
 	}
 	elements := make([]string, len(list))
 	for index, element := range list {

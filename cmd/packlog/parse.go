@@ -55,7 +55,7 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 	}
 	for _, step := range []func(*kong.Context) error{
 		(*kong.Context).Reset, addConfigResolver, addNegationResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,
-		applyTokenPrecedence, ignoreServerLimits, checkSelectorFlags,
+		applyTokenPrecedence, ignoreServerLimits, splitPatternVariables, checkSelectorFlags,
 	} {
 		if err := step(parsed); err != nil {
 			return nil, err
@@ -68,8 +68,9 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 	return selected, nil
 }
 
+// hasFlag reports whether the command line has the flag name. A key of the config file does not count.
 func hasFlag(parsed *kong.Context, name string) bool {
-	return slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == name })
+	return slices.ContainsFunc(parsed.Flags(), func(flag *kong.Flag) bool { return flag.Name == name && countOccurrences(parsed, flag) > 0 })
 }
 
 func applyValues(parsed *kong.Context) error {

@@ -23,10 +23,16 @@ func countOccurrences(parsed *kong.Context, flag *kong.Flag) (count int) {
 	return count
 }
 
-// applyTokenPrecedence makes the argument of 'token revoke' override the variables and keys for the revocation of a subject.
+// applyTokenPrecedence makes the target on the command line of 'token revoke' override the variables and keys for other targets.
 func applyTokenPrecedence(parsed *kong.Context) error {
+	var overriddenNames []string
+	if parsed.Command() == "token revoke <token>" {
+		overriddenNames = subjectRevocationFlagNames
+	} else if parsed.Command() == "token revoke" && (hasFlag(parsed, "subject") || hasFlag(parsed, "namespace")) {
+		overriddenNames = []string{"subject", "namespace"}
+	}
 	for _, flag := range parsed.Flags() {
-		if parsed.Command() == "token revoke <token>" && slices.Contains(subjectRevocationFlagNames, flag.Name) && countOccurrences(parsed, flag) == 0 {
+		if slices.Contains(overriddenNames, flag.Name) && countOccurrences(parsed, flag) == 0 {
 			flag.Target.SetZero()
 		}
 	}

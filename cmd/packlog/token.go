@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"reflect"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -20,7 +21,7 @@ type tokenCommand struct {
 
 type tokenCreateCommand struct {
 	SigningKey string        `required:"" type:"path" placeholder:"FILE" help:"Private key from 'packlog key generate'."`
-	Repository []string      `required:"" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/*, or * for all. Repeatable."`
+	Repository []string      `required:"" sep:"none" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/*, or * for all. Repeatable."`
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
 	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
 	MergeRef   []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, refs that only a merge through the API may update. Without --ref, the token can push nothing. Repeatable."`
@@ -43,7 +44,7 @@ type tokenLimitFlags struct {
 func (f *tokenLimitFlags) getLimits() writelimit.Limits {
 	return writelimit.Limits{
 		MaxBlobSize: int64(f.MaxBlobSize), MaxPushSize: int64(f.MaxPushSize), MaxLFSObjectSize: int64(f.MaxLFSObjectSize),
-		MaxRefCount: f.MaxRefs, MaxWritesPerMinute: f.MaxWritesPerMinute, DeniedPaths: splitPatterns(f.DenyPath), DeniesCreation: f.DenyCreate,
+		MaxRefCount: f.MaxRefs, MaxWritesPerMinute: f.MaxWritesPerMinute, DeniedPaths: f.DenyPath, DeniesCreation: f.DenyCreate,
 	}
 }
 
@@ -59,12 +60,25 @@ func ignoreServerLimits(parsed *kong.Context) error {
 	return nil
 }
 
-// splitPatterns splits each of lists at commas. kong's own splitting drops an empty value, and --ref "$UNSET" would allow every ref.
-func splitPatterns(lists []string) (patterns []string) {
-	for _, list := range lists {
-		patterns = append(patterns, strings.Split(list, ",")...)
+// splitPatternVariables splits only a variable at commas. Any other value is one pattern, since a ref or a path may have a comma.
+// kong's own splitting would also drop an empty value, so that --ref "$UNSET" would allow every ref.
+func splitPatternVariables(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if parsed.Command() != "token create" || !flag.IsSlice() {
+			continue
+		}
+		if list, isSet := os.LookupEnv(getVariableName(flag.Name)); isSet && !hasFlag(parsed, flag.Name) {
+			flag.Target.Set(reflect.ValueOf(auth.SplitPatternList(list)))
+			continue
+		}
+		for _, element := range flag.Target.Seq2() {
+			// A list that is taken for one pattern denies none of its members, whereas it grants none in the other flags.
+			if pattern := element.String(); flag.Name == "deny-path" && len(auth.SplitPatternList(pattern)) > 1 {
+				return fmt.Errorf(`--deny-path %.80q has a comma: repeat the flag for several patterns, or write \, for a comma in a name`, pattern)
+			}
+		}
 	}
-	return patterns
+	return nil
 }
 
 func (*tokenCreateCommand) Help() string {
@@ -83,7 +97,7 @@ func (c *tokenCreateCommand) Run(_ context.Context, output *console) error {
 	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
 	token, err := auth.SignToken(key, &auth.Grant{
 		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, IssuedAt: time.Now(), ExpiresAt: expiresAt,
-		Refs: splitPatterns(c.Ref), MergeRefs: splitPatterns(c.MergeRef), Limits: c.getLimits(),
+		Refs: c.Ref, MergeRefs: c.MergeRef, Limits: c.getLimits(),
 	})
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

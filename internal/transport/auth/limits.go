@@ -48,7 +48,7 @@ func (g *Grant) setLimitAttribute(name, value string) (err error) {
 	case "max-writes-per-minute":
 		g.Limits.MaxWritesPerMinute, err = parseCountLimit(value)
 	case "deny-paths":
-		g.Limits.DeniedPaths = strings.Split(value, ",")
+		g.Limits.DeniedPaths = SplitPatternList(value)
 	case "deny-create":
 		if g.Limits.DeniesCreation = true; value != "" {
 			err = errors.New("expected no value")

@@ -124,9 +124,9 @@ func (g *Grant) setAttribute(name, value string) error {
 	case "scope":
 		return g.Scope.UnmarshalText([]byte(value))
 	case "repositories":
-		g.Repositories = strings.Split(value, ",")
+		g.Repositories = SplitPatternList(value)
 	case "refs":
-		g.Refs = strings.Split(value, ",")
+		g.Refs = SplitPatternList(value)
 	default:
 		return g.setLimitAttribute(name, value)
 	}
