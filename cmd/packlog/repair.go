@@ -35,7 +35,7 @@ This command rebuilds missing and damaged slots from the uploads of their pushes
 bucket, and prints their operations. Run it within the grace period, before collection deletes those.
 
 It changes no stored slot: it appends one with the repaired state, so instances may keep running.
-Afterwards run 'packlog verify'.
+It protects each fork whose pin was lost, and then runs the check of 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
 changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
@@ -120,7 +120,7 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	case err != nil:
 		return err
 	case !report.DryRun:
-		return c.checkRemainingDamage(ctx, bucket)
+		return c.checkRemainingDamage(ctx, bucket, plan)
 	case !isAmbiguous:
 		return nil
 	}
@@ -128,15 +128,13 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 		"name each push that was acknowledged with --prefer COMMIT, or accept the printed verdicts with --force"))
 }
 
-// checkRemainingDamage fails if `verify --quick` would, as after the loss of a live pack, which no repair of the log restores.
-func (c *repairCommand) checkRemainingDamage(ctx context.Context, bucket *node.Node) error {
-	report, err := verify.Check(ctx, c.Name, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects, Quick: true})
-	if err != nil || len(report.Problems) == 0 {
-		return err
+// checkRemainingDamage fails if `verify` would, as after the loss of a live pack, which no repair of the log restores.
+func (c *repairCommand) checkRemainingDamage(ctx context.Context, bucket *node.Node, plan *repair.Plan) error {
+	err := plan.CheckResult(ctx, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects})
+	if errors.Is(err, repair.ErrDamageRemains) {
+		return withExitCode(exitcode.CheckFailed, err)
 	}
-	problem := report.Problems[0]
-	return withExitCode(exitcode.CheckFailed, fmt.Errorf("repository %s is still damaged: %s %s: %s; run 'packlog verify %[1]s' for all problems",
-		c.Name, problem.Kind, problem.Subject, problem.Message))
+	return err
 }
 
 // repairReport is the JSON output.

@@ -7,8 +7,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -61,10 +63,25 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 	} else if err != nil {
 		return err
 	}
+	c.stopCollectionOfSources(ctx, output, report)
 	if err := c.printReport(output, report); err != nil || len(report.Problems) == 0 {
 		return err
 	}
 	return withExitCode(exitcode.CheckFailed, fmt.Errorf("repository %s is damaged", c.Name))
+}
+
+// stopCollectionOfSources is the only write of verify. It warns of a failure, since the credentials may be read-only.
+func (c *verifyCommand) stopCollectionOfSources(ctx context.Context, output *console, report verify.Report) {
+	if len(report.UncheckedLinks) == 0 {
+		return
+	}
+	store, err := s3store.Open(ctx, c.completeOptions(s3store.Options{}))
+	if err == nil {
+		err = repository.StoreLinks(ctx, store, report.UncheckedLinks...)
+	}
+	if err != nil {
+		_, _ = fmt.Fprintf(output.Stderr, "packlog: collection may still delete the packs that %s has inherited: %v\n", report.Repository, err)
+	}
 }
 
 func (c *verifyCommand) getOptions(bucket *node.Node) verify.Options {

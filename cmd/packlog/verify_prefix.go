@@ -41,6 +41,7 @@ func (c *verifyCommand) verifyPrefix(ctx context.Context, bucket *node.Node, out
 				_, err = fmt.Fprintf(output.Stderr, "packlog: %s: %v\n", name, err)
 				return err
 			}
+			c.stopCollectionOfSources(ctx, output, report)
 			damagedCount += min(len(report.Problems), 1)
 			return c.printReport(output, report)
 		})

@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,19 +16,39 @@ import (
 // a copy of the bucket lacked: its owner deletes no key that the state of its holder protects.
 type Links map[reponame.Name][]keys.Link
 
-// ListLinks returns the links of the bucket. Only `packlog recover` adds one, and none is ever deleted.
+// ListLinks returns the links of the bucket. Only unchecked ones are ever deleted.
 func ListLinks(ctx context.Context, store objstore.Store) (Links, error) {
 	links := make(Links)
 	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.LinksRoot}) {
 		if err != nil {
 			return nil, err
 		}
-		if link, ok := keys.ParseLinkKey(info.Key); ok {
+		if link, ok := keys.ParseAnyLinkKey(info.Key); ok {
 			links[link.Owner] = append(links[link.Owner], link)
 			links[link.Holder] = append(links[link.Holder], link)
 		}
 	}
 	return links, nil
+}
+
+// StoreLinks adds links to the bucket.
+func StoreLinks(ctx context.Context, store objstore.Store, links ...keys.Link) error {
+	for _, link := range links {
+		if err := objstore.PutShared(ctx, store, link.GetKey(), objstore.NewBody(nil)); err != nil {
+			return fmt.Errorf("store %s: %w", link.GetKey(), err)
+		}
+	}
+	return nil
+}
+
+// ListUnchecked returns the unchecked links that l lacks, and that lead the owners of missing to their holder.
+func (l Links) ListUnchecked(missing []keys.Link) (unchecked []keys.Link) {
+	for _, link := range missing {
+		if link = keys.NewUncheckedLink(link.Owner, link.Holder); link.Owner != link.Holder && !slices.Contains(l[link.Holder], link) {
+			unchecked = append(unchecked, link)
+		}
+	}
+	return unchecked
 }
 
 // ListMissing returns the links that l lacks for source, a source of holderState, unless originState has its pin.

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -26,6 +27,8 @@ type consistencyChecker struct{ *collection }
 // ErrNeedsRecovery reports a bucket whose keys contradict each other, as those of a copy may.
 var ErrNeedsRecovery = errors.New("collection deletes nothing there; stop the instances, and run: packlog recover")
 
+var errNeedsRepair = errors.New("collection deletes nothing there; unless it is still running, run")
+
 // maxPinAnnouncementSize exceeds the size of the upload of every AddPin.
 const maxPinAnnouncementSize = 16 << 10
 
@@ -34,9 +37,14 @@ func newRecoveryError(format string, arguments ...any) error {
 }
 
 // checkConsistency takes a state that is newer than the listing of objects.
-func (c *consistencyChecker) checkConsistency(ctx context.Context, state *repostate.State, objects []storedObject) error {
+func (c *consistencyChecker) checkConsistency(ctx context.Context, state *repostate.State, objects []storedObject) (err error) {
 	if err := c.checkBases(state, objects); err != nil {
 		return err
+	}
+	if state.LastReset.Slot > state.LastReset.LastErasureSlot { // The repair may have followed the listing of the links.
+		if c.links, err = repository.ListLinks(ctx, c.Store); err != nil {
+			return err
+		}
 	}
 	isOfCreation := func(stored storedObject) bool { return stored.isManifest && stored.base < state.CreatedSlot }
 	if c.Policy.Exhaustive || slices.ContainsFunc(objects, isOfCreation) {
@@ -44,10 +52,13 @@ func (c *consistencyChecker) checkConsistency(ctx context.Context, state *repost
 			return err
 		}
 	}
-	if !slices.ContainsFunc(objects, func(stored storedObject) bool { return stored.isExpired }) && len(state.Sources) == 0 {
-		return nil // This run deletes no pack, and releases no source.
+	holders, err := c.listUncheckedHolders()
+	// Otherwise this run deletes no pack, and releases no source.
+	if err == nil && (slices.ContainsFunc(objects, func(stored storedObject) bool { return stored.isExpired }) || len(state.Sources) > 0) {
+		var announced []reponame.Name
+		announced, err = c.listAnnouncedHolders(ctx, objects)
+		holders = append(holders, announced...)
 	}
-	holders, err := c.listAnnouncedHolders(ctx, objects)
 	if err != nil {
 		return err
 	}
@@ -64,7 +75,7 @@ func (c *consistencyChecker) checkBases(state *repostate.State, objects []stored
 }
 
 // checkSources requires a pin or links for everything that holder has inherited.
-func (c *consistencyChecker) checkSources(ctx context.Context, holder lineage.SyncedRepository) error {
+func (c *consistencyChecker) checkSources(ctx context.Context, holder lineage.SyncedRepository) (missingPinErr error) {
 	cache := lineage.StateCache{}
 	for _, source := range holder.State.Sources {
 		if !holder.State.NeedsSource(source) {
@@ -86,10 +97,19 @@ func (c *consistencyChecker) checkSources(ctx context.Context, holder lineage.Sy
 		if current, err := holder.Log.ReadState(ctx, repolog.Fresh); err != nil {
 			return err
 		} else if isUnprotected(current) {
-			return newRecoveryError("the log of %s lacks the pin of %s", source.Name, holder.Name)
+			missingPinErr = errors.Join(missingPinErr, c.reportMissingPin(ctx, holder.Name, source, c.links.ListMissing(origin.State, holder.Name, current, source)))
 		}
 	}
-	return nil
+	return missingPinErr
+}
+
+// reportMissingPin also stops the collection of each owner of missing, whose own keys may not show that holder exists.
+func (c *consistencyChecker) reportMissingPin(ctx context.Context, holder reponame.Name, source repostate.Source, missing []keys.Link) (err error) {
+	if !c.Policy.DryRun {
+		err = repository.StoreLinks(ctx, c.Store, c.links.ListUnchecked(missing)...)
+	}
+	return errors.Join(fmt.Errorf("%w; if the store has lost only that pin, run: packlog repair %s",
+		newRecoveryError("the log of %s lacks the pin of %s", source.Name, holder), holder), err)
 }
 
 // checkDescendants calls checkSources for names, and for each name that may descend from them. A copy that
@@ -103,7 +123,7 @@ func (c *consistencyChecker) checkDescendants(ctx context.Context, names ...repo
 		descendant := c.collector.newCollection(c.OpenRepository(names[0]), c.links, c.Policy, job.Observer{}).consistency
 		holders, err := descendant.checkAsDescendant(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("check %s, which may use the packs of %s: %w", names[0], c.Repository.Name, err)
 		}
 		names = append(names, holders...)
 	}
@@ -123,13 +143,14 @@ func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.
 	if err := cmp.Or(c.checkBases(repo.State, objects), c.checkSources(ctx, repo)); err != nil {
 		return nil, err
 	}
+	unchecked, uncheckedErr := c.listUncheckedHolders()
 	holders, err := c.listAnnouncedHolders(ctx, objects)
 	for _, pin := range repo.State.Pins {
 		if pin.Holder != "" {
 			holders = append(holders, pin.Holder)
 		}
 	}
-	return holders, err
+	return append(holders, unchecked...), cmp.Or(uncheckedErr, err)
 }
 
 // listAnnouncedHolders returns the holder of each pin that is announced among objects, and that the state lacks.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -15,7 +16,7 @@ import (
 func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error) {
 	isLinked := make(map[string]bool)
 	for _, link := range c.links[c.Repository.Name] {
-		if link.Holder == c.Repository.Name {
+		if link.Holder == c.Repository.Name || link.IsUnchecked {
 			continue
 		}
 		holder, err := lineage.SyncRepository(ctx, c.Environment, link.Holder)
@@ -30,7 +31,21 @@ func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error
 }
 
 func (c *collection) ownsLinks() bool {
-	return slices.ContainsFunc(c.links[c.Repository.Name], func(link keys.Link) bool { return link.Owner == c.Repository.Name })
+	return slices.ContainsFunc(c.links[c.Repository.Name], func(link keys.Link) bool { return link.Owner == c.Repository.Name && !link.IsUnchecked })
+}
+
+// listUncheckedHolders returns the holders of the name's unchecked links, or an error if a repair has yet to search for them.
+func (c *collection) listUncheckedHolders() (holders []reponame.Name, _ error) {
+	for _, link := range c.links[c.Repository.Name] {
+		switch {
+		case !link.IsUnchecked || link.Owner != c.Repository.Name:
+		case link.Holder == link.Owner:
+			return nil, fmt.Errorf("a repair of %s has not finished its search for forks, so %w: packlog repair %[1]s", link.Owner, errNeedsRepair)
+		default:
+			holders = append(holders, link.Holder)
+		}
+	}
+	return holders, nil
 }
 
 // markLinkedOwnersDue leads a sweep to each name that has kept keys for source because of a link.

@@ -46,7 +46,7 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context) error {
 		}
 		deleted, err := c.collector.CollectOnlyGarbage(ctx, c.OpenRepository(release.Source.Name), c.links, c.Policy.Grace, c.Observer)
 		// The source's own collection reports if it needs recovery.
-		if c.Report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) {
+		if c.Report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) && !errors.Is(err, errNeedsRepair) {
 			return err
 		}
 	}

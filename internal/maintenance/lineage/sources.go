@@ -62,6 +62,9 @@ func FindSourceOfPack(state *repostate.State, inherited *repostate.Pack) reposta
 // listNamesOfLinks returns both names of each link whose holder still has that source.
 func listNamesOfLinks(ctx context.Context, env *job.Environment, links []keys.Link) (names []reponame.Name, _ error) {
 	for _, link := range links {
+		if link.IsUnchecked {
+			continue
+		}
 		holder, err := SyncRepository(ctx, env, link.Holder)
 		if err != nil {
 			return nil, err

@@ -25,6 +25,9 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 		return p.explainReadError(ctx, err)
 	}
 	for _, problem := range problems {
+		if problem.Kind == "pack" {
+			p.damagedPackKeys = append(p.damagedPackKeys, problem.Subject)
+		}
 		if p.hasPackDecision(func(decision repostate.Decision) bool { return decision.Operation.Pack.Key == problem.Subject }) && problem.Kind == "pack" {
 			return fmt.Errorf("%w of %s: pack %s: %s; nothing was changed. Restore that key from a backup, or delete it, and run repair again",
 				ErrUnrepairable, p.name, problem.Subject, problem.Message)
@@ -50,4 +53,17 @@ func (p *Plan) hasPackDecision(matches func(repostate.Decision) bool) bool {
 	return slices.ContainsFunc(p.Records, func(record *repostate.Record) bool {
 		return slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return decision.Operation.Pack != nil && matches(decision) })
 	})
+}
+
+// ErrDamageRemains reports a repository that `packlog verify` finds damaged after its repair.
+var ErrDamageRemains = errors.New("still damaged")
+
+// CheckResult runs the whole check of `packlog verify` after Execute. No repair of the log restores a pack or an object.
+func (p *Plan) CheckResult(ctx context.Context, options verify.Options) error {
+	report, err := verify.Check(ctx, p.name, options)
+	if err != nil || len(report.Problems) == 0 {
+		return err
+	}
+	problem := report.Problems[0]
+	return fmt.Errorf("repository %s is %w: %s %s: %s; run 'packlog verify %[1]s' for all problems", p.name, ErrDamageRemains, problem.Kind, problem.Subject, problem.Message)
 }

@@ -29,6 +29,17 @@ func (p *Plan) Execute(ctx context.Context) error {
 	options.ReadWallClock = p.stored.log.Runtime.ReadWallClock
 	logs := repolog.NewClient(p.store, options)
 	defer logs.Close()
+	search, err := p.startHolderSearch(ctx, logs)
+	if err != nil {
+		return err
+	}
+	if err := p.repairLog(ctx, logs); err != nil {
+		return err
+	}
+	return search.linkHolders(ctx, p.name)
+}
+
+func (p *Plan) repairLog(ctx context.Context, logs *repolog.Client) error {
 	substitutes, err := p.fillGaps(ctx)
 	if err != nil {
 		return err
@@ -37,7 +48,6 @@ func (p *Plan) Execute(ctx context.Context) error {
 		return errors.Join(p.markLastReset(ctx), p.deleteCheckpoints(ctx, p.invalidKeys))
 	}
 	reset := &repostate.Reset{LastErasureSlot: p.stored.lastReset.LastErasureSlot}
-	p.isPackAbsent = map[string]bool{}
 	if reset.Substitutes, err = p.addEarlierSubstitutes(ctx, logs.Open(p.name), substitutes); err != nil {
 		return err
 	}

@@ -3,10 +3,12 @@ package repair
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,8 @@ import (
 
 const maxConcurrentCopies = 16
 
+var errHashMismatch = errors.New("the SHA-256 of the content differs from the key")
+
 // copyRevivedPacks adds to reset a copy of each live pack that a lost slot may have removed, because a collector
 // that has read that slot may delete the pack at any time. It returns the number of packs that it has tried to copy.
 func (p *Plan) copyRevivedPacks(ctx context.Context, reset *repostate.Reset) (copiedCount int, _ error) {
@@ -28,7 +32,7 @@ func (p *Plan) copyRevivedPacks(ctx context.Context, reset *repostate.Reset) (co
 		isCopied[stored.SourceKey] = true
 	}
 	packs := slices.DeleteFunc(slices.Clone(p.state.Packs), func(pack *repostate.Pack) bool {
-		return pack.Slot > p.lastUnprovenSlot || p.state.IsInherited(pack) || isCopied[pack.Key] || p.isPackAbsent[pack.Key]
+		return pack.Slot > p.lastUnprovenSlot || p.state.IsInherited(pack) || isCopied[pack.Key] || slices.Contains(p.damagedPackKeys, pack.Key)
 	})
 	copies, copyErrors := make([]repostate.PackCopy, len(packs)), make([]error, len(packs))
 	var group errgroup.Group
@@ -44,8 +48,9 @@ func (p *Plan) copyRevivedPacks(ctx context.Context, reset *repostate.Reset) (co
 		switch {
 		case err == nil:
 			reset.PackCopies = append(reset.PackCopies, copies[index])
-		case errors.Is(err, objstore.ErrNotFound) && !p.isClosureChecked:
-			p.isPackAbsent[packs[index].Key] = true
+		case errors.Is(err, errHashMismatch), errors.Is(err, objstore.ErrNotFound) && (!p.isClosureChecked || len(p.damagedPackKeys) > 0),
+			p.isUnreadable(ctx, packs[index].Key, err): // CheckClosure stops at the first stage that finds damage.
+			p.damagedPackKeys = append(p.damagedPackKeys, packs[index].Key)
 		case errors.Is(err, objstore.ErrNotFound):
 			return 0, fmt.Errorf("%w: pack %s was collected", ErrPlanOutdated, packs[index].Key)
 		default:
@@ -72,6 +77,9 @@ func (p *Plan) copyPack(ctx context.Context, pack *repostate.Pack) (result repos
 			return result, err
 		}
 		size, isComplete = size+int64(len(chunk)), len(chunk) < readChunkSize
+	}
+	if !strings.Contains(pack.Key, hex.EncodeToString(hasher.Sum(nil))) {
+		return result, errHashMismatch
 	}
 	key := keys.GetPackKey(p.name, p.state.Slot, [sha256.Size]byte(hasher.Sum(nil)))
 	return repostate.PackCopy{SourceKey: pack.Key, Key: key, Base: p.state.Slot}, p.store.Put(ctx, key, io.NewSectionReader(file, 0, size))

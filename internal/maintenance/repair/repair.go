@@ -57,9 +57,10 @@ type Plan struct {
 	replacedSlots []uint64
 	// lastUnprovenSlot is the last slot that may have removed a pack which Records keep, or 0.
 	lastUnprovenSlot uint64
-	// isClosureChecked is true after CheckClosure. Otherwise Execute tolerates absent packs, and adds them to isPackAbsent.
+	// isClosureChecked is true after CheckClosure. A pack that is absent only after it was collected meanwhile.
 	isClosureChecked bool
-	isPackAbsent     map[string]bool
+	// damagedPackKeys holds the live packs that are lost or damaged. They keep their keys, so that a copy of the original heals them.
+	damagedPackKeys []string
 }
 
 // IsAmbiguous reports whether Execute may lose an acknowledged operation, or apply a rejected one.

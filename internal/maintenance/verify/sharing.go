@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
@@ -18,7 +19,10 @@ func (c *checker) checkSources(ctx context.Context) error {
 			continue
 		}
 		origin, err := c.Logs.Open(source.Name).ReadState(ctx, repolog.Fresh)
-		if err != nil {
+		if errors.Is(err, repostate.ErrDamaged) {
+			c.addProblem("pin", string(source.Name), "has a damaged log, which must hold the pin of this repository; run: packlog repair %s", source.Name)
+			continue
+		} else if err != nil {
 			return err
 		}
 		if repository.HasCompletePin(origin, c.name, c.state, source) {
@@ -28,8 +32,10 @@ func (c *checker) checkSources(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(links.ListMissing(origin, c.name, c.state, source)) > 0 {
-			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; %s", source.PinID, recoveryAdvice)
+		if missing := links.ListMissing(origin, c.name, c.state, source); len(missing) > 0 {
+			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; "+
+				"run 'packlog repair %s', or in a copy of a bucket %s", source.PinID, c.name, recoveryAdvice)
+			c.report.UncheckedLinks = append(c.report.UncheckedLinks, links.ListUnchecked(missing)...)
 		}
 	}
 	return c.checkRenameTarget(ctx)

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -51,6 +52,8 @@ type Report struct {
 	LargeObjectCount     int    `json:"lfs_objects"`
 	// Problems holds the first 100 problems.
 	Problems []Problem `json:"problems"`
+	// UncheckedLinks holds the links that would stop the collection of each source that lacks a pin.
+	UncheckedLinks []keys.Link `json:"-"`
 }
 
 // Problem is one piece of damage.

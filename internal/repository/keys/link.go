@@ -15,15 +15,35 @@ type Link struct {
 	Owner, Holder reponame.Name
 	// AddedAt identifies the source in the state of Holder.
 	AddedAt uint64
+	// IsUnchecked marks a link without AddedAt, which protects no key. Owner deletes nothing unless a check shows that
+	// Holder has all its pins or links. If Holder is Owner, a repair has yet to search the bucket for the holders.
+	IsUnchecked bool
+}
+
+// uncheckedField replaces AddedAt in a key. Release 0.4.0 ignores such a key.
+const uncheckedField = "unchecked"
+
+// NewUncheckedLink returns a Link with IsUnchecked set.
+func NewUncheckedLink(owner, holder reponame.Name) Link {
+	return Link{Owner: owner, Holder: holder, IsUnchecked: true}
 }
 
 // GetKey returns the key of l, whose value is empty.
 func (l Link) GetKey() string {
+	if l.IsUnchecked {
+		return fmt.Sprintf("%s%s~%s~%s", LinksRoot, l.Owner, l.Holder, uncheckedField)
+	}
 	return fmt.Sprintf("%s%s~%s~%x", LinksRoot, l.Owner, l.Holder, l.AddedAt)
 }
 
-// ParseLinkKey is the inverse of Link.GetKey.
+// ParseLinkKey is ParseAnyLinkKey, but returns false for an unchecked link.
 func ParseLinkKey(key string) (Link, bool) {
+	link, ok := ParseAnyLinkKey(key)
+	return link, ok && !link.IsUnchecked
+}
+
+// ParseAnyLinkKey is the inverse of Link.GetKey.
+func ParseAnyLinkKey(key string) (Link, bool) {
 	fields := strings.Split(strings.TrimPrefix(key, LinksRoot), "~")
 	if len(fields) != 3 {
 		return Link{}, false
@@ -32,5 +52,8 @@ func ParseLinkKey(key string) (Link, bool) {
 	holder, _ := reponame.Parse(fields[1])
 	addedAt, _ := parseNumber(fields[2])
 	link := Link{Owner: owner, Holder: holder, AddedAt: addedAt}
+	if fields[2] == uncheckedField {
+		link = NewUncheckedLink(owner, holder)
+	}
 	return link, owner != "" && holder != "" && key == link.GetKey()
 }
