@@ -28,6 +28,11 @@ func (f *connectionFlags) completeOptions(options s3store.Options) s3store.Optio
 	return options
 }
 
+// durabilityFlags is embedded by the commands that test whether the store is suitable.
+type durabilityFlags struct {
+	StoreIsDurable bool `help:"State that the store syncs each write before it acknowledges it. Required for MinIO and versitygw, which by default do not."`
+}
+
 // storeFlags is embedded by the commands that use the bucket.
 type storeFlags struct {
 	connectionFlags

@@ -12,6 +12,7 @@ import (
 
 type doctorCommand struct {
 	storeFlags
+	durabilityFlags
 	outputFlags
 }
 
@@ -29,7 +30,7 @@ func (c *doctorCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	findings := doctor.Examine(ctx, store)
+	findings := doctor.Examine(ctx, store, c.StoreIsDurable)
 	if err := ctx.Err(); err != nil {
 		return err
 	}

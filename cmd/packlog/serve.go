@@ -24,6 +24,7 @@ import (
 
 type serveCommand struct {
 	storeFlags
+	durabilityFlags
 	ReadOnly       bool               `help:"Refuse every write, and send the store only reads and listings."`
 	CommitStrategy logwriter.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
 

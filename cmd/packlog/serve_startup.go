@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/doctor"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/exitcode"
@@ -66,10 +67,13 @@ func (c *serveCommand) recordSettings(ctx context.Context, running *instance) er
 	return errors.Join(running.Webhooks.Subscribe(ctx), running.Maintainer.RecordPeriods(ctx, c.getPolicy()))
 }
 
-// probeStore tests the store's conditional writes, which a read-only instance does not use.
+// probeStore tests the store's conditional writes and durability, which a read-only instance does not need.
 func (c *serveCommand) probeStore(ctx context.Context, running *instance) error {
 	if c.ReadOnly {
 		return nil
 	}
-	return objstore.Probe(ctx, running.Store)
+	if err := objstore.Probe(ctx, running.Store); err != nil {
+		return err
+	}
+	return doctor.CheckDurability(running.Store.GetProfile(), c.StoreIsDurable) // The responses to the probe have identified the store.
 }

@@ -102,6 +102,7 @@ func (c *Cluster) defineProxy() error {
 	c.clientEnvironment = map[string]string{
 		"PACKLOG_STORE":             "s3://" + Bucket,
 		"PACKLOG_S3_ENDPOINT":       "http://" + address,
+		"PACKLOG_STORE_IS_DURABLE":  "true", // The store syncs its writes if its data outlives the cluster.
 		"AWS_ACCESS_KEY_ID":         AccessKey,
 		"AWS_SECRET_ACCESS_KEY":     SecretKey,
 		"AWS_REGION":                Region,

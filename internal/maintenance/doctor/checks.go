@@ -23,10 +23,11 @@ const (
 
 // examination holds the state that the checks share.
 type examination struct {
-	store       objstore.Store
-	keyPrefix   string
-	writtenKeys []string
-	writtenAt   time.Time
+	isStatedDurable bool
+	store           objstore.Store
+	keyPrefix       string
+	writtenKeys     []string
+	writtenAt       time.Time
 }
 
 func (e *examination) putObject(ctx context.Context, name string, data []byte) error {

@@ -42,6 +42,7 @@ type check struct {
 var checks = []check{
 	{"list", (*examination).checkList, StatusFailed, true, "check the store URL, the endpoint, the region and the credentials, and allow s3:ListBucket on the bucket"},
 	{"profile", (*examination).describeProfile, StatusWarning, false, ""},
+	{"durability", (*examination).checkDurability, StatusFailed, false, "see docs/stores.md"},
 	{"write", (*examination).checkWrite, StatusFailed, true, "allow s3:PutObject under the prefix"},
 	{"read", (*examination).checkRead, StatusFailed, true, "allow s3:GetObject under the prefix, and pass Range headers through any proxy"},
 	{"clock", (*examination).checkClock, StatusWarning, false, "synchronize this machine's clock: S3 refuses signatures that are 15 minutes off"},
@@ -52,9 +53,9 @@ var checks = []check{
 	{"conditional writes", (*examination).checkGuarantees, StatusFailed, false, "use a store that enforces If-None-Match on PUT (Ceph does not in a versioned bucket) and lists in key order; see docs/stores.md"},
 }
 
-// Examine runs every check on store. It writes only under the probe's key prefix.
-func Examine(ctx context.Context, store objstore.Store) []Finding {
-	exam := &examination{store: store, keyPrefix: objstore.NewProbeKeyPrefix()}
+// Examine runs every check on store. It writes only under the probe's key prefix. isStatedDurable is that of CheckDurability.
+func Examine(ctx context.Context, store objstore.Store, isStatedDurable bool) []Finding {
+	exam := &examination{store: store, isStatedDurable: isStatedDurable, keyPrefix: objstore.NewProbeKeyPrefix()}
 	findings := make([]Finding, len(checks))
 	blocked := false
 	for index, check := range checks {

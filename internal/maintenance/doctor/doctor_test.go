@@ -25,7 +25,7 @@ func findProblems(findings []Finding) (problems []Finding) {
 
 func TestHealthyStorePassesAndIsLeftEmpty(t *testing.T) {
 	store := objstore.NewMemory()
-	assert.Empty(t, findProblems(Examine(t.Context(), store)))
+	assert.Empty(t, findProblems(Examine(t.Context(), store, false)))
 	page, err := store.List(t.Context(), objstore.ListQuery{})
 	require.NoError(t, err)
 	assert.Empty(t, page.Objects)
@@ -46,7 +46,7 @@ func TestMissingPermissionIsNamed(t *testing.T) {
 			}
 			return send(ctx)
 		})
-		findings := Examine(t.Context(), store)
+		findings := Examine(t.Context(), store, false)
 		problems := findProblems(findings)
 		require.Len(t, problems, 1, deniedKind)
 		assert.Contains(t, problems[0].Fix, expectedFix)
@@ -57,7 +57,7 @@ func TestMissingPermissionIsNamed(t *testing.T) {
 
 func TestSlowStoreIsAWarning(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		findings := Examine(t.Context(), storetest.NewRecorder(objstore.NewMemory(), 400*time.Millisecond))
+		findings := Examine(t.Context(), storetest.NewRecorder(objstore.NewMemory(), 400*time.Millisecond), false)
 		problems := findProblems(findings)
 		require.Len(t, problems, 1)
 		assert.Contains(t, problems[0].Detail, "median GET 400ms")

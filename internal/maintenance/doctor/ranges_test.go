@@ -17,5 +17,5 @@ func TestStoreThatIgnoresRangesFailsTheReadCheck(t *testing.T) {
 		}
 		return send(ctx)
 	})
-	require.ErrorContains(t, CheckFindings(Examine(t.Context(), store)), "read check")
+	require.ErrorContains(t, CheckFindings(Examine(t.Context(), store, false)), "read check")
 }
