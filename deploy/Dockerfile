@@ -1,5 +1,5 @@
 # Untested: no container runtime was available. Build from the repository's root:
-#   docker build -f deploy/Dockerfile --build-arg VERSION=v0.3.0 -t packlog .
+#   docker build -f deploy/Dockerfile --build-arg VERSION=v0.4.0 -t packlog .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

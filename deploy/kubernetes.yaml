@@ -29,7 +29,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: packlog
-          image: registry.example.com/packlog:v0.3.0
+          image: registry.example.com/packlog:v0.4.0
           env:
             - { name: AWS_REGION, value: us-east-1 }
             - { name: PACKLOG_STORE, value: "s3://BUCKET/PREFIX" }
