@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// maxClockSkew is the largest difference from the store's clock at which the
+	// MaxClockSkew is the largest difference from the store's clock at which the
 	// system clock, which is more precise, is used.
-	maxClockSkew = 30 * time.Second
+	MaxClockSkew = 30 * time.Second
 	// maxClockSampleAge discards the answers that a slow link or a pause has delayed.
 	maxClockSampleAge = 10 * time.Second
 	// maxSampleLag is how far a Date header may lag the store's clock: it has whole seconds, and servers cache it for one.
@@ -44,7 +44,7 @@ func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 	}
 }
 
-// GetSkew returns how far the system clock is ahead of the store's, or 0 if that is within maxClockSkew.
+// GetSkew returns how far the system clock is ahead of the store's, or 0 if that is within MaxClockSkew.
 func (c *Clock) GetSkew() time.Duration {
 	sample := c.sample.Load()
 	if sample == nil {
@@ -52,7 +52,7 @@ func (c *Clock) GetSkew() time.Duration {
 	}
 	now := time.Now()
 	skew := now.Round(0).Sub(sample.storeTime.Add(now.Sub(sample.takenAt)))
-	if skew.Abs() <= maxClockSkew {
+	if skew.Abs() <= MaxClockSkew {
 		return 0
 	}
 	return skew

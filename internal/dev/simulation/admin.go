@@ -140,8 +140,8 @@ func (c *client) sendLargeObject(ctx context.Context, content string) {
 		return server.largeFiles.Serve(httptest.NewRecorder(), lfs.Request{
 			Request:    httptest.NewRequestWithContext(ctx, http.MethodPut, "/", strings.NewReader(content)),
 			Repository: server.Repositories.Open(c.repository), Endpoint: lfs.PathPrefix + "/objects/" + oid,
-			PausedAt: c.precondition.PausedAt,
-			Grant:    &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
+			Arrival: commit.Precondition{PausedAt: c.precondition.PausedAt, SentAt: c.precondition.SentAt},
+			Grant:   &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
 		})
 	})
 	if request.err == nil {

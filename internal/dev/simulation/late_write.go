@@ -36,7 +36,7 @@ func (c *client) stallAndUndo(ctx context.Context, send, undo func(*client, cont
 		}
 	})
 	if stalled.isCutOff = c.random.IntN(2) == 0; !stalled.isCutOff {
-		stalled.precondition.PausedAt = time.Now()
+		stalled.precondition.PausedAt, stalled.precondition.SentAt = time.Now(), time.Now()
 	}
 	c.tasks.Go(func() { send(stalled, ctx) })
 	if repeating.server = c.server; ctxtime.Sleep(ctx, drawLogUniform(c.random, time.Millisecond, duration/2)) && !isRetry {

@@ -39,7 +39,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 	var cachedSequence uint64
 	copyKind := ingest.SameUpdates
 	if c.seed%3 == 0 { // The server recognizes copies as it does for commits through the API.
-		copyKind = ingest.SameOldValues
+		copyKind = ingest.SameBlobs
 	}
 	request := c.sendRequest(ctx, fmt.Sprintf("push %s", plan), func(ctx context.Context, server *instance) error {
 		push := ingest.Request{Actor: c.actor, RequestID: c.requestID, Precondition: c.precondition, CopyKind: copyKind, Updates: plan.updates}

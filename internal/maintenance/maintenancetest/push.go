@@ -40,7 +40,7 @@ func NewCommit(content string, parents ...Commit) Commit {
 
 // TryPush moves a branch from one commit to another.
 func (i *Instance) TryPush(ctx context.Context, name reponame.Name, branch string, from, to Commit) (repolog.Result, error) {
-	request := ingest.Request{Actor: "tester", Updates: []repostate.RefUpdate{{Name: "refs/heads/" + branch, Old: from.ID, New: to.ID}}}
+	request := ingest.Request{Actor: "tester", CopyKind: ingest.SameBlobs, Updates: []repostate.RefUpdate{{Name: "refs/heads/" + branch, Old: from.ID, New: to.ID}}}
 	if to.Pack != nil {
 		request.Pack = bytes.NewReader(to.Pack)
 	}

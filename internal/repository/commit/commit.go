@@ -57,8 +57,8 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 		// after that state violates the precondition, and is found after the rejection.
 		observedSlot := max(w.GetObservedSlot(), verifiedSlot)
 		if operation.MayBeDuplicate() {
-			state := w.log.Reader.GetState()
-			if result, err := w.replayEarlierCopy(ctx, state, &operation); !errors.Is(err, errNoEarlierCopy) {
+			result, state, err := w.replayKnownCopy(ctx, &operation)
+			if !errors.Is(err, errNoEarlierCopy) {
 				return result, err
 			}
 			observedSlot = min(observedSlot, state.Slot)
@@ -83,18 +83,19 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			return repolog.Result{}, err
 		case verdict.IsAccepted():
 			return result, nil
+		case result.EndsRequest():
+			result.Verdict = result.Record.Decisions[result.DecisionIndex].GetFinalVerdict()
+			return w.preferAcceptedCopy(ctx, result.State, &operation, result)
 		case verdict.Code == repostate.Fenced: // Collection may have deleted the pack.
 		case verdict.Code == repostate.Duplicate: // A copy came first. It counts unless its key has expired.
 			if earlier, err := w.replayDuplicate(ctx, &operation, result); !errors.Is(err, errNoEarlierCopy) {
 				return earlier, err
 			}
-		case result.EndsRequest():
-			return w.preferAcceptedCopy(ctx, result.State, &operation, result)
 		case verdict.Code == repostate.Revalidate && !upload.isFinal: // A pruning, deletion or protection intervened.
 			submission, minState = nil, result.State
 		case verdict.Code == repostate.Unverified: // The state has forgotten changes, which the slots still hold.
 			afterSlot := max(observedSlot, w.GetObservedSlot())
-			if result.Verdict, err = w.findConflict(ctx, &operation, afterSlot, result.Slot); err != nil {
+			if result.Verdict, err = w.verifyPreconditions(ctx, &operation, afterSlot, result.State); err != nil {
 				return repolog.Result{}, err
 			} else if !result.Verdict.IsAccepted() {
 				return result, nil
@@ -139,6 +140,17 @@ func (w *Write) checkRequest(ctx context.Context, operation *repostate.Operation
 		return w.log.CheckNameIsListed(ctx)
 	}
 	return verdict, err
+}
+
+// verifyPreconditions accepts if nothing that operation depends on changed after afterSlot and up to state.
+// An Unverified verdict does not show that, because it precedes the later operations of its slot.
+func (w *Write) verifyPreconditions(ctx context.Context, operation *repostate.Operation, afterSlot uint64, state *repostate.State) (repostate.Verdict, error) {
+	var verdict repostate.Verdict
+	err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.CheckPreconditionsAfter(operation, afterSlot) })
+	if err != nil || verdict.Code != repostate.Unverified {
+		return verdict, err
+	}
+	return w.findConflict(ctx, operation, afterSlot, state.Slot)
 }
 
 // findConflict returns the rejection of operation by the first conflicting slot after afterSlot and up to lastSlot.

@@ -33,7 +33,7 @@ type firstHead struct {
 	roundTrip time.Duration
 	// arrival bounds the arrival on the store's clock, as estimated before any stall.
 	arrival storeInterval
-	// arrivalTimestamp is the arrival on the clock that stamps slots.
+	// arrivalTimestamp is the latest arrival on the clock that stamps slots.
 	arrivalTimestamp repostate.Timestamp
 
 	mutex   sync.Mutex
@@ -49,7 +49,7 @@ func watchFirstHead(ctx context.Context, log *repolog.Log, precondition Precondi
 	h := &firstHead{
 		log: log, ctx: ctx, startedAt: now, initialFreshAt: initial.FreshAt, roundTrip: log.Runtime.ToDuration(1),
 		arrival: estimateArrival(log.StoreClock, precondition), slot: initial.Head, readAt: now,
-		arrivalTimestamp: repostate.NewTimestamp(log.Runtime.ReadWallClock().Add(-now.Sub(precondition.ArrivedAt))),
+		arrivalTimestamp: repostate.NewTimestamp(log.Runtime.ReadWallClock().Add(-now.Sub(precondition.getLatestArrival()))),
 	}
 	if isArriving && precondition.PausedAt.IsZero() {
 		h.knownSlot = initial.Head

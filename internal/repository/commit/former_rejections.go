@@ -47,7 +47,7 @@ func isInheritedRejection(ctx context.Context, log *repolog.Log, receipt reposta
 	if err != nil {
 		return false, err
 	}
-	if index := findFinalDecision(record, receipt.RequestID); index >= 0 && record.Decisions[index].Verdict.IsRedirect() {
+	if index := findFinalDecision(record, receipt.RequestID); index >= 0 && record.Decisions[index].GetFinalVerdict().IsRedirect() {
 		return false, nil
 	}
 	if receipt.Slot <= frozenSlot+1 {

@@ -56,10 +56,11 @@ func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.
 	if index < 0 || record.Decisions[index].Verdict.IsAccepted() {
 		return repolog.Result{}, ErrChangedAgain
 	}
-	if record.Decisions[index].Verdict.IsRedirect() { // It sends the push to this name.
+	verdict := record.Decisions[index].GetFinalVerdict()
+	if verdict.IsRedirect() { // It sends the push to this name.
 		return repolog.Result{}, errNoEarlierCopy
 	}
-	return repolog.Result{Verdict: record.Decisions[index].Verdict, State: state, Record: record, DecisionIndex: index}, nil
+	return repolog.Result{Verdict: verdict, State: state, Record: record, DecisionIndex: index}, nil
 }
 
 func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {

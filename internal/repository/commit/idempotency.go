@@ -8,12 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // RequestLifetime is the time after a verdict from which a request with the same ID is a new one.
-const RequestLifetime = 10 * time.Minute
+// It is the promised 10 minutes, and the largest difference between two clocks that are not corrected.
+const RequestLifetime = 10*time.Minute + 2*objstore.MaxClockSkew
 
 var (
 	// ErrChangedAgain reports a copy of an accepted request whose effect may no longer hold.
@@ -50,6 +52,43 @@ func (w *Write) ReplayLateWrite(ctx context.Context) (repolog.Result, error) {
 		return repolog.Result{}, markOutcomeUnknown(ErrUnorderedChange)
 	}
 	return result, err
+}
+
+// replayKnownCopy is replayEarlierCopy on the cached state, which it returns. It reads a fresh one if a repository may have taken the free
+// name before the request arrived. That violates no precondition of a push, and a renamed or restored repository can hold an earlier copy.
+func (w *Write) replayKnownCopy(ctx context.Context, operation *repostate.Operation) (_ repolog.Result, state *repostate.State, err error) {
+	slot, isFinal := w.request.Precondition.getSlot()
+	state = w.log.Reader.GetState()
+	if hasFirstHead := isFinal && state.Slot >= slot && w.request.Precondition.ObservedSlot == nil; !state.Exists() && !hasFirstHead {
+		if state, err = w.ReadState(ctx); err != nil {
+			return repolog.Result{}, nil, err
+		}
+	}
+	result, err := w.replayEarlierCopy(ctx, state, operation)
+	return result, state, err
+}
+
+// HasVerdict reports whether a copy of the request has an unexpired verdict. It writes nothing. updates are those of a push, and may be empty.
+// A transport calls it before it refuses a request for a reason that depends on the instance, and not on the repository.
+func (w *Write) HasVerdict(ctx context.Context, updates []repostate.RefUpdate) (bool, error) {
+	if w.request.ID == 0 {
+		return false, nil
+	}
+	state, err := w.ReadState(ctx)
+	if err != nil {
+		return false, markOutcomeUnknown(err)
+	}
+	operation := repostate.Operation{RequestID: w.request.ID, Refusal: repostate.NewRefusal(repostate.Verdict{}, updates)}
+	if _, err = w.replayEarlierCopy(ctx, state, &operation); errors.Is(err, errNoEarlierCopy) && len(updates) == 0 {
+		w.request.CopyHints.MayLackFingerprint = true // The request may be a push whose updates its handler computes.
+		_, err = w.replayDisplacedCopy(ctx, state, &operation, true)
+	}
+	if errors.Is(err, errNoEarlierCopy) {
+		return false, nil
+	} else if errors.Is(err, ErrChangedAgain) {
+		return true, nil
+	}
+	return err == nil, err
 }
 
 // replayDuplicate is replayEarlierCopy for the copy that gave operation the Duplicate verdict of duplicate.
@@ -137,7 +176,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 	if !isCurrent {
 		return repolog.Result{}, ErrChangedAgain
 	}
-	return repolog.Result{Verdict: decision.Verdict, Slot: slot, State: state, Record: record, DecisionIndex: index}, nil
+	return repolog.Result{Verdict: decision.GetFinalVerdict(), Slot: slot, State: state, Record: record, DecisionIndex: index}, nil
 }
 
 // findFinalDecision returns the index in record of the decision that ends the request with id, or -1.

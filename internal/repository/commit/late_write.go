@@ -73,8 +73,10 @@ func (w *Write) mayViolate(ctx context.Context, state *repostate.State, order *s
 	if err != nil || changedSlot <= order.lastEarlierSlot {
 		return false, err
 	}
-	followsArrival := changedSlot > order.lastUnorderedSlot
+	followsArrival, err := w.followsArrival(ctx, order, changedSlot)
 	switch {
+	case err != nil:
+		return false, err
 	case dependency.IsOverwritten:
 		return true, nil
 	case !dependency.IsRef && (followsArrival || w.request.Precondition.head.followsUpload()):

@@ -40,7 +40,9 @@ type lateWrite struct {
 	afterHead                              operations
 	writerSkew, readerSkew, storeClockStep time.Duration
 	lacksClockSample, statesSlot           bool
-	request                                Request
+	// isPaused makes the write wait unread from before earlier until headDelay has passed.
+	isPaused bool
+	request  Request
 }
 
 func (s lateWrite) commitWrite(t *testing.T) (result repolog.Result, err error) {
@@ -62,13 +64,21 @@ func (s lateWrite) commitWrite(t *testing.T) (result repolog.Result, err error) 
 		if state := syncLog(t, stalled); s.statesSlot {
 			s.request.Precondition = AtSlot(state.Slot + uint64(len(s.earlier)))
 		}
+		pausedAt := time.Now()
 		requireCommits(t, writer, s.earlier...)
 		time.Sleep(s.earlierAge)
 		sampleClock(0)
-		write := stalled.StartWrite(t.Context(), s.request)
+		var write *Write
+		if s.isPaused {
+			s.request.Precondition.PausedAt, s.request.Precondition.SentAt = pausedAt, time.Now()
+		} else {
+			write = stalled.StartWrite(t.Context(), s.request)
+		}
 		time.Sleep(10*time.Millisecond + s.laterDelay)
 		requireCommits(t, writer, s.later...)
-		time.Sleep(s.headDelay)
+		if time.Sleep(s.headDelay); s.isPaused {
+			write = stalled.StartWrite(t.Context(), s.request)
+		}
 		_, err = write.ReadState(t.Context())
 		require.NoError(t, err)
 		requireCommits(t, writer, s.afterHead...)

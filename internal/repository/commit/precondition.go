@@ -19,6 +19,8 @@ type Precondition struct {
 	ArrivedAt time.Time
 	// PausedAt, unless zero, is the start of a pause of the process, during which the request may have waited unread.
 	PausedAt time.Time
+	// SentAt, unless zero, replaces ArrivedAt for a request that waited during that pause. A later change follows the request.
+	SentAt time.Time
 
 	// head is set by Committer.Observe, unless ObservedSlot is.
 	head *firstHead
@@ -74,6 +76,14 @@ func (p Precondition) getEarliestArrival() time.Time {
 		return p.ArrivedAt
 	}
 	return p.PausedAt
+}
+
+// getLatestArrival returns the instant after which a change follows the request.
+func (p Precondition) getLatestArrival() time.Time {
+	if p.SentAt.IsZero() {
+		return p.ArrivedAt
+	}
+	return p.SentAt
 }
 
 // WatchWait reads the first head during a wait of the request, if that lasts a round trip. The caller ends it with stop.

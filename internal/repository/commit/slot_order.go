@@ -17,16 +17,26 @@ const (
 )
 
 // storeInterval bounds an instant on the store's clock. Without a sample of that clock, earliest is the zero time.
-type storeInterval struct{ earliest, latest time.Time }
+type storeInterval struct {
+	earliest, latest time.Time
+	// probable is the lower bound if the request arrived at the latest possible instant, as one that was sent at once does.
+	probable time.Time
+}
 
 func estimateArrival(clock *objstore.Clock, precondition Precondition) storeInterval {
-	return storeInterval{clock.GetMinStoreTime(precondition.getEarliestArrival()), clock.GetMaxStoreTime(precondition.ArrivedAt)}
+	latestArrival := precondition.getLatestArrival()
+	return storeInterval{
+		earliest: clock.GetMinStoreTime(precondition.getEarliestArrival()),
+		probable: clock.GetMinStoreTime(latestArrival), latest: clock.GetMaxStoreTime(latestArrival),
+	}
 }
 
 // slotOrder divides the slots up to the first head of a late request. Its fields do not decrease.
 type slotOrder struct {
 	// The slots up to lastOldSlot precede the arrival by maxRetryDelay, and those up to lastEarlierSlot precede it.
 	lastOldSlot, lastEarlierSlot uint64
+	// The slots up to lastProbablyEarlierSlot precede the latest possible arrival.
+	lastProbablyEarlierSlot uint64
 	// The slots after lastUnorderedSlot follow the arrival.
 	lastUnorderedSlot, headSlot uint64
 }
@@ -60,7 +70,7 @@ func (w *Write) orderSlots(ctx context.Context, knownSlot, headSlot uint64) (*sl
 	head := w.request.Precondition.head
 	before, after := head.arrival, estimateArrival(w.log.StoreClock, w.request.Precondition)
 	precedesArrival := func(instant time.Time) bool { return !instant.After(before.earliest) && !instant.After(after.earliest) }
-	order := &slotOrder{lastEarlierSlot: knownSlot, lastUnorderedSlot: knownSlot, headSlot: headSlot}
+	order := &slotOrder{lastEarlierSlot: knownSlot, lastProbablyEarlierSlot: knownSlot, lastUnorderedSlot: knownSlot, headSlot: headSlot}
 	for listed, err := range w.log.Store.ListSlotTimes(ctx, headSlot) {
 		if err != nil {
 			return nil, err
@@ -68,7 +78,11 @@ func (w *Write) orderSlots(ctx context.Context, knownSlot, headSlot uint64) (*sl
 		if !listed.ModifiedAt.After(before.latest) || !listed.ModifiedAt.After(after.latest) {
 			order.lastUnorderedSlot = max(order.lastUnorderedSlot, listed.Slot)
 		}
-		if precedesArrival(listed.ModifiedAt.Add(storeTimeResolution)) {
+		writtenBy := listed.ModifiedAt.Add(storeTimeResolution)
+		if !writtenBy.After(before.probable) && !writtenBy.After(after.probable) {
+			order.lastProbablyEarlierSlot = max(order.lastProbablyEarlierSlot, listed.Slot)
+		}
+		if precedesArrival(writtenBy) {
 			order.lastEarlierSlot = max(order.lastEarlierSlot, listed.Slot)
 		}
 		if precedesArrival(listed.ModifiedAt.Add(maxRetryDelay)) {
@@ -78,4 +92,14 @@ func (w *Write) orderSlots(ctx context.Context, knownSlot, headSlot uint64) (*sl
 	}
 	w.order = order
 	return order, nil
+}
+
+// followsArrival reports whether slot was written after the request arrived. The store's clock has whole seconds,
+// so the timestamp of the slot's writer decides within those. A wrong clock can then only refuse more, or decide nothing.
+func (w *Write) followsArrival(ctx context.Context, order *slotOrder, slot uint64) (bool, error) {
+	if slot > order.lastUnorderedSlot || slot <= order.lastProbablyEarlierSlot {
+		return slot > order.lastUnorderedSlot, nil
+	}
+	record, err := w.log.History.ReadRecord(ctx, slot)
+	return err == nil && record.Time > w.request.Precondition.head.arrivalTimestamp, err
 }

@@ -58,6 +58,11 @@ func (s *State) CheckEffect(operation *Operation, slot uint64) Verdict {
 	if s.DeletedSlot >= slot && operation.Delete == nil {
 		return preconditionCheck{s, slot - 1}.checkNotDeleted()
 	}
+	return s.CheckPreconditionsAfter(operation, slot)
+}
+
+// CheckPreconditionsAfter accepts if nothing that operation depends on has changed after slot. The verdict may be Unverified.
+func (s *State) CheckPreconditionsAfter(operation *Operation, slot uint64) Verdict {
 	later := *operation
 	later.SetObservedSlot(slot)
 	return s.checkPreconditions(&later)

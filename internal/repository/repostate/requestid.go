@@ -101,6 +101,14 @@ func (d *Decision) EndsRequest() bool {
 	}
 }
 
+// GetFinalVerdict returns the answer to the request that the decision ends. A reset fences a Refusal too, which still ends its request.
+func (d *Decision) GetFinalVerdict() Verdict {
+	if refusal := d.Operation.Refusal; refusal != nil && d.Verdict.Code == Fenced {
+		return refusal.Verdict
+	}
+	return d.Verdict
+}
+
 // Refusal records that an instance rejected a request, so that no copy of it is accepted.
 type Refusal struct {
 	Verdict Verdict `cbor:"1,keyasint"`

@@ -15,8 +15,10 @@ import (
 type CopyKind uint8
 
 const (
-	// SameOldValues suits a request that builds its own commit. The blobs of its pack are equal too.
+	// SameOldValues suits a request that builds its own commit.
 	SameOldValues CopyKind = iota
+	// SameBlobs means that the blobs of its pack are equal too. Those of a built commit depend on its parents.
+	SameBlobs
 	// SameUpdates suits a request that states its old and new values.
 	SameUpdates
 	// SameNames suits a request that reads its old values from the repository.
@@ -68,6 +70,8 @@ func (f copyFinder) listSharedObjects() (ids []object.ID) {
 		if index := slices.IndexFunc(f.request.Updates, func(update repostate.RefUpdate) bool { return !update.New.IsZero() }); index >= 0 {
 			return []object.ID{f.request.Updates[index].New}
 		}
+	}
+	if f.request.CopyKind != SameBlobs {
 		return nil
 	}
 	for _, entry := range f.received.getEntries() {

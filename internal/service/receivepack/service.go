@@ -13,10 +13,12 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 var serverCapabilities = protocol.Capabilities{
@@ -75,7 +77,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 	var verdict repostate.Verdict
 	var received *pack.Spool
 	if err == nil {
-		err = s.admitPush(pusher)
+		err = s.admitPush(ctx, repo, pusher, request)
 	}
 	if err == nil {
 		received, err = s.ingester.ReceivePack(ctx, inputReader{input}, pusher.Policy)
@@ -112,7 +114,7 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 	reporter := newReporter(stream, request)
 	var verdict repostate.Verdict
 	if err == nil {
-		err = s.admitPush(pusher)
+		err = s.admitPush(ctx, repo, pusher, request)
 	}
 	if err == nil {
 		reporter.startKeepalive()
@@ -122,11 +124,20 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 	return reporter.finishPush(ctx, input, verdict, err)
 }
 
-func (s *Service) admitPush(pusher Pusher) error {
-	if err := s.ingester.GetRateLimiter().AdmitWrite(pusher.Policy); err != nil {
-		return requestError{err}
+// admitPush applies the write rate, except to a copy that has a verdict.
+func (s *Service) admitPush(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request) error {
+	rateErr := s.ingester.GetRateLimiter().AdmitWrite(pusher.Policy)
+	if rateErr == nil {
+		return nil
 	}
-	return nil
+	if id := pusher.getRequestID(request); id != 0 {
+		write := repo.Committer.StartWrite(ctx, commit.Request{ID: id, Precondition: pusher.Precondition, CopyHints: commit.CopyHints{ReadFormerState: repo.ReadFormerState}})
+		if hasVerdict, err := write.HasVerdict(ctx, request.updates); err != nil || hasVerdict {
+			return err
+		}
+		rateErr = writelimit.DescribeCopy(rateErr)
+	}
+	return requestError{rateErr}
 }
 
 func (s *Service) execute(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, input io.Reader) (repostate.Verdict, error) {

@@ -173,7 +173,7 @@ func newBuiltCommitRequest(key string, parent maintenancetest.Commit) request {
 			return err
 		}
 		update := repostate.RefUpdate{Name: "refs/heads/main", Old: parent.ID, New: built.ID}
-		result, err := i.Node.Ingester.Push(ctx, repo, ingest.Request{RequestID: repostate.NewRequestID(actor, key), Updates: []repostate.RefUpdate{update}, Pack: &encodedPack})
+		result, err := i.Node.Ingester.Push(ctx, repo, ingest.Request{RequestID: repostate.NewRequestID(actor, key), Updates: []repostate.RefUpdate{update}, Pack: &encodedPack, CopyKind: ingest.SameBlobs})
 		return cmp.Or(err, repoadmin.CheckVerdict(sourceName, result.Verdict))
 	}
 }

@@ -44,7 +44,12 @@ func attributeRejection(source, target reponame.Name, err error) error {
 
 // Fork creates target with the refs of source. It copies no object: target
 // refers to the packs of source, which a pin protects from collection.
-func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (_ *Description, err error) {
+func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
+	return s.ForkWithRefLimit(ctx, actor, source, target, 0)
+}
+
+// ForkWithRefLimit is Fork, but rejects a source with more than maxRefCount refs, unless that is 0.
+func (s *Service) ForkWithRefLimit(ctx context.Context, actor string, source, target reponame.Name, maxRefCount int64) (_ *Description, err error) {
 	defer func() { err = attributeRejection(source, target, err) }()
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
@@ -66,6 +71,10 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	if err := CheckExistence(ctx, pair.source.Repository, pair.source.state); err != nil {
+		return s.describeWrite(ctx, actor, target, nil, err)
+	}
+	quota := repostate.RefQuota{MaxCount: maxRefCount}
+	if err := CheckVerdict(source, quota.CheckCount(int64(pair.source.state.Refs.Len()))); err != nil && maxRefCount > 0 {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{ForkedFrom: source}}}

@@ -89,6 +89,7 @@ func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spoo
 		Configure:             planned.configure,
 		RetainedIDs:           planned.retainedIDs,
 		Precondition:          precondition,
+		CopyKind:              ingest.SameBlobs,
 		OnMalformedObject:     i.OnMalformedObject,
 		OnMissingLargeObjects: i.OnMissingLargeObjects,
 		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },

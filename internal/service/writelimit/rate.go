@@ -1,6 +1,7 @@
 package writelimit
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -18,6 +19,11 @@ type RateError struct {
 }
 
 func (e RateError) Unwrap() error { return e.error }
+
+// DescribeCopy returns rateErr for a request with an idempotency key, none of whose copies has a verdict yet.
+func DescribeCopy(rateErr error) error {
+	return fmt.Errorf("%w; this request was not applied, but another with its Idempotency-Key may be", rateErr)
+}
 
 type budgetKey struct {
 	subject         string

@@ -17,14 +17,6 @@ import (
 // maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
 const maxSmallWriteMemory = 8 << 20
 
-// admitCredential counts a write only if its credential is not revoked, since the subject's other tokens share the budget.
-func (c *call) admitCredential(isWrite bool) error {
-	if err := c.confirmAccess(); err != nil || !isWrite {
-		return err
-	}
-	return c.Ingester.GetRateLimiter().AdmitWrite(c.grant.GetWritePolicy())
-}
-
 // serveWithinBudget gives a read priority Low. It receives the body of a write, whose size then decides its priority.
 func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 	defer c.reservation.Release()

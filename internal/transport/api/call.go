@@ -22,6 +22,8 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
+const idempotencyKeyHeader = "Idempotency-Key"
+
 // call is one authenticated request.
 type call struct {
 	*Options
@@ -48,7 +50,7 @@ type call struct {
 
 // getRequestID returns the ID that the copies of a write share, or 0 if it has no idempotency key.
 func (c *call) getRequestID() repostate.RequestID {
-	key := c.request.Header.Get("Idempotency-Key")
+	key := c.request.Header.Get(idempotencyKeyHeader)
 	commands := [][]byte{[]byte(c.request.Method), []byte(strings.ToLower(c.request.URL.Path)), c.bodyHash[:]}
 	if slot := c.precondition.ObservedSlot; slot != nil {
 		commands = append(commands, strconv.AppendUint(nil, *slot, 10))

@@ -81,7 +81,9 @@ func createCommit(c *call) error {
 	_ = files.Close() // The push needs the disk space.
 	// No use of built follows the push, so its objects are freed while the push waits.
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
-	result, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions, Pack: encodedPack.NewReader()})
+	result, err := c.pushUpdates(state, ingest.Request{
+		Updates: []repostate.RefUpdate{update}, Options: body.PushOptions, Pack: encodedPack.NewReader(), CopyKind: body.getCopyKind(state.Format, update.Old),
+	})
 	if err == nil && result.IsReplayed() {
 		return c.writeReplayedCommit(result)
 	}
@@ -91,12 +93,13 @@ func createCommit(c *call) error {
 // refuseCommit returns commitErr, unless an earlier copy of the request has a verdict.
 // The parents and paths on which that copy relied may be gone.
 func (c *call) refuseCommit(update repostate.RefUpdate, commitErr error) error {
-	if status, _ := describeError(commitErr); status >= http.StatusInternalServerError {
+	status, described := describeError(commitErr)
+	if status >= http.StatusInternalServerError {
 		return commitErr
 	}
 	refusal := commitErr
 	if _, isRejection := errors.AsType[*repoadmin.RejectionError](commitErr); !isRejection {
-		refusal = repoadmin.CheckVerdict(c.repo.Name, repostate.Verdict{Code: repostate.Invalid})
+		refusal = repoadmin.CheckVerdict(c.repo.Name, repostate.Verdict{Code: cmp.Or(verdictByStatus[status], repostate.Invalid), Message: described.Message})
 	}
 	result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, []repostate.RefUpdate{update}, refusal)
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found && rejection.Verdict.Code == repostate.Invalid {
@@ -203,6 +206,18 @@ func (r *commitRequest) getParents(state *repostate.State, oldID object.ID) []st
 		return []string{parent.String()}
 	}
 	return nil
+}
+
+// getCopyKind tells whether every copy of the request has the same parents. A revision or the default branch may move between two copies.
+func (r *commitRequest) getCopyKind(format object.Format, oldID object.ID) ingest.CopyKind {
+	isRevision := func(parent string) bool {
+		_, err := format.ParseID(parent)
+		return err != nil
+	}
+	if r.Parents == nil && oldID.IsZero() || slices.ContainsFunc(r.Parents, isRevision) {
+		return ingest.SameOldValues
+	}
+	return ingest.SameBlobs
 }
 
 // applyDefaults takes each missing field from the signature of actor at now.

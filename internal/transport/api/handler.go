@@ -23,6 +23,8 @@ const (
 	// BasePath precedes the path of every route.
 	BasePath        = "/api/v1"
 	repositoryPath  = "/repositories/{namespace}/{name}"
+	forkPath        = repositoryPath + "/fork"
+	mergesPath      = repositoryPath + "/merges"
 	fallbackPattern = "/"
 )
 
@@ -125,10 +127,11 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := route.checkParameters(c.query); err != nil {
 		return err
 	}
-	if err := c.admitCredential(route.method != http.MethodGet); err != nil {
+	serve, err := c.admitCredential(route)
+	if err != nil {
 		return err
 	}
-	return c.serveWithinBudget(route.serve)
+	return c.serveWithinBudget(serve)
 }
 
 func (h *Handler) refuseUnknownRoute(response http.ResponseWriter, request *http.Request) {

@@ -34,14 +34,14 @@ func (c *call) reportSlot(slot uint64) {
 
 // takePrecondition sets the precondition of a write whose body has not been read yet, and removes its parameter from c.query.
 func (c *call) takePrecondition() (err error) {
+	if exchange, found := c.response.(interface{ GetArrival() commit.Precondition }); found {
+		c.precondition = exchange.GetArrival()
+	}
 	if values, found := c.query[observedSlotParameter]; found {
 		if c.precondition.ObservedSlot, err = commit.ParseObservedSlot(strings.Join(values, ",")); err != nil {
 			return newBadRequest("%w", err)
 		}
 		c.query.Del(observedSlotParameter)
-	}
-	if exchange, found := c.response.(interface{ GetPauseStart() time.Time }); found {
-		c.precondition.PausedAt = exchange.GetPauseStart()
 	}
 	if c.repo == nil { // The body names the repository.
 		c.precondition.ArrivedAt = time.Now()

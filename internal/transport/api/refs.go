@@ -61,6 +61,7 @@ func listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.reportSlot(list.Slot)
 	for _, ref := range listed {
 		if len(list.Refs) == page.limit {
 			list.pageLink = cursor{Key: []byte(ref.Name)}.toLink()
@@ -94,6 +95,7 @@ func getRef(c *call) error {
 	err = c.repo.Log.ReadRefs(c.ctx, state, func(refs repostate.RefView) {
 		ref, _ = refs.Get(name)
 		qualified, _ = refs.Get(qualifiedName)
+		c.reportSlot(refs.Slot)
 	})
 	switch {
 	case err != nil:

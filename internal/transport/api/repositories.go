@@ -127,27 +127,11 @@ func forkRepository(c *call) error {
 		return err
 	}
 	target, err := c.authorizeCreation(body.Name)
-	if err == nil {
-		err = c.checkForkRefCount()
-	}
 	if err != nil {
 		return err
 	}
-	description, err := c.getAdmin().Fork(c.ctx, c.grant.Subject, c.repo.Name, target)
+	description, err := c.getAdmin().ForkWithRefLimit(c.ctx, c.grant.Subject, c.repo.Name, target, c.grant.Limits.MaxRefCount)
 	return c.writeResult(http.StatusCreated, description, err)
-}
-
-// checkForkRefCount applies the credential's limit to the refs that a fork copies.
-func (c *call) checkForkRefCount() error {
-	if c.grant.Limits.MaxRefCount == 0 {
-		return nil
-	}
-	state, err := c.loadState()
-	if err != nil {
-		return err
-	}
-	quota := repostate.RefQuota{MaxCount: c.grant.Limits.MaxRefCount}
-	return repoadmin.CheckVerdict(c.repo.Name, quota.CheckCount(int64(state.Refs.Len())))
 }
 
 func renameRepository(c *call) error {

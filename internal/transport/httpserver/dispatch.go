@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -28,11 +28,11 @@ var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
 
 // ServeHTTP routes one request, and then logs and counts it.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	s.ServeAfterPause(response, request, time.Time{})
+	s.ServeAfterPause(response, request, commit.Precondition{})
 }
 
-// ServeAfterPause is ServeHTTP for a request that may have waited unread since pausedAt, unless that is zero.
-func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Request, pausedAt time.Time) {
+// ServeAfterPause is ServeHTTP for a request that may have waited unread. arrival holds its PausedAt and SentAt.
+func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Request, arrival commit.Precondition) {
 	growstack.GrowForHandler()
 	if request.ProtoMajor == 2 { // net/http keeps the request while the end of its response waits for flow control.
 		defer func(original *http.Request) { original.Header = nil }(request)
@@ -49,7 +49,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 		connection:     getGatheringConnection(ctx),
 		idleTimeout:    s.options.IdleTimeout,
 		operation:      operationOther,
-		pausedAt:       pausedAt,
+		arrival:        arrival,
 	}
 	if request.Header.Get(idempotencyKeyHeader) != "" {
 		current.canceled = ctx.Done()

@@ -20,6 +20,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 )
 
 var errRollbackUndone = errors.New("the rollback was undone")
@@ -94,7 +95,7 @@ func pushAfterPause(t *testing.T, changeRefs func(*testing.T, *maintenancetest.I
 		changeRefs(t, other)
 		time.Sleep(10 * time.Minute)
 		request := newReceivePackRequest(t, strings.NewReader(encodeAdvancingPush()))
-		newAnonymousServer(t, paused.Node).ServeAfterPause(fullDuplexRecorder{httptest.NewRecorder()}, request, pausedAt)
+		newAnonymousServer(t, paused.Node).ServeAfterPause(fullDuplexRecorder{httptest.NewRecorder()}, request, commit.Precondition{PausedAt: pausedAt})
 		isApplied = other.Sync("acme/app").GetHeadID() == nextCommit.ID
 	})
 	return isApplied

@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/repository/commit"
 )
 
 // maxWriteSize is the most bytes that a client must accept within one idle timeout.
@@ -24,7 +26,7 @@ type exchange struct {
 	connection   *gatheringConnection
 	idleTimeout  time.Duration
 	isFullDuplex bool
-	pausedAt     time.Time
+	arrival      commit.Precondition
 	// canceled is the Done channel of a request with an idempotency key, and otherwise nil.
 	canceled     <-chan struct{}
 	hasReadError atomic.Bool
@@ -41,8 +43,8 @@ type exchange struct {
 	bytesWritten int64
 }
 
-// GetPauseStart returns the PausedAt of the commit.Precondition of the request.
-func (e *exchange) GetPauseStart() time.Time { return e.pausedAt }
+// GetArrival returns the PausedAt and SentAt of the request.
+func (e *exchange) GetArrival() commit.Precondition { return e.arrival }
 
 // Unwrap supports http.ResponseController.
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }

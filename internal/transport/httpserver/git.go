@@ -3,10 +3,10 @@ package httpserver
 import (
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -38,7 +38,7 @@ type gitRequest struct {
 	repository *repository.Repository
 	grant      *auth.Grant
 	endpoint   string
-	pausedAt   time.Time
+	arrival    commit.Precondition
 	// confirmAccess finishes the check for a revocation of grant.
 	confirmAccess func() error
 }
@@ -145,7 +145,7 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 		return err
 	}
 	return h.serveAuthorized(current, selected, gitRequest{
-		Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint, pausedAt: current.pausedAt,
+		Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint, arrival: current.arrival,
 		confirmAccess: func() error { return h.Revocations.FinishCheck(request.Context(), grant) },
 	})
 }
@@ -193,7 +193,7 @@ func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) 
 	return h.LFS.Serve(response, lfs.Request{
 		Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint,
 		OpenRepository: h.Repositories.Open, RemainingTime: h.Authenticator.GetRemainingTime(request.grant.ExpiresAt),
-		PausedAt: request.pausedAt,
+		Arrival: request.arrival,
 	})
 }
 

@@ -9,19 +9,27 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/pause"
+	"github.com/veltrane/packlog/internal/repository/commit"
 )
 
 // resumptionMargin is how long after a pause new input may still be the rest of a request that waited during it.
 const resumptionMargin = 100 * time.Millisecond
 
+const pushPathSuffix = "/" + receivePackService
+
 // minConnectionAge is how long the kernel may run at the end of a pause before the process does.
 const minConnectionAge = 2 * time.Second
+
+// maxUnthrottledBodySize is the largest body that fits the initial receive window, and so has wholly arrived before the first read.
+const maxUnthrottledBodySize = 32 << 10
 
 // pauseBacklog records whether a connection had unread input at the end of a pause of the process.
 type pauseBacklog struct {
 	getLastInputTime func() time.Time
 	// connectedAt is zero unless the kernel established the connection during a pause. None of its requests arrived earlier.
 	connectedAt time.Time
+	// firstInputAt is nil, or the time of the last input before a connection was accepted after a pause. Its first request takes it.
+	firstInputAt atomic.Pointer[time.Time]
 	// resumedAt is nil, or the end of that pause.
 	resumedAt atomic.Pointer[time.Time]
 }
@@ -42,6 +50,9 @@ func (t *pauseTracker) withPauseBacklog(ctx context.Context, socket net.Conn) co
 	backlog := &pauseBacklog{getLastInputTime: func() time.Time { return getLastInputTime(socket) }}
 	if pausedAt, resumedAt := t.detector.GetRecentInterval(); !pausedAt.IsZero() {
 		backlog.detectWaitingInput(resumedAt)
+		if hasReceivedInput(socket) {
+			backlog.firstInputAt.Store(new(getLastInputTime(socket)))
+		}
 		// The handshake of a later connection may have waited for the end of the pause, as in a suspended virtual machine.
 		if connectedAt := getConnectionTime(socket); connectedAt.Before(resumedAt.Add(-minConnectionAge)) {
 			backlog.connectedAt = connectedAt
@@ -59,6 +70,33 @@ func (b *pauseBacklog) detectWaitingInput(resumedAt time.Time) bool {
 	return recorded != nil && recorded.Equal(resumedAt)
 }
 
+// getArrival returns the PausedAt and SentAt of a request that may have waited during a pause, and otherwise the zero value.
+func (t *pauseTracker) getArrival(request *http.Request) commit.Precondition {
+	pausedAt := t.getPauseStart(request)
+	arrival := commit.Precondition{PausedAt: pausedAt, SentAt: pausedAt}
+	backlog, found := request.Context().Value(pauseBacklogKey{}).(*pauseBacklog)
+	if !found {
+		return arrival
+	}
+	// The last input shows when the request was sent, unless it belongs to another
+	// stream, to the rest of a large body, or to a push that followed its probe.
+	sentAt := backlog.firstInputAt.Swap(nil)
+	if pausedAt.IsZero() || request.ContentLength < 0 && strings.HasSuffix(request.URL.Path, pushPathSuffix) {
+		return arrival
+	}
+	if sentAt == nil && request.ProtoMajor == 1 {
+		_, resumedAt := t.detector.GetRecentInterval()
+		inputAt, isSmall := backlog.getLastInputTime(), request.ContentLength >= 0 && request.ContentLength <= maxUnthrottledBodySize
+		if isSmall || inputAt.Before(resumedAt.Add(-resumptionMargin)) {
+			sentAt = &inputAt
+		}
+	}
+	if sentAt != nil && sentAt.After(pausedAt) {
+		arrival.SentAt = *sentAt
+	}
+	return arrival
+}
+
 // getPauseStart returns the earliest arrival of a request that may have waited during a pause, and otherwise the zero time.
 func (t *pauseTracker) getPauseStart(request *http.Request) time.Time {
 	backlog, found := request.Context().Value(pauseBacklogKey{}).(*pauseBacklog)
@@ -66,7 +104,7 @@ func (t *pauseTracker) getPauseStart(request *http.Request) time.Time {
 	if !found || pausedAt.IsZero() {
 		return pausedAt
 	}
-	hasWaited, isPush := backlog.detectWaitingInput(resumedAt), strings.HasSuffix(request.URL.Path, "/git-receive-pack")
+	hasWaited, isPush := backlog.detectWaitingInput(resumedAt), strings.HasSuffix(request.URL.Path, pushPathSuffix)
 	if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.
 		backlog.resumedAt.Store(nil)
 	}

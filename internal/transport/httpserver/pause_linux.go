@@ -17,6 +17,15 @@ func getConnectionTime(connection net.Conn) time.Time {
 	return getSocketEventTime(connection, func(info *unix.TCPInfo) uint32 { return info.Last_data_sent })
 }
 
+// hasReceivedInput reports whether the kernel has received any data on connection.
+func hasReceivedInput(connection net.Conn) (hasInput bool) {
+	controlSocket(connection, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasInput = err == nil && info.Bytes_received > 0
+	})
+	return hasInput
+}
+
 func getSocketEventTime(connection net.Conn, getAgeMilliseconds func(*unix.TCPInfo) uint32) (eventTime time.Time) {
 	now := time.Now() // A delay before the system call can only make the result earlier.
 	controlSocket(connection, func(descriptor int) {

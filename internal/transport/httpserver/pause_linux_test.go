@@ -118,3 +118,37 @@ func TestConnectionTimePrecedesInputAndAccept(t *testing.T) {
 	// A scheduling delay can only make the result earlier.
 	require.WithinRange(t, getConnectionTime(accepted), dialedAt.Add(-time.Hour), dialedAt.Add(500*time.Millisecond))
 }
+
+func TestWaitingRequestWasSentAtItsLastInputIfThatIsItsOwn(t *testing.T) {
+	const inputDelay, pauseDuration = 10 * time.Second, time.Minute
+	for name, test := range map[string]struct {
+		protocolVersion                            int
+		contentLength                              int64
+		firstInputDelay, inputDelay, expectedDelay time.Duration
+	}{
+		"small body":                       {1, 100, 0, inputDelay, inputDelay},
+		"small body at the resumption":     {1, 100, 0, pauseDuration, pauseDuration},
+		"large body that filled the queue": {1, 1 << 20, 0, inputDelay, inputDelay},
+		"large body that continued":        {1, 1 << 20, 0, pauseDuration, 0},
+		"large body on a new connection":   {1, 1 << 20, inputDelay, pauseDuration, inputDelay},
+		"push after a probe":               {1, -1, inputDelay, inputDelay, 0},
+		"stream of a shared connection":    {2, 100, 0, inputDelay, 0},
+		"first stream of a new connection": {2, 100, inputDelay, pauseDuration, inputDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			detector, stopHeartbeats := pause.StartDetector(t.Context())
+			stopHeartbeats()
+			pausedAt := time.Now()
+			time.Sleep(pauseDuration)
+			backlog := &pauseBacklog{getLastInputTime: func() time.Time { return pausedAt.Add(test.inputDelay) }}
+			if test.firstInputDelay > 0 {
+				backlog.firstInputAt.Store(new(pausedAt.Add(test.firstInputDelay)))
+			}
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
+			request.ProtoMajor, request.ContentLength = test.protocolVersion, test.contentLength
+			arrival := (&pauseTracker{detector: detector}).getArrival(request)
+			require.Equal(t, pausedAt, arrival.PausedAt, name)
+			require.Equal(t, pausedAt.Add(test.expectedDelay), arrival.SentAt, name)
+		})
+	}
+}

@@ -11,3 +11,5 @@ import (
 func getLastInputTime(net.Conn) time.Time { return time.Time{} }
 
 func getConnectionTime(net.Conn) time.Time { return time.Time{} }
+
+func hasReceivedInput(net.Conn) bool { return false }

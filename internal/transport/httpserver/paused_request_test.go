@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/transport/api"
 )
 
@@ -66,7 +67,7 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 			if s.hasKeys {
 				request.Header.Set("Idempotency-Key", fmt.Sprintf("key-%d", time.Now().UnixNano()))
 			}
-			newAnonymousServer(t, instance.Node).ServeAfterPause(fullDuplexRecorder{response}, request, pausedAt)
+			newAnonymousServer(t, instance.Node).ServeAfterPause(fullDuplexRecorder{response}, request, commit.Precondition{PausedAt: pausedAt})
 			isSuccess := response.Code < 300 && (strings.HasPrefix(write.path, api.BasePath) || strings.Contains(response.Body.String(), "ok refs/heads/main"))
 			if !isSuccess {
 				t.Logf("%s: %d %s", write.path, response.Code, response.Body)

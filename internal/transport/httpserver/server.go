@@ -81,7 +81,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var newConnections newConnectionSet
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			s.ServeAfterPause(response, request, pauses.getPauseStart(request))
+			s.ServeAfterPause(response, request, pauses.getArrival(request))
 		}),
 		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

@@ -33,9 +33,14 @@ type fullDuplexRecorder struct{ *httptest.ResponseRecorder }
 func (fullDuplexRecorder) EnableFullDuplex() error { return nil }
 
 func newAnonymousServer(t *testing.T, instance *node.Node) *httpserver.Server {
+	return newServerWithKeys(t, instance)
+}
+
+// newServerWithKeys also accepts the tokens that verificationKeys verify.
+func newServerWithKeys(t *testing.T, instance *node.Node, verificationKeys ...ed25519.PublicKey) *httpserver.Server {
 	revocations, err := auth.LoadRevocations(t.Context(), instance.Store, instance.Clock)
 	require.NoError(t, err)
-	git := &httpserver.GitHandler{Authenticator: auth.NewAuthenticator([]ed25519.PublicKey{}, auth.ScopeAdmin), Revocations: revocations, Repositories: instance.Repositories}
+	git := &httpserver.GitHandler{Authenticator: auth.NewAuthenticator(verificationKeys, auth.ScopeAdmin), Revocations: revocations, Repositories: instance.Repositories}
 	git.ReceivePack, git.LFS = instance.ReceivePack, lfs.NewHandler(lfs.Options{Store: instance.Store, MaxObjectSize: 1 << 20})
 	apiOptions := api.Options{Authenticator: git.Authenticator, Revocations: revocations, Repositories: instance.Repositories, MaxRequestSize: 1 << 20}
 	apiOptions.Admin, apiOptions.Ingester, apiOptions.Merger = instance.Admin, instance.Ingester, instance.Merger

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/receivepack"
@@ -46,11 +46,16 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 	return err
 }
 
+// proxyHeaders holds the headers by which a proxy marks the requests that it forwards.
+var proxyHeaders = []string{"X-Forwarded-For", "X-Forwarded-Proto", "Forwarded", "Via"}
+
 // preventResend closes the connection, with GOAWAY in HTTP/2, after a response that precedes a push.
 // libcurl silently resends a request that gets no response, but only on a reused connection.
 // That is harmless with an idempotency key, which git sends in all requests of a push or in none.
+// The HTTP/2 connection of a proxy stays open: git does not see it, and GOAWAY would discard other clients' requests.
 func preventResend(response http.ResponseWriter, request *http.Request) {
-	if request.Header.Get(idempotencyKeyHeader) == "" {
+	isShared := request.ProtoMajor == 2 && slices.ContainsFunc(proxyHeaders, func(name string) bool { return request.Header.Get(name) != "" })
+	if request.Header.Get(idempotencyKeyHeader) == "" && !isShared {
 		response.Header().Set("Connection", "close")
 	}
 }
@@ -104,7 +109,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
-	precondition := request.repository.Committer.Observe(request.Context(), commit.Precondition{PausedAt: request.pausedAt})
+	precondition := request.repository.Committer.Observe(request.Context(), request.arrival)
 	request.Body = precondition.WatchBody(request.Body)
 	body, err := startServiceRequest(response, request.Request, receivePackService)
 	if err != nil {

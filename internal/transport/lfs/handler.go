@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -60,8 +61,8 @@ type Request struct {
 	RemainingTime time.Duration
 	// Revocations is checked again once the body has arrived.
 	Revocations *auth.Revocations
-	// PausedAt is that of the commit.Precondition of an upload.
-	PausedAt time.Time
+	// Arrival holds the PausedAt and SentAt of an upload.
+	Arrival commit.Precondition
 	// Endpoint is the path relative to the repository's URL. It starts with PathPrefix.
 	Endpoint string
 	// OpenRepository opens the new name of a renamed Repository.

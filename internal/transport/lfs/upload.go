@@ -35,7 +35,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	precondition := request.Repository.Committer.Observe(ctx, commit.Precondition{PausedAt: request.PausedAt})
+	precondition := request.Repository.Committer.Observe(ctx, request.Arrival)
 	body := precondition.WatchBody(request.Body)
 	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
