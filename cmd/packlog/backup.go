@@ -53,7 +53,7 @@ func (f *backupFlags) openStore(ctx context.Context, options s3store.Options) (o
 	if err != nil {
 		return nil, withExitCode(exitcode.Usage, err)
 	}
-	return transfer.LimitRequests(store, f.Concurrency), nil
+	return transfer.LimitRequests(transfer.DetectCorruption(store), f.Concurrency), nil
 }
 
 func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {

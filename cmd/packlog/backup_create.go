@@ -19,7 +19,7 @@ type backupCreateCommand struct {
 	backupFlags
 	spoolFlags
 	Rescan bool            `help:"Compare every log with the backup. Use it after another program has changed the bucket."`
-	Full   bool            `help:"Copy everything again, and use nothing of earlier snapshots."`
+	Full   bool            `help:"As --rescan, and check every object of the backup. Copy again whatever is damaged or missing."`
 	Recopy []reponame.Name `placeholder:"NAMESPACE/NAME" help:"Copy this repository again, because its backup is damaged. Repeatable."`
 }
 
@@ -59,5 +59,5 @@ func (c *backupCreateCommand) Run(ctx context.Context, output *console) error {
 	_, _ = fmt.Fprint(output.Stderr, formatProblems("packlog: warning: ", result.Warnings))
 	summary := fmt.Sprintf("created %s; %d changed", formatSnapshot(result.Snapshot), result.ChangedCount)
 	return c.printWithProblems(output, result, summary, result.Problems, fmt.Sprintf(
-		"snapshot %d is complete except for %d damaged repositories; run 'packlog verify' on them", result.Number, result.DamagedCount))
+		"snapshot %d is complete except for %d damaged repositories; run 'packlog verify' on them", result.Number, max(result.DamagedCount, int64(len(result.Problems)))))
 }

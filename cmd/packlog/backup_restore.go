@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
@@ -17,9 +16,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
-
-// sourceReadTimeout bounds the wait for the source of a snapshot, which is often gone.
-const sourceReadTimeout = 15 * time.Second
 
 type backupRestoreCommand struct {
 	storeFlags
@@ -61,7 +57,8 @@ func (c *backupRestoreCommand) Run(ctx context.Context, output *console) error {
 		options.SpoolDirectory = c.SpoolDirectory
 		result, err = restore.RestoreBucket(ctx, backup, target, restore.BucketOptions{
 			Options: options, SnapshotNumber: uint64(c.Snapshot),
-			ImportRevocations: revocation.ImportList, ReadSourceRevocations: c.readSourceRevocations,
+			Revocations: restore.Revocations{Export: revocation.ExportList, Import: revocation.ImportList, Covers: revocation.CoversList},
+			OpenSource:  c.openSource,
 		})
 		return err
 	})
@@ -70,23 +67,17 @@ func (c *backupRestoreCommand) Run(ctx context.Context, output *console) error {
 	}
 	if result.SourceError != "" {
 		_, _ = fmt.Fprintf(output.Stderr, "packlog: warning: repeat each 'packlog token revoke' that followed the latest snapshot, "+
-			"because its source cannot be read: %s\n", result.SourceError)
+			"because the revocations of its source cannot be read: %s\n", result.SourceError)
 	}
 	return c.printWithProblems(output, result, "restored "+formatSnapshot(result.Snapshot), result.Problems,
 		"the restore is finished and can be served, but the listed repositories are damaged or outdated")
 }
 
-func (c *backupRestoreCommand) readSourceRevocations(ctx context.Context, source archive.Source) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, sourceReadTimeout)
-	defer cancel()
-	store, err := c.openStore(ctx, s3store.Options{
+func (c *backupRestoreCommand) openSource(ctx context.Context, source archive.Source) (objstore.Store, error) {
+	return c.openStore(ctx, s3store.Options{
 		URL: source.URL, Endpoint: cmp.Or(c.SourceS3Endpoint, source.Endpoint), Region: source.Region, AWSProfile: c.SourceProfile,
 		Addressing: source.Addressing,
 	})
-	if err != nil {
-		return nil, err
-	}
-	return revocation.ExportList(ctx, store)
 }
 
 func (c *backupRestoreCommand) restoreRepository(ctx context.Context, output *console, backup objstore.Store) error {
@@ -109,5 +100,5 @@ func (c *backupRestoreCommand) restoreRepository(ctx context.Context, output *co
 	}
 	summary := fmt.Sprintf("restored %s from slot %d of %s in snapshot %d: %d refs, %d LFS objects",
 		result.Name, result.SourceSlot, result.SourceName, result.SnapshotNumber, result.RefCount, result.LargeObjectCount)
-	return c.printWithProblems(output, result, summary, result.Problems, "the repository is restored, but may lack changes from before the snapshot")
+	return c.printWithProblems(output, result, summary, result.Problems, "the repository is restored, but lacks the listed objects, or may lack changes from before the snapshot")
 }

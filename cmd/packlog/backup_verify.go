@@ -44,5 +44,5 @@ func (c *backupVerifyCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	return c.printWithProblems(output, result, "checked "+formatSnapshot(result.Snapshot), result.Problems, fmt.Sprintf(
-		"snapshot %d is damaged; 'packlog backup create --recopy NAME' copies a repository again, and --full the index", result.Number))
+		"snapshot %d is damaged; 'packlog backup create --recopy NAME' copies a repository again, and --full all that is damaged", result.Number))
 }

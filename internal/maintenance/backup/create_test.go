@@ -184,7 +184,7 @@ func TestChangeIsFoundIfItsUploadPrecedesTheLastSnapshot(t *testing.T) {
 func TestListingThatOmitsSlotsOrSnapshotsDropsNone(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		omitKeys := func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if request.Kind == objstore.KindList && (strings.HasSuffix(request.Key, "/slots/") || request.Key == "snapshots/") {
+			if request.Kind == objstore.KindList && (strings.HasPrefix(request.Key, keys.GetPrefix(keys.LogRoot, project)) || request.Key == "snapshots/") {
 				return objstore.Response{}, nil
 			}
 			return send(ctx)

@@ -112,9 +112,10 @@ func (f *fixture) createDamagedSnapshot() capture.Result {
 
 func (f *fixture) newRestoreOptions(snapshotNumber uint64) restore.BucketOptions {
 	return restore.BucketOptions{
-		SnapshotNumber: snapshotNumber, ImportRevocations: revocation.ImportList,
-		ReadSourceRevocations: func(ctx context.Context, _ archive.Source) ([]byte, error) {
-			return revocation.ExportList(ctx, f.source)
+		SnapshotNumber: snapshotNumber,
+		Revocations:    restore.Revocations{Export: revocation.ExportList, Import: revocation.ImportList, Covers: revocation.CoversList},
+		OpenSource: func(context.Context, archive.Source) (objstore.Store, error) {
+			return objstore.WithoutWrites(f.source), nil
 		},
 	}
 }

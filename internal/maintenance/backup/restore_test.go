@@ -50,7 +50,7 @@ func TestRestoreMergesLaterRevocations(t *testing.T) {
 		f.revokeSubject("in the source")
 
 		target, options := objstore.NewMemory(), f.newRestoreOptions(1)
-		options.ReadSourceRevocations = func(context.Context, archive.Source) ([]byte, error) { return nil, objstore.ErrUnavailable }
+		options.OpenSource = func(context.Context, archive.Source) (objstore.Store, error) { return nil, objstore.ErrUnavailable }
 		result, err := restore.RestoreBucket(t.Context(), f.backup, target, options)
 		require.NoError(t, err)
 		assert.NotEmpty(t, result.SourceError)

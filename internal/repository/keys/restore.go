@@ -1,6 +1,10 @@
 package keys
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
 
 // The keys with which the workers of a restore from a backup record their progress.
 const (
@@ -13,4 +17,9 @@ const (
 // GetRestoredShardKey returns the key that records that one shard of the snapshot is restored.
 func GetRestoredShardKey(shardIndex int) string {
 	return fmt.Sprintf("%sshards/%x", RestoreRoot, shardIndex)
+}
+
+// GetRestoredLogKey returns the key that records that a log of an earlier format version, which gets no checkpoint, is restored.
+func GetRestoredLogKey(repository reponame.Name) string {
+	return GetPrefix(RestoreRoot+"logs/", repository) + "finished"
 }

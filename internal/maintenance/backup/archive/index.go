@@ -63,7 +63,21 @@ type Entry struct {
 	HasPendingUpload bool `cbor:"8,keyasint,omitempty"`
 	// Problem, unless empty, is the damage of the source because of which Manifest is outdated or lacks a file.
 	Problem string `cbor:"9,keyasint,omitempty"`
+	// ForcedCapture is work that the next snapshot must do, whatever the markers show.
+	ForcedCapture ForcedCapture `cbor:"10,keyasint,omitempty"`
 }
+
+// ForcedCapture is a capture that an operator has asked for. Each value includes the work of the lower ones.
+type ForcedCapture uint8
+
+// The values are stored in the backup.
+const (
+	NoForcedCapture ForcedCapture = iota
+	// CaptureHead compares the log with the source.
+	CaptureHead
+	// CaptureAgain copies the log from its first slot, and each file whose blob is damaged.
+	CaptureAgain
+)
 
 // DescribeSourceDamage returns Problem as a reader of the snapshot reports it.
 func (e Entry) DescribeSourceDamage() string {

@@ -109,6 +109,12 @@ func (l *Log) readSlotsOfBundles(ctx context.Context, directory Directory, bundl
 	}
 }
 
+// ReadBundle returns the slots of bundle.
+func (d Directory) ReadBundle(ctx context.Context, bundle Bundle) (slots [][]byte, err error) {
+	err = d.readValue(ctx, bundle.Blob, bundleMagic, &slots)
+	return slots, err
+}
+
 // LoadState returns the state after the last slot, with all its refs loaded.
 func (l *Log) LoadState(ctx context.Context, directory Directory) (*repostate.State, error) {
 	state := new(repostate.State)

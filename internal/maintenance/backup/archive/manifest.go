@@ -1,9 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/process/parallel"
 )
 
 // Manifest describes one repository at one slot. The zero value is that of a name without a log.
@@ -40,6 +44,37 @@ func (w Writer) WriteManifest(ctx context.Context, entry Entry, manifest *Manife
 		entry.ByteCount += ref.Size
 	}
 	return entry, err
+}
+
+// VisitBlobs calls visit concurrently for each file that has a blob. An error for which transfer.IsLost
+// holds does not stop the other calls. The first one is returned at the end, with the keys of all such files.
+func (m *Manifest) VisitBlobs(ctx context.Context, visit func(context.Context, File) error) (lostKeys []string, _ error) {
+	losses, err := parallel.Map(ctx, transfer.NewRequestPool(), m.Files, func(ctx context.Context, file File) (loss, _ error) {
+		if file.Blob.IsZero() {
+			return nil, nil
+		}
+		err := visit(ctx, file)
+		return err, ignoreLoss(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, loss := range losses {
+		if loss != nil {
+			lostKeys = append(lostKeys, m.Files[index].Key)
+		}
+	}
+	return lostKeys, cmp.Or(losses...)
+}
+
+// ListLostKeys returns the keys of the files that the source had lost.
+func (m *Manifest) ListLostKeys() (fileKeys []string) {
+	for _, file := range m.Files {
+		if file.Blob.IsZero() {
+			fileKeys = append(fileKeys, file.Key)
+		}
+	}
+	return fileKeys
 }
 
 // ListBlobs returns the distinct blobs that the manifest refers to.

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"iter"
+	"sort"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -26,6 +27,12 @@ func getKeyAfter(root string, name reponame.Name) string { return root + string(
 // Contains reports whether name is in the range.
 func (r NameRange) Contains(name reponame.Name) bool {
 	return (r.After == "" || compareNames(r.After, name) < 0) && (r.Last == "" || compareNames(name, r.Last) <= 0)
+}
+
+// SelectEntries returns the part of sorted, a result of Entries.ListSorted, that is in the range.
+func (r NameRange) SelectEntries(sorted []Entry) []Entry {
+	sorted = sorted[sort.Search(len(sorted), func(index int) bool { return NameRange{After: r.After}.Contains(sorted[index].Name) }):]
+	return sorted[:sort.Search(len(sorted), func(index int) bool { return !r.Contains(sorted[index].Name) })]
 }
 
 // Overlaps reports whether some name is in both ranges.

@@ -34,6 +34,12 @@ func (l *ProblemList) Add(name reponame.Name, message string) {
 	}
 }
 
+func (l *ProblemList) isFull() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.problems) == maxProblemCount
+}
+
 // AddLoss records err if it reports a lost blob, and returns any other error.
 func (l *ProblemList) AddLoss(name reponame.Name, err error) error {
 	if !transfer.IsLost(err) {

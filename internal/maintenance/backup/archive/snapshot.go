@@ -38,6 +38,8 @@ type Snapshot struct {
 	Index      BlobRef `cbor:"6,keyasint" json:"-"`
 	// IsUnreadable means that the stored record is damaged, so that only Number is set.
 	IsUnreadable bool `cbor:"-" json:"unreadable,omitempty"`
+	// MayBeIntact means that the record is unreadable only because the store fails its reads.
+	MayBeIntact bool `cbor:"-" json:"-"`
 }
 
 // Source identifies the bucket of which a snapshot was taken.
@@ -69,7 +71,8 @@ func (t *Totals) add(other Totals) {
 	t.ByteCount += other.ByteCount
 }
 
-func getSnapshotKey(number uint64) string {
+// GetSnapshotKey returns the key of the record of a snapshot.
+func GetSnapshotKey(number uint64) string {
 	inverted := math.MaxUint32 - number
 	return fmt.Sprintf(snapshotKeyFormat, inverted>>8, inverted&0xff)
 }
@@ -78,13 +81,13 @@ func parseSnapshotKey(key string) (number uint64, ok bool) {
 	var high, low uint64
 	_, err := fmt.Sscanf(key, snapshotKeyFormat, &high, &low)
 	number = math.MaxUint32 - (high<<8 | low)
-	return number, err == nil && key == getSnapshotKey(number)
+	return number, err == nil && key == GetSnapshotKey(number)
 }
 
 // CommitSnapshot makes snapshot exist, or returns ErrSuperseded. All its blobs must be stored.
 func (a Archive) CommitSnapshot(ctx context.Context, snapshot Snapshot) error {
 	data := encodeFrame(snapshotMagic, snapshot)
-	isStored, err := objstore.CreateOrCompare(ctx, a.Store, getSnapshotKey(snapshot.Number), data)
+	isStored, err := objstore.CreateOrCompare(ctx, a.Store, GetSnapshotKey(snapshot.Number), data)
 	if err == nil && !isStored {
 		return ErrSuperseded
 	}
@@ -94,7 +97,7 @@ func (a Archive) CommitSnapshot(ctx context.Context, snapshot Snapshot) error {
 // RemoveSnapshot empties the record of a snapshot, which must not be the newest. The key
 // stays, or a paused process could create that snapshot again after its blobs are deleted.
 func (a Archive) RemoveSnapshot(ctx context.Context, number uint64) error {
-	return a.Store.Put(ctx, getSnapshotKey(number), objstore.NewBody(nil))
+	return a.Store.Put(ctx, GetSnapshotKey(number), objstore.NewBody(nil))
 }
 
 // FindNewestNumber returns the number of the newest snapshot, or 0. It ends at an absent
@@ -110,9 +113,9 @@ func (a Archive) FindNewestNumber(ctx context.Context) (number uint64, _ error) 
 		}
 	}
 	for ; ; number++ {
-		if _, err := a.Store.Get(ctx, getSnapshotKey(number+1), objstore.Range{}); errors.Is(err, objstore.ErrNotFound) {
+		if _, err := a.Store.Get(ctx, GetSnapshotKey(number+1), objstore.Range{}); errors.Is(err, objstore.ErrNotFound) {
 			return number, nil
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, objstore.ErrCorrupt) {
 			return 0, err
 		}
 	}
@@ -123,7 +126,7 @@ func (a Archive) ReadSnapshot(ctx context.Context, number uint64) (snapshot Snap
 	if number == 0 {
 		return a.readNewestSnapshot(ctx)
 	}
-	key := getSnapshotKey(number)
+	key := GetSnapshotKey(number)
 	switch data, err := a.Store.Get(ctx, key, objstore.Range{}); {
 	case errors.Is(err, objstore.ErrNotFound):
 		return snapshot, fmt.Errorf("%w: the backup has no snapshot %d", ErrNoSnapshot, number)
@@ -150,7 +153,7 @@ func (a Archive) readNewestSnapshot(ctx context.Context) (Snapshot, error) {
 		case number == 0:
 			return Snapshot{}, fmt.Errorf("%w: the backup is empty", ErrNoSnapshot)
 		case number == previousNumber: // It has no successor, so no prune has emptied it.
-			return Snapshot{Number: number}, fmt.Errorf("%s: %w: it is empty", getSnapshotKey(number), frame.ErrDamaged)
+			return Snapshot{Number: number}, fmt.Errorf("%s: %w: it is empty", GetSnapshotKey(number), frame.ErrDamaged)
 		}
 		snapshot, err := a.ReadSnapshot(ctx, number)
 		if snapshot.Number, previousNumber = number, number; !errors.Is(err, ErrNoSnapshot) {
@@ -177,7 +180,7 @@ func (a Archive) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	if errors.Is(err, ErrNoSnapshot) {
 		return nil, nil
 	}
-	if newest.IsUnreadable = errors.Is(err, frame.ErrDamaged); err != nil && !newest.IsUnreadable {
+	if newest.IsUnreadable = transfer.IsLost(err); err != nil && !newest.IsUnreadable {
 		return nil, err
 	}
 	snapshots, err := a.readSnapshotsThrough(ctx, newest.Number-1)
@@ -209,8 +212,8 @@ func (a Archive) readListedSnapshot(ctx context.Context, number uint64) (Snapsho
 	switch snapshot, err := a.ReadSnapshot(ctx, number); {
 	case errors.Is(err, ErrNoSnapshot):
 		return Snapshot{}, nil
-	case errors.Is(err, frame.ErrDamaged):
-		return Snapshot{Number: number, IsUnreadable: true}, nil
+	case transfer.IsLost(err):
+		return Snapshot{Number: number, IsUnreadable: true, MayBeIntact: errors.Is(err, objstore.ErrCorrupt)}, nil
 	default:
 		return snapshot, err
 	}

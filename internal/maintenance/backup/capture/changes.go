@@ -3,10 +3,11 @@ package capture
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/namescan"
@@ -14,10 +15,10 @@ import (
 )
 
 // scanLogs yields the names in the range that have a log.
-func (a *attempt) scanLogs(ctx context.Context, names archive.NameRange) iter.Seq2[reponame.Name, error] {
+func (c *command) scanLogs(ctx context.Context, names archive.NameRange) iter.Seq2[reponame.Name, error] {
 	query := namescan.Query{Prefixes: []string{""}, Includes: isValidName, After: names.After, Limit: objstore.MaxPageKeys - 1}
 	return func(yield func(reponame.Name, error) bool) {
-		for name, err := range namescan.ScanNames(ctx, a.source, query) {
+		for name, err := range namescan.ScanNames(ctx, c.source, query) {
 			if err == nil && !names.Contains(name) || !yield(name, err) {
 				return
 			}
@@ -57,7 +58,7 @@ func (a *attempt) captureChanges(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := a.updateShards(ctx, func(int) bool { return true }, a.captureShard); err != nil {
+	if err := a.updateShards(ctx, func(int) bool { return true }, a.readShardUnlessLost, a.captureShard); err != nil {
 		return err
 	}
 	// Releases before 0.4.0 store no head markers. None of them runs once a later one collects, or has written every log.
@@ -65,18 +66,34 @@ func (a *attempt) captureChanges(ctx context.Context) (err error) {
 	return nil
 }
 
+// readShardUnlessLost returns no entry if the backup has lost a segment, so that the shard's repositories are copied again.
+func (a *attempt) readShardUnlessLost(ctx context.Context, shard archive.Shard) (archive.Entries, error) {
+	entries, err := a.backup.ReadShard(ctx, shard)
+	if !transfer.IsLost(err) {
+		return entries, err
+	}
+	a.warnings.Add("", fmt.Sprintf("%d repositories with names after %q are copied again: %v", shard.Totals.RepositoryCount, shard.Range.After, err))
+	return archive.Entries{}, a.checkNotSuperseded(ctx)
+}
+
 func (a *attempt) captureShard(ctx context.Context, shardIndex int, entries archive.Entries) error {
 	listed, err := listMarkers(ctx, a.source, a.index.Shards[shardIndex].Range)
 	if err != nil {
 		return err
 	}
-	names, err := a.listNames(ctx, listed, entries)
+	isLost := len(entries) == 0 && a.index.Shards[shardIndex].Totals.RepositoryCount > 0
+	if a.defersForcedCaptures {
+		defer a.addForcedCaptures(listed.names, entries)
+	} else {
+		a.addForcedCaptures(listed.names, entries)
+	}
+	names, err := a.listNames(ctx, listed, entries, isLost || !a.index.HasHeadMarkers)
 	if err != nil {
 		return err
 	}
 	var changedNames []reponame.Name
 	for name := range names {
-		if a.classifyChange(name, entries[name], listed.getMarkers(name)) != unchanged {
+		if a.classifyChange(entries[name], listed.getMarkers(name)) != unchanged {
 			changedNames = append(changedNames, name)
 		}
 	}
@@ -88,7 +105,7 @@ func (a *attempt) captureShard(ctx context.Context, shardIndex int, entries arch
 }
 
 // listNames returns the set of the names in a shard's range that may have a log.
-func (a *attempt) listNames(ctx context.Context, listed shardMarkers, entries archive.Entries) (map[reponame.Name]bool, error) {
+func (a *attempt) listNames(ctx context.Context, listed shardMarkers, entries archive.Entries, scansLogs bool) (map[reponame.Name]bool, error) {
 	names := make(map[reponame.Name]bool, len(entries))
 	for name := range entries {
 		names[name] = true
@@ -98,7 +115,7 @@ func (a *attempt) listNames(ctx context.Context, listed shardMarkers, entries ar
 			names[name] = true
 		}
 	}
-	if a.index.HasHeadMarkers && !a.options.Rescan {
+	if !scansLogs {
 		return names, nil
 	}
 	for name, err := range a.scanLogs(ctx, listed.names) {
@@ -121,8 +138,8 @@ const (
 	changed
 )
 
-func (a *attempt) classifyChange(name reponame.Name, entry archive.Entry, listed markers) change {
-	isForced := a.options.Rescan || a.isNewSource || slices.Contains(a.options.Recopy, name)
+func (a *attempt) classifyChange(entry archive.Entry, listed markers) change {
+	isForced := a.isNewSource || entry.ForcedCapture != archive.NoForcedCapture
 	switch {
 	case isForced || entry.Slot == 0 || entry.Problem != "" || entry.MarkerDigest != listed.digest:
 		return changed
@@ -134,7 +151,7 @@ func (a *attempt) classifyChange(name reponame.Name, entry archive.Entry, listed
 }
 
 func (a *attempt) captureIfChanged(ctx context.Context, entry archive.Entry, listed markers) (archive.Entry, error) {
-	if a.classifyChange(entry.Name, entry, listed) == possiblyChanged {
+	if a.classifyChange(entry, listed) == possiblyChanged {
 		_, err := a.source.Get(ctx, keys.GetSlotKey(entry.Name, entry.Slot+1), objstore.Range{Length: 1})
 		if errors.Is(err, objstore.ErrNotFound) {
 			return entry, nil
@@ -142,16 +159,15 @@ func (a *attempt) captureIfChanged(ctx context.Context, entry archive.Entry, lis
 			return entry, err
 		}
 	}
-	if slices.Contains(a.options.Recopy, entry.Name) {
-		entry.Manifest = archive.BlobRef{}
-	}
 	copier, err := a.openCopier(ctx, entry)
 	if err != nil {
 		return entry, err
 	}
+	copier.isRecopy, copier.isEmptied = entry.ForcedCapture == archive.CaptureAgain, listed.isEmptied
 	if entry, err = copier.captureHead(ctx); err != nil {
 		return entry, err
 	}
+	entry.ForcedCapture = archive.NoForcedCapture
 	entry.MarkerDigest, entry.HasPendingUpload = listed.digest, listed.hasPendingUpload(copier.replay.State)
 	if copier.manifest.Log.UnerasedSlot != 0 { // The rest of the erasure may change no marker, so the next snapshot must see a mismatch.
 		entry.MarkerDigest = ^listed.digest

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ func (q *requirementQueue) add(spoolDirectory string, dependent reponame.Name, r
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, added := range requirements {
-		if added.Dependent = dependent; q.spool == nil {
+		if added.Dependent = cmp.Or(added.Dependent, dependent); q.spool == nil {
 			q.spool = pack.NewSpool(spoolDirectory)
 		}
 		if err := cbor.NewEncoder(q.spool).Encode(added); err != nil {
@@ -94,41 +95,44 @@ func (a *attempt) meetBatch(ctx context.Context, batch []requirement) error {
 		shardIndex := a.index.FindShard(name)
 		namesByShard[shardIndex] = append(namesByShard[shardIndex], name)
 	}
-	updateEntry := func(ctx context.Context, entry archive.Entry) (archive.Entry, error) {
+	copyInherited := func(ctx context.Context, entry archive.Entry) (archive.Entry, error) {
+		return a.copyInheritedFiles(ctx, entry, byName[entry.Name])
+	}
+	capture := func(ctx context.Context, entry archive.Entry) (archive.Entry, error) {
 		return a.captureIfRequired(ctx, entry, byName[entry.Name])
 	}
 	isSelected := func(shardIndex int) bool { return len(namesByShard[shardIndex]) > 0 }
-	return a.updateShards(ctx, isSelected, func(ctx context.Context, shardIndex int, entries archive.Entries) error {
-		return a.updateEntries(ctx, entries, namesByShard[shardIndex], updateEntry)
+	return a.updateShards(ctx, isSelected, a.backup.ReadShard, func(ctx context.Context, shardIndex int, entries archive.Entries) error {
+		if err := a.updateEntries(ctx, entries, namesByShard[shardIndex], copyInherited); err != nil {
+			return err
+		}
+		return a.updateEntries(ctx, entries, namesByShard[shardIndex], capture)
 	})
 }
 
-// captureIfRequired captures the repository of entry again unless it meets requirements. A fork whose pin the
-// result still lacks, as it does if the log is damaged, must then copy whatever it needs of this repository.
+// captureIfRequired captures the repository of entry again unless it meets requirements. If the holder of a pin then still
+// needs what the snapshot does not pin, as it does if one of the logs is damaged or recovered, it must copy those files.
 func (a *attempt) captureIfRequired(ctx context.Context, entry archive.Entry, requirements []requirement) (archive.Entry, error) {
 	copier, err := a.openCopier(ctx, entry)
 	if err != nil {
 		return entry, err
 	}
-	isMet := func(required requirement) bool { return required.isMetBy(copier.replay.State) }
-	unmet := slices.DeleteFunc(slices.Clone(requirements), isMet)
-	if len(unmet) == 0 && copier.replay.State.Slot == entry.Slot {
+	state, hasAllFiles := copier.capturedState, len(copier.manifest.ListLostKeys()) == 0
+	unmet := slices.DeleteFunc(slices.Clone(requirements), func(required requirement) bool {
+		return required.isMetBy(state) || required.Condition == hasOwnCopies && hasAllFiles
+	})
+	if len(unmet) == 0 && state.Slot == entry.Slot {
 		return entry, nil
 	}
-	for _, required := range unmet {
-		if required.Condition == hasOwnCopies {
-			copier.files.missingPins = append(copier.files.missingPins, sourcePin{required.Dependent, required.Number})
-		}
-	}
 	entry, captureErr := copier.captureHead(ctx)
+	if captureErr == nil {
+		state = copier.replay.State
+	}
 	var copies []requirement
-	for _, required := range unmet {
-		if required.Condition == hasPin && (captureErr != nil || !isMet(required)) {
-			copies = append(copies, requirement{Repository: required.Dependent, Condition: hasOwnCopies, Number: required.Number})
+	for _, required := range requirements {
+		if copying, isNeeded := required.newCopyRequirement(state); isNeeded && !required.isMetBy(state) {
+			copies = append(copies, copying)
 		}
 	}
-	if err := a.requirements.add(a.options.SpoolDirectory, entry.Name, copies); err != nil {
-		return entry, err
-	}
-	return entry, captureErr
+	return entry, cmp.Or(a.requirements.add(a.options.SpoolDirectory, entry.Name, copies), captureErr)
 }

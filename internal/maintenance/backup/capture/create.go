@@ -32,7 +32,7 @@ type Options struct {
 	// Rescan compares every log with the backup, and so finds changes that were made without packlog. It is off
 	// because it costs four requests for each unchanged repository. See journal/backup.md.
 	Rescan bool
-	// Full copies everything again, and Recopy only those repositories. They replace damaged blobs.
+	// Full is Rescan, and also checks every blob and copies again what is damaged or missing. Recopy does so for those repositories.
 	Full   bool
 	Recopy []reponame.Name
 	// ShardSize defaults to archive.DefaultShardSize.
@@ -50,12 +50,25 @@ type Result struct {
 	Warnings []archive.Problem `json:"warnings"`
 }
 
-// attempt builds the successor of one snapshot.
-type attempt struct {
+// command is one call of Create.
+type command struct {
 	*transfer.Engine
 	options Options
 	source  objstore.Store
 	backup  archive.Archive
+	// forcedCaptures holds the work for Rescan, Full and Recopy, until a snapshot has done or recorded it.
+	forcedCaptures []archive.Entry
+}
+
+// attempt builds the successor of one snapshot.
+type attempt struct {
+	*command
+	// defersForcedCaptures means that the snapshot only records the forced captures, for its successor.
+	defersForcedCaptures bool
+	// parent and parentIndex describe the predecessor. The index is nil if the snapshot starts without entries.
+	parent      archive.Snapshot
+	parentIndex *archive.Index
+	sourceCheck sourceCheck
 	// snapshot and index describe the new snapshot.
 	snapshot archive.Snapshot
 	index    *archive.Index
@@ -78,18 +91,25 @@ func Create(ctx context.Context, source, backupStore objstore.Store, options Opt
 	if options.Source.RestoreID, err = restore.CheckFinished(ctx, source); err != nil {
 		return Result{}, err
 	}
-	backup, engine := archive.Open(backupStore), transfer.NewEngine(options.Options)
+	c := &command{Engine: transfer.NewEngine(options.Options), options: options, source: source, backup: archive.Open(backupStore)}
+	if err := c.planForcedCaptures(ctx); err != nil {
+		return Result{}, err
+	}
 	needsOwnSnapshot := options.Rescan || options.Full || len(options.Recopy) > 0
 	for lossCount := 0; ; lossCount++ {
-		current := &attempt{Engine: engine, options: options, source: source, backup: backup}
+		// Forced captures may outlast the interval of the other calls. Once a snapshot records them, those calls take as long.
+		current := &attempt{command: c, defersForcedCaptures: lossCount > 0 && len(c.forcedCaptures) > 0}
 		if lossCount < 2 || needsOwnSnapshot {
 			err = current.createSnapshot(ctx)
 		} else {
 			err = current.adoptNewestSnapshot(ctx)
 		}
-		if err == nil {
+		switch {
+		case err == nil && current.defersForcedCaptures:
+			c.forcedCaptures = nil
+		case err == nil:
 			return current.describeResult(ctx)
-		} else if !errors.Is(err, archive.ErrSuperseded) {
+		case !errors.Is(err, archive.ErrSuperseded):
 			return Result{}, err
 		}
 	}
@@ -126,26 +146,35 @@ func (a *attempt) checkNotSuperseded(ctx context.Context) error {
 	return err
 }
 
-func (a *attempt) loadParent(ctx context.Context) error {
-	if a.snapshot.Number == 1 || a.options.Full {
-		return a.planShards(ctx)
-	}
-	parent, err := a.backup.ReadSnapshot(ctx, a.snapshot.Number-1)
-	if err != nil {
+func (a *attempt) loadParent(ctx context.Context) (err error) {
+	if err := a.readParent(ctx); err != nil {
 		return err
 	}
-	source := a.options.Source
-	a.isNewSource = parent.Source.URL != source.URL || parent.Source.RestoreID != source.RestoreID
-	if a.isNewSource && source.RestoreID == "" && parent.RepositoryCount > 0 && !a.options.Rescan {
-		return fmt.Errorf("%w: snapshot %d is of %s; use another --backup-store, or pass --rescan if %s has replaced that",
-			ErrOtherSource, parent.Number, parent.Source.URL, source.URL)
-	}
-	if parent.RepositoryCount == 0 {
+	if a.parentIndex == nil {
 		return a.planShards(ctx)
 	}
-	a.Progress.TotalRepositoryCount.Store(parent.RepositoryCount)
-	a.index, err = a.backup.ReadIndex(ctx, parent)
-	return err
+	a.Progress.TotalRepositoryCount.Store(a.parent.RepositoryCount)
+	a.index = new(*a.parentIndex)
+	return nil
+}
+
+// readParent sets parent and parentIndex, and checks that the source is theirs. Only Full continues without them if they are damaged.
+func (a *attempt) readParent(ctx context.Context) (err error) {
+	if a.snapshot.Number == 1 {
+		return nil
+	}
+	if a.parent, err = a.backup.ReadSnapshot(ctx, a.snapshot.Number-1); err == nil && a.parent.RepositoryCount > 0 {
+		a.parentIndex, err = a.backup.ReadIndex(ctx, a.parent)
+	}
+	switch {
+	case err == nil:
+		return a.checkSource(ctx, a.parent, a.parentIndex)
+	case a.options.Full && (transfer.IsLost(err) || errors.Is(err, archive.ErrNoSnapshot)):
+		a.parentIndex = nil
+		return cmp.Or(a.checkNotSuperseded(ctx), a.checkSourceWithoutParent(ctx))
+	default:
+		return err
+	}
 }
 
 func (a *attempt) commitSnapshot(ctx context.Context) (err error) {
@@ -169,19 +198,33 @@ func (a *attempt) adoptNewestSnapshot(ctx context.Context) (err error) {
 
 func (a *attempt) describeResult(ctx context.Context) (Result, error) {
 	var problems archive.ProblemList
+	locator := a.backup.NewLocator(a.index)
 	for _, shard := range a.index.Shards {
 		if shard.Totals.DamagedCount == 0 {
 			continue
 		}
-		entries, err := a.backup.ReadShard(ctx, shard)
-		if err != nil {
+		if err := a.reportProblems(ctx, locator, shard, &problems); err != nil {
 			return Result{}, fmt.Errorf("list the damaged repositories of snapshot %d: %w", a.snapshot.Number, err)
-		}
-		for name, entry := range entries {
-			problems.Add(name, entry.Problem)
 		}
 	}
 	return Result{a.snapshot, a.changedCount.Load(), problems.ListSorted(), a.warnings.ListSorted()}, nil
+}
+
+// reportProblems adds the damaged repositories of shard, and those that have inherited their lost files.
+func (a *attempt) reportProblems(ctx context.Context, locator *archive.Locator, shard archive.Shard, problems *archive.ProblemList) error {
+	entries, err := a.backup.ReadShard(ctx, shard)
+	if err != nil {
+		return err
+	}
+	damaged := slices.DeleteFunc(entries.ListSorted(), func(entry archive.Entry) bool { return entry.Problem == "" })
+	return parallel.ForEach(ctx, a.Repositories, damaged, func(ctx context.Context, entry archive.Entry) error {
+		problems.Add(entry.Name, entry.Problem)
+		manifest, err := a.backup.OpenRepository(entry.Name).ReadManifest(ctx, entry)
+		if err != nil {
+			return problems.AddLoss(entry.Name, err)
+		}
+		return locator.ReportDependents(ctx, entry, manifest.ListLostKeys(), problems)
+	})
 }
 
 func (a *attempt) newIndexWriter() archive.Writer {
@@ -192,15 +235,20 @@ func (a *attempt) newIndexWriter() archive.Writer {
 type shardUpdate func(ctx context.Context, shardIndex int, entries archive.Entries) error
 
 // updateShards applies update to the shards for which isSelected holds, and stores the entries that it changes.
-func (a *attempt) updateShards(ctx context.Context, isSelected func(shardIndex int) bool, update shardUpdate) error {
+func (a *attempt) updateShards(
+	ctx context.Context, isSelected func(shardIndex int) bool,
+	readShard func(context.Context, archive.Shard) (archive.Entries, error), update shardUpdate,
+) error {
 	replaceShard := func(ctx context.Context, shardIndex int) ([]archive.Shard, error) {
 		shard := a.index.Shards[shardIndex]
 		if !isSelected(shardIndex) {
 			return []archive.Shard{shard}, nil
 		}
-		previous, err := a.backup.ReadShard(ctx, shard)
+		previous, err := readShard(ctx, shard)
 		if err != nil {
 			return nil, err
+		} else if len(previous) == 0 {
+			shard = archive.Shard{Range: shard.Range}
 		}
 		current := maps.Clone(previous)
 		if err := update(ctx, shardIndex, current); err != nil {
@@ -226,7 +274,7 @@ func (a *attempt) updateEntries(
 	}
 	updated, err := parallel.Map(ctx, a.Repositories, names, updateEntry)
 	for _, entry := range updated {
-		if entries[entry.Name] = entry; entry.Slot == 0 && entry.Problem == "" {
+		if entries[entry.Name] = entry; entry.Slot == 0 && entry.Problem == "" && entry.ForcedCapture == archive.NoForcedCapture {
 			delete(entries, entry.Name)
 		}
 	}

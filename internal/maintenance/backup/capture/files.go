@@ -30,6 +30,8 @@ const minResumedSize = 256 << 10
 type sourcePin struct {
 	source reponame.Name
 	pinID  uint64
+	// keepsLFSPrefixes means that the snapshot has the pin, but only for Git LFS objects.
+	keepsLFSPrefixes bool
 }
 
 // fileSet copies the files of one repository.
@@ -41,7 +43,7 @@ type fileSet struct {
 	// missingPins names the pins of this repository that the snapshot lacks. It copies the files that they covered.
 	missingPins []sourcePin
 	// largeObjectSizes has, by key, each Git LFS object that the log has registered. A state omits those of deleted repositories.
-	largeObjectSizes map[string]int64
+	largeObjectSizes archive.LargeObjectSizes
 	// required is the result of the last copyFiles.
 	required []archive.File
 
@@ -57,7 +59,7 @@ func newFileSet(
 ) *fileSet {
 	s := &fileSet{
 		engine: engine, source: source, writer: writer, name: name,
-		largeObjectSizes: map[string]int64{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
+		largeObjectSizes: archive.LargeObjectSizes{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
 	}
 	for _, file := range files {
 		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
@@ -65,23 +67,6 @@ func newFileSet(
 		}
 	}
 	return s
-}
-
-func (s *fileSet) addLargeObjects(operation *repostate.Operation) {
-	var largeObjects []repostate.LargeObject
-	switch {
-	case operation.AddLargeObjects != nil:
-		largeObjects = operation.AddLargeObjects.Objects
-	case operation.Create != nil:
-		largeObjects = operation.Create.LargeObjects
-	case operation.Reset != nil:
-		for _, largeObject := range operation.Reset.State.LargeObjects {
-			largeObjects = append(largeObjects, *largeObject)
-		}
-	}
-	for _, largeObject := range largeObjects {
-		s.largeObjectSizes[largeObject.LFSPrefix+largeObject.OID] = largeObject.Size
-	}
 }
 
 // copyFiles copies the files of state that the backup lacks. Unless isComplete, one of them was
@@ -114,31 +99,24 @@ func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return nil, err
 	}
-	isCapturedBySource := make(map[uint64]bool)
-	for _, source := range state.Sources {
-		isCapturedBySource[source.AddedAt] = !slices.Contains(s.missingPins, sourcePin{source.Name, source.PinID})
-	}
-	isRequired := func(key string, protected *repostate.Pack) bool {
-		_, isKnown := s.blobs[key]
-		return isKnown || !isCapturedBySource[protected.AddedAt]
-	}
-	for _, protected := range state.GetProtectedPacks() {
-		if !protected.IsLFSPrefix() {
-			if isRequired(protected.Key, protected) {
-				sizes[protected.Key] = protected.Size
-			}
-			continue
-		}
-		for key, size := range s.largeObjectSizes {
-			if strings.HasPrefix(key, protected.Key) && isRequired(key, protected) {
-				sizes[key] = size
-			}
+	for _, file := range s.largeObjectSizes.ListProtectedFiles(state) {
+		if _, isKnown := s.blobs[file.Key]; isKnown || !s.isCapturedBySource(state, file.Pack) {
+			sizes[file.Key] = file.Size
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(sizes)) {
 		objects = append(objects, transfer.Object{Key: key, Hash: parseContentHash(key), MinSize: sizes[key]})
 	}
 	return objects, nil
+}
+
+// isCapturedBySource reports whether protected is inherited, and covered by a pin that the snapshot has.
+func (s *fileSet) isCapturedBySource(state *repostate.State, protected *repostate.Pack) bool {
+	return slices.ContainsFunc(state.Sources, func(source repostate.Source) bool {
+		return source.AddedAt == protected.AddedAt && !slices.ContainsFunc(s.missingPins, func(pin sourcePin) bool {
+			return pin.source == source.Name && pin.pinID == source.PinID && (!pin.keepsLFSPrefixes || !protected.IsLFSPrefix())
+		})
+	})
 }
 
 // parseContentHash returns the SHA-256 in the key of a pack, a Git LFS object or a purge record.

@@ -26,6 +26,8 @@ type markers struct {
 	uploadKeys []string
 	// isIncomplete means that the repository may have other uploads.
 	isIncomplete bool
+	// isEmptied means that a recovery has discarded every slot, which only the head marker of slot 0 tells from a loss.
+	isEmptied bool
 }
 
 // shardMarkers holds the markers of the repositories of one shard.
@@ -77,6 +79,8 @@ func (s shardMarkers) addKey(key string) reponame.Name {
 	listed.digest += xxhash.Sum64String(key)
 	if strings.HasPrefix(key, keys.UploadsRoot) {
 		listed.uploadKeys = append(listed.uploadKeys, key)
+	} else if slot, _ := keys.ParseHeadKey(key); slot == 0 {
+		listed.isEmptied = true
 	}
 	s.byName[name] = listed
 	return name

@@ -22,13 +22,13 @@ const (
 	hasEndedRename
 	// hasSequence: the log has accepted Number operations.
 	hasSequence
-	// hasPin: Dependent has the pin with the ID Number.
+	// hasPin: Dependent has the pin with the ID Number, which covers all that it has inherited.
 	hasPin
 	// hasRemovedPin: that pin is removed.
 	hasRemovedPin
 	// hasReleasedSource: nothing needs the pin with the ID Number in the log of Dependent.
 	hasReleasedSource
-	// hasOwnCopies: the manifest has the files that were inherited from Dependent. It always causes a capture.
+	// hasOwnCopies: the manifest has the files that were inherited from Dependent through the pin with the ID Number.
 	hasOwnCopies
 )
 
@@ -39,7 +39,7 @@ type requirement struct {
 	Repository, Dependent reponame.Name
 	Condition             condition
 	Number                uint64
-	// KeepsLFSPrefixes limits hasRemovedPin and hasReleasedSource to the packs.
+	// KeepsLFSPrefixes limits hasRemovedPin, hasReleasedSource and hasOwnCopies to the packs, and hasPin to the Git LFS objects.
 	KeepsLFSPrefixes bool
 }
 
@@ -79,15 +79,51 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 	return requirements
 }
 
-// relaxUnusedPins requires of each pin that state, the last one of the dependent, does not need only that it was placed.
-func relaxUnusedPins(requirements []requirement, state *repostate.State) {
-	for index, required := range requirements {
-		isNeeded := func(source repostate.Source) bool {
-			return source.Name == required.Repository && source.PinID == required.Number && state.NeedsSource(source)
+// listVanishedPins returns a requirement on the holder of each pin of captured that current lacks or has narrowed.
+// A repair or a recovery does that without an Unpin, and the holder's own log need not change.
+func listVanishedPins(captured, current *repostate.State) (requirements []requirement) {
+	for _, pin := range captured.Pins {
+		if kept, _ := current.GetPin(pin.ID); pin.Holder != "" && kept != pin {
+			pin.IsLFSOnly = true
+			requirements = append(requirements,
+				requirement{Repository: pin.Holder, Condition: hasReleasedSource, Number: pin.ID, KeepsLFSPrefixes: kept == pin})
 		}
-		if required.Condition == hasPin && !slices.ContainsFunc(state.Sources, isNeeded) {
-			requirements[index].Condition = hasSequence
+	}
+	return requirements
+}
+
+// adjustPinRequirements fits each hasPin to state, the last one of dependent. Of an unused pin it requires only that it was placed.
+func adjustPinRequirements(requirements []requirement, dependent reponame.Name, state *repostate.State) {
+	for index := range requirements {
+		required := &requirements[index]
+		if required.Condition != hasPin {
+			continue
 		}
+		sources := slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool {
+			return source.Name != required.Repository || source.PinID != required.Number
+		})
+		switch {
+		case !slices.ContainsFunc(sources, state.NeedsSource):
+			required.Condition = hasSequence
+		case len(sources) > 1: // The source has lost a pin, and has reused its ID.
+			*required = requirement{Repository: dependent, Dependent: required.Repository, Condition: hasOwnCopies, Number: required.Number}
+		default:
+			required.KeepsLFSPrefixes = sources[0].IsLFSOnly || state.CanReleaseSource(sources[0])
+		}
+	}
+}
+
+// newCopyRequirement returns what the holder of a pin must do if a new capture, which led to state, has left r unmet.
+func (r requirement) newCopyRequirement(state *repostate.State) (_ requirement, isNeeded bool) {
+	switch pin, _ := state.GetPin(r.Number); r.Condition {
+	case hasPin:
+		isNarrowed := pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && pin.IsLFSOnly
+		return requirement{Repository: r.Dependent, Dependent: r.Repository, Condition: hasOwnCopies, Number: r.Number, KeepsLFSPrefixes: isNarrowed}, true
+	case hasReleasedSource:
+		r.Condition = hasOwnCopies
+		return r, true
+	default:
+		return r, false
 	}
 }
 
@@ -104,7 +140,7 @@ func (r requirement) isMetBy(state *repostate.State) bool {
 	case hasSequence:
 		return state.Sequence >= r.Number
 	case hasPin:
-		return pin.Holder == r.Dependent
+		return pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && (!pin.IsLFSOnly || r.KeepsLFSPrefixes)
 	case hasRemovedPin:
 		return state.Sequence >= r.Number && (!isPinned || r.KeepsLFSPrefixes && pin.IsLFSOnly)
 	case hasReleasedSource:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -23,8 +24,14 @@ func (a *attempt) captureSharedKeys(ctx context.Context) error {
 		}
 	}
 	revocations, err := a.options.ExportRevocations(ctx, a.source)
-	if err == nil && len(revocations) > 0 && sha256.Sum256(revocations) != a.index.Revocations.Hash {
-		a.index.Revocations, err = a.newIndexWriter().WriteBlob(ctx, revocations)
+	if err != nil || len(revocations) == 0 {
+		return err
 	}
+	if sha256.Sum256(revocations) == a.index.Revocations.Hash {
+		if _, err := a.backup.OpenIndex().ReadBlob(ctx, a.index.Revocations); !transfer.IsLost(err) {
+			return err
+		}
+	}
+	a.index.Revocations, err = a.newIndexWriter().WriteBlob(ctx, revocations)
 	return err
 }

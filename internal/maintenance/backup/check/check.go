@@ -66,18 +66,26 @@ func (c *checker) checkShard(ctx context.Context, shard archive.Shard) error {
 	if err != nil {
 		return c.problems.AddLoss("", c.backup.ExplainLoss(ctx, c.snapshot.Number, err))
 	}
-	checkEntry := c.checkContent
+	checkEntry := func(ctx context.Context, entry archive.Entry) ([]string, error) {
+		return CheckContent(ctx, c.Engine, c.backup, c.locator, entry)
+	}
 	if c.options.Quick {
 		sizes, err := c.listSizes(ctx, shard.Range)
 		if err != nil {
 			return err
 		}
-		checkEntry = func(ctx context.Context, entry archive.Entry) error { return c.checkSizes(ctx, entry, sizes) }
+		checkEntry = func(ctx context.Context, entry archive.Entry) ([]string, error) {
+			return c.checkSizes(ctx, entry, sizes)
+		}
 	}
 	return parallel.ForEach(ctx, c.Repositories, entries.ListSorted(), func(ctx context.Context, entry archive.Entry) error {
 		defer c.Progress.RepositoryCount.Add(1)
 		c.problems.Add(entry.Name, entry.DescribeSourceDamage())
-		return c.problems.AddLoss(entry.Name, c.backup.ExplainLoss(ctx, c.snapshot.Number, checkEntry(ctx, entry)))
+		lostKeys, err := checkEntry(ctx, entry)
+		if err = c.problems.AddLoss(entry.Name, c.backup.ExplainLoss(ctx, c.snapshot.Number, err)); err != nil {
+			return err
+		}
+		return c.locator.ReportDependents(ctx, entry, lostKeys, &c.problems)
 	})
 }
 
@@ -92,46 +100,52 @@ func (c *checker) listSizes(ctx context.Context, names archive.NameRange) (map[s
 	return sizes, nil
 }
 
-func (c *checker) checkSizes(ctx context.Context, entry archive.Entry, sizes map[string]int64) error {
+func (c *checker) checkSizes(ctx context.Context, entry archive.Entry, sizes map[string]int64) (lostKeys []string, loss error) {
 	directory := c.backup.OpenRepository(entry.Name)
 	manifest, err := directory.ReadManifest(ctx, entry)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	isLost := make(map[archive.BlobRef]bool)
 	for _, ref := range manifest.ListBlobs() {
 		key := directory.GetKey(ref)
 		if size, isListed := sizes[key]; !isListed {
-			return fmt.Errorf("%s: %w", key, objstore.ErrNotFound)
+			isLost[ref], loss = true, fmt.Errorf("%s: %w", key, objstore.ErrNotFound)
 		} else if size != ref.Size {
-			return fmt.Errorf("%s is %w: it has %d bytes, expected %d", key, repostate.ErrDamaged, size, ref.Size)
+			isLost[ref], loss = true, fmt.Errorf("%s is %w: it has %d bytes, expected %d", key, repostate.ErrDamaged, size, ref.Size)
 		}
 	}
-	return nil
+	for _, file := range manifest.Files {
+		if file.Blob.IsZero() || isLost[file.Blob] {
+			lostKeys = append(lostKeys, file.Key)
+		}
+	}
+	return lostKeys, loss
 }
 
-func (c *checker) checkContent(ctx context.Context, entry archive.Entry) error {
-	directory := c.backup.OpenRepository(entry.Name)
-	manifest, state, err := directory.LoadRepository(ctx, entry)
+// CheckContent hashes every blob of entry, replays its log, and finds each of its files in the snapshot of locator.
+// transfer.IsLost holds for an error that reports damage. lostKeys then names the files whose blobs are damaged.
+func CheckContent(
+	ctx context.Context, engine *transfer.Engine, backup archive.Archive, locator *archive.Locator, entry archive.Entry,
+) (lostKeys []string, _ error) {
+	repo, err := backup.LoadRepository(ctx, entry)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if !manifest.Log.Checkpoint.IsZero() {
-		replayed, err := archive.ReplaySlots(new(repostate.State), manifest.Log.ReadSlots(ctx, directory))
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(replayed.NewCheckpoint(0).Encode(), state.NewCheckpoint(0).Encode()) {
-			return fmt.Errorf("its checkpoint is %w: it differs from the replay of the slots", repostate.ErrDamaged)
-		}
-	}
-	err = parallel.ForEach(ctx, transfer.NewRequestPool(), manifest.Files, func(ctx context.Context, file archive.File) error {
-		if file.Blob.IsZero() {
-			return nil
-		}
-		return c.CheckObject(ctx, c.backup.Store, directory.GetObject(file.Blob))
+	lostKeys, err = repo.Manifest.VisitBlobs(ctx, func(ctx context.Context, file archive.File) error {
+		return engine.CheckObject(ctx, backup.Store, repo.Directory.GetObject(file.Blob))
 	})
-	if err == nil && entry.Problem == "" {
-		_, err = c.locator.LocateFiles(ctx, entry.Name, manifest, state)
+	if err != nil {
+		return lostKeys, err
 	}
-	return err
+	if !repo.Manifest.Log.Checkpoint.IsZero() {
+		replayed, err := archive.ReplaySlots(new(repostate.State), repo.Manifest.Log.ReadSlots(ctx, repo.Directory))
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(replayed.NewCheckpoint(0).Encode(), repo.State.NewCheckpoint(0).Encode()) {
+			return nil, fmt.Errorf("its checkpoint is %w: it differs from the replay of the slots", repostate.ErrDamaged)
+		}
+	}
+	return nil, locator.CheckCompleteness(ctx, repo)
 }

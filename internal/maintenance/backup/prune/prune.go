@@ -79,6 +79,12 @@ func (p *pruner) runSteps(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	kept, removed := p.options.splitSnapshots(snapshots)
+	for _, snapshot := range removed {
+		if snapshot.MayBeIntact {
+			return Result{}, fmt.Errorf("nothing was pruned, because %w %s, the record of snapshot %d; if it cannot heal that key, replace it with an empty object",
+				objstore.ErrCorrupt, archive.GetSnapshotKey(snapshot.Number), snapshot.Number)
+		}
+	}
 	result := Result{DryRun: p.options.DryRun, KeptNumbers: listNumbers(kept), RemovedNumbers: listNumbers(removed)}
 	if err := parallel.ForEach(ctx, transfer.NewRequestPool(), kept, p.markIndex); transfer.IsLost(err) {
 		return result, fmt.Errorf("nothing was pruned, because a snapshot to keep is damaged: %w", err)

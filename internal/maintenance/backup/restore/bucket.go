@@ -23,10 +23,9 @@ type BucketOptions struct {
 	transfer.Options
 	// SnapshotNumber 0 selects the snapshot of an earlier attempt, or else the newest.
 	SnapshotNumber uint64
-	// ImportRevocations merges a list of revoked credentials into that of a store.
-	ImportRevocations func(ctx context.Context, store objstore.Store, list []byte) error
-	// ReadSourceRevocations returns the current list of the bucket of which the snapshot was taken.
-	ReadSourceRevocations func(context.Context, archive.Source) ([]byte, error)
+	Revocations    Revocations
+	// OpenSource returns the bucket of which a snapshot was taken, for its later revocations.
+	OpenSource func(context.Context, archive.Source) (objstore.Store, error)
 }
 
 // BucketResult describes a finished restore.
@@ -44,7 +43,9 @@ type worker struct {
 	options BucketOptions
 	backup  archive.Archive
 	target  objstore.Store
+	plan    plan
 	index   *archive.Index
+	locator *archive.Locator
 }
 
 // RestoreBucket fills target with a snapshot, and returns once that is complete. Any number of calls may run at
@@ -53,20 +54,41 @@ type worker struct {
 func RestoreBucket(ctx context.Context, backupStore, target objstore.Store, options BucketOptions) (BucketResult, error) {
 	w := &worker{Engine: transfer.NewEngine(options.Options), options: options, backup: archive.Open(backupStore), target: target}
 	joined, snapshot, err := joinPlan(ctx, w.backup, target, options.SnapshotNumber)
-	if err != nil {
+	if w.plan = joined; errors.Is(err, archive.ErrNoSnapshot) && joined.RestoreID != "" {
+		return w.repeatWithoutSnapshot(ctx, err)
+	} else if err != nil {
 		return BucketResult{}, err
 	}
 	if w.index, err = w.backup.ReadIndex(ctx, snapshot); err != nil {
 		return BucketResult{}, err
 	}
+	w.locator = w.backup.NewLocator(w.index)
 	w.Progress.TotalRepositoryCount.Store(snapshot.RepositoryCount)
 	result := BucketResult{Snapshot: snapshot}
-	for _, step := range []func(context.Context, *BucketResult) error{w.restoreShards, w.restoreEmptyKeys, w.restoreRevocations} {
+	for _, step := range []func(context.Context, *BucketResult) error{w.restoreShards, w.restoreSharedKeys, w.restoreRevocations} {
 		if err := step(ctx, &result); err != nil {
 			return BucketResult{}, w.backup.ExplainLoss(ctx, snapshot.Number, err)
 		}
 	}
 	return result, createRecord(ctx, target, keys.RestoreFinishedKey, joined)
+}
+
+// repeatWithoutSnapshot merges the revocations again into a finished restore whose snapshot is pruned. Otherwise it returns pruneErr.
+func (w *worker) repeatWithoutSnapshot(ctx context.Context, pruneErr error) (BucketResult, error) {
+	if _, err := CheckFinished(ctx, w.target); err != nil || len(w.plan.Sources) == 0 {
+		return BucketResult{}, pruneErr
+	}
+	result := BucketResult{Snapshot: archive.Snapshot{Number: w.plan.SnapshotNumber, Source: archive.Source(w.plan.Sources[0])}, Problems: []archive.Problem{}}
+	for shardIndex := 0; ; shardIndex++ {
+		var recorded []archive.Problem
+		if isFound, err := readRecord(ctx, w.target, keys.GetRestoredShardKey(shardIndex), &recorded); err != nil {
+			return result, err
+		} else if !isFound {
+			err := w.restoreRevocations(ctx, &result)
+			return result, err
+		}
+		result.Problems = append(result.Problems, recorded...)
+	}
 }
 
 func shuffleElements[T any](elements []T) []T {
@@ -107,7 +129,11 @@ func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardI
 	err = parallel.ForEach(ctx, w.Repositories, shuffleElements(entries.ListSorted()), func(ctx context.Context, entry archive.Entry) error {
 		defer w.Progress.RepositoryCount.Add(1)
 		problems.Add(entry.Name, entry.DescribeSourceDamage())
-		return problems.AddLoss(entry.Name, w.backup.ExplainLoss(ctx, snapshotNumber, w.restoreLog(ctx, entry)))
+		lostKeys, err := w.restoreLog(ctx, entry)
+		if err = problems.AddLoss(entry.Name, w.backup.ExplainLoss(ctx, snapshotNumber, err)); err != nil {
+			return err
+		}
+		return w.locator.ReportDependents(ctx, entry, lostKeys, &problems)
 	})
 	if err != nil {
 		return nil, err
@@ -116,54 +142,16 @@ func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardI
 	return recorded, createRecord(ctx, w.target, key, recorded)
 }
 
-func (w *worker) restoreEmptyKeys(ctx context.Context, _ *BucketResult) error {
+// restoreSharedKeys writes what belongs to no single repository of the snapshot, except the revocations.
+func (w *worker) restoreSharedKeys(ctx context.Context, result *BucketResult) error {
 	if _, err := CheckFinished(ctx, w.target); !errors.Is(err, ErrUnfinished) {
 		return err // An operator may have deleted one since.
 	}
-	return parallel.ForEach(ctx, transfer.NewRequestPool(), w.index.EmptyKeys, func(ctx context.Context, key string) error {
+	err := parallel.ForEach(ctx, transfer.NewRequestPool(), w.index.EmptyKeys, func(ctx context.Context, key string) error {
 		return w.target.Put(ctx, key, objstore.NewBody(nil))
 	})
-}
-
-// restoreRevocations merges the lists of the snapshot, of the newest snapshot, and of the source if that can be read.
-func (w *worker) restoreRevocations(ctx context.Context, result *BucketResult) error {
-	if err := w.importRevocations(ctx, result.Snapshot); err != nil {
-		return err
-	}
-	newest, err := w.importNewestRevocations(ctx)
-	if transfer.IsLost(err) { // That may be why an earlier snapshot is restored.
-		newest = result.Snapshot
-	} else if err != nil {
-		return err
-	}
-	list, err := w.options.ReadSourceRevocations(ctx, newest.Source)
 	if err != nil {
-		result.SourceError = err.Error()
-		return ctx.Err()
-	}
-	return w.options.ImportRevocations(ctx, w.target, list)
-}
-
-func (w *worker) importNewestRevocations(ctx context.Context) (archive.Snapshot, error) {
-	for {
-		newest, err := w.backup.ReadSnapshot(ctx, 0)
-		if err != nil {
-			return newest, err
-		}
-		if err := w.importRevocations(ctx, newest); !errors.Is(err, archive.ErrNoSnapshot) {
-			return newest, err
-		}
-	}
-}
-
-func (w *worker) importRevocations(ctx context.Context, snapshot archive.Snapshot) error {
-	index, err := w.backup.ReadIndex(ctx, snapshot)
-	if err != nil || index.Revocations.IsZero() {
 		return err
 	}
-	list, err := w.backup.OpenIndex().ReadBlob(ctx, index.Revocations)
-	if err != nil {
-		return w.backup.ExplainLoss(ctx, snapshot.Number, err)
-	}
-	return w.options.ImportRevocations(ctx, w.target, list)
+	return w.fenceLinkedOwners(ctx, result.Snapshot)
 }

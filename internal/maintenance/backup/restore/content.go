@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
@@ -16,28 +17,35 @@ var ErrNoRepository = errors.New("no such repository")
 
 // content is one repository of a snapshot, with everything that it has inherited.
 type content struct {
-	entry archive.Entry
-	state *repostate.State
-	// blobs locates each live pack and Git LFS object in the backup, by its key in the source.
+	snapshotNumber uint64
+	entry          archive.Entry
+	state          *repostate.State
+	// blobs locates each live pack, and each Git LFS object that the snapshot has, by its key in the source.
 	blobs map[string]transfer.Object
 }
 
-func loadContent(ctx context.Context, backup archive.Archive, snapshot archive.Snapshot, name reponame.Name) (*content, error) {
+// loadContent reads the newest snapshot if snapshotNumber is 0. It fails if a live pack is missing, but not for a Git LFS object.
+func loadContent(ctx context.Context, backup archive.Archive, snapshotNumber uint64, name reponame.Name) (*content, error) {
+	snapshot, err := backup.ReadSnapshot(ctx, snapshotNumber)
+	if err != nil {
+		return nil, err
+	}
 	index, err := backup.ReadIndex(ctx, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	locator := backup.NewLocator(index)
-	entry, err := locator.ReadEntry(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	switch manifest, state, err := backup.OpenRepository(name).LoadRepository(ctx, entry); {
+	repo, err := locator.LoadRepository(ctx, name)
+	switch entry, state := repo.Entry, repo.State; {
 	case err != nil:
-		return nil, err
+		return nil, backup.ExplainLoss(ctx, snapshot.Number, err)
 	case state.Exists():
-		blobs, err := locator.LocateFiles(ctx, name, manifest, state)
-		return &content{entry, state, blobs}, err
+		blobs, err := locator.LocateFiles(ctx, repo, repo.ListLiveKeys())
+		err = backup.ExplainLoss(ctx, snapshot.Number, err)
+		if transfer.IsLost(err) && !slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return blobs[pack.Key].Key == "" }) {
+			err = nil
+		}
+		return &content{snapshot.Number, entry, state, blobs}, err
 	case state.Slot == 0 && entry.Problem != "":
 		return nil, fmt.Errorf("%s is %w: %s", name, repostate.ErrDamaged, entry.DescribeSourceDamage())
 	case state.Status == repostate.Redirected:
@@ -46,4 +54,15 @@ func loadContent(ctx context.Context, backup archive.Archive, snapshot archive.S
 		return nil, fmt.Errorf("%w: in snapshot %d, %s is %s; 'packlog backup list %[3]s' shows the snapshots that have it",
 			ErrNoRepository, snapshot.Number, name, state.Status)
 	}
+}
+
+// listUnregisteredObjects returns the Git LFS objects that the snapshot has, and that target lacks.
+func (c *content) listUnregisteredObjects(target *repostate.State) (largeObjects []repostate.LargeObject) {
+	for original := range c.state.LargeObjects.All() {
+		_, isLocated := c.blobs[original.LFSPrefix+original.OID]
+		if _, isRegistered := target.LargeObjects.Get(original.OID); isLocated && !isRegistered {
+			largeObjects = append(largeObjects, original)
+		}
+	}
+	return largeObjects
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -29,60 +29,97 @@ const (
 	maxInlineRefCount = 16384
 )
 
-// restoreLog writes the files, slots, sweep markers and checkpoints of one name. The latest
-// checkpoint is last, and so shows that nothing is missing. A lost blob does not stop the other writes.
-func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) error {
+// restoreLog writes the files, links, slots, sweep markers and checkpoints of one name. A lost blob does not stop the other
+// writes, and lostKeys names the files among those blobs. Only without a loss does the last write mark the name as done.
+func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) (lostKeys []string, _ error) {
 	if entry.Slot == 0 {
-		return nil
+		return nil, nil
 	}
-	if _, err := w.target.Get(ctx, keys.GetLatestKey(entry.Name), objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
-		return err
-	}
-	directory := w.backup.OpenRepository(entry.Name)
-	manifest, state, err := directory.LoadRepository(ctx, entry)
-	if err != nil {
-		return err
-	}
-	restoreFile := func(ctx context.Context, file archive.File) (loss, _ error) {
-		err := w.restoreFile(ctx, directory, file)
-		if transfer.IsLost(err) {
-			return err, nil
-		}
+	if isDone, err := w.hasKey(ctx, keys.GetLatestKey(entry.Name)); isDone || err != nil {
 		return nil, err
 	}
-	losses, err := parallel.Map(ctx, transfer.NewRequestPool(), manifest.Files, restoreFile)
-	if err != nil {
-		return err
+	repo := archive.Repository{Entry: entry, Directory: w.backup.OpenRepository(entry.Name)}
+	var err, stateLoss error
+	if repo.Manifest, err = repo.Directory.ReadManifest(ctx, entry); err != nil {
+		return nil, err
 	}
-	if err := w.writeSlots(ctx, entry.Name, &manifest.Log); err != nil {
-		return err
+	if repo.State, stateLoss = repo.Manifest.Log.LoadState(ctx, repo.Directory); stateLoss != nil && !transfer.IsLost(stateLoss) {
+		return nil, stateLoss
 	}
-	for _, key := range listSweepMarkers(entry.Name, state) {
+	if stateLoss == nil && hasEarlierFormat(repo.State) {
+		if isDone, err := w.hasKey(ctx, keys.GetRestoredLogKey(entry.Name)); isDone || err != nil {
+			return nil, err
+		}
+	}
+	lostKeys, loss := repo.Manifest.VisitBlobs(ctx, func(ctx context.Context, file archive.File) error {
+		return w.CopyObject(ctx, w.backup.Store, repo.Directory.GetObject(file.Blob), func(content *io.SectionReader) error {
+			return w.target.Put(ctx, file.Key, content)
+		})
+	})
+	if loss != nil && !transfer.IsLost(loss) {
+		return nil, loss
+	} else if stateLoss != nil { // Its forks may still use the files.
+		return lostKeys, stateLoss
+	}
+	for _, step := range []func(context.Context, archive.Repository) error{
+		w.writeLinks, w.writeLog, w.writeSweepMarkers, w.locator.CheckCompleteness,
+	} {
+		if err := step(ctx, repo); transfer.IsLost(err) {
+			loss = cmp.Or(loss, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return lostKeys, cmp.Or(w.writeCheckpoints(ctx, entry.Name, repo.State, loss == nil), loss)
+}
+
+func (w *worker) hasKey(ctx context.Context, key string) (bool, error) {
+	_, err := w.target.Get(ctx, key, objstore.Range{Length: 1})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// hasEarlierFormat reports whether the last slot of state is of a release that cannot read the current checkpoints.
+func hasEarlierFormat(state *repostate.State) bool { return state.Hash.IsZero() }
+
+// writeLog writes the slots. Around a lost bundle it writes those before and after, which with the checkpoint keep the current state.
+func (w *worker) writeLog(ctx context.Context, repo archive.Repository) error {
+	log := &repo.Manifest.Log
+	loss := w.writeSlots(ctx, repo.Entry.Name, 1, log.ReadSlots(ctx, repo.Directory))
+	if !transfer.IsLost(loss) {
+		return loss
+	}
+	slots, nextSlot := log.Tail, repo.Entry.Slot+1
+	for _, bundle := range slices.Backward(log.Bundles) {
+		nextSlot -= uint64(len(slots))
+		err := w.writeSlots(ctx, repo.Entry.Name, nextSlot, (&archive.Log{Tail: slots}).ReadSlots(ctx, repo.Directory))
+		if err == nil {
+			slots, err = repo.Directory.ReadBundle(ctx, bundle)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return loss
+}
+
+func (w *worker) writeSweepMarkers(ctx context.Context, repo archive.Repository) error {
+	for _, key := range listSweepMarkers(repo.Entry.Name, repo.State) {
 		if err := w.target.Put(ctx, key, objstore.NewBody(nil)); err != nil {
 			return err
 		}
 	}
-	if loss := cmp.Or(losses...); loss != nil {
-		return loss
-	}
-	return w.writeCheckpoints(ctx, entry.Name, state)
-}
-
-func (w *worker) restoreFile(ctx context.Context, directory archive.Directory, file archive.File) error {
-	if file.Blob.IsZero() {
-		return nil
-	}
-	return w.CopyObject(ctx, w.backup.Store, directory.GetObject(file.Blob), func(content *io.SectionReader) error {
-		return w.target.Put(ctx, file.Key, content)
-	})
+	return nil
 }
 
 // writeSlots never overwrites a slot, so a worker that was paused cannot change a log that is in use by now.
-func (w *worker) writeSlots(ctx context.Context, name reponame.Name, log *archive.Log) error {
+func (w *worker) writeSlots(ctx context.Context, name reponame.Name, firstSlot uint64, slots iter.Seq2[[]byte, error]) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(slotWriteConcurrency)
-	slot := uint64(0)
-	for data, err := range log.ReadSlots(ctx, w.backup.OpenRepository(name)) {
+	slot := firstSlot - 1
+	for data, err := range slots {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
@@ -93,7 +130,12 @@ func (w *worker) writeSlots(ctx context.Context, name reponame.Name, log *archiv
 	return group.Wait()
 }
 
-func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state *repostate.State) error {
+// writeCheckpoints ends with the key that marks name as done, if isWhole. That is the latest checkpoint,
+// except that a whole log of an earlier format gets none, so that the release that wrote it can serve it.
+func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state *repostate.State, isWhole bool) error {
+	if isWhole && hasEarlierFormat(state) {
+		return createRecord(ctx, w.target, keys.GetRestoredLogKey(name), state.Slot)
+	}
 	checkpoint := state.NewCheckpoint(0)
 	if state.Refs.Len() > maxInlineRefCount {
 		table := objstore.NewBody(checkpoint.DetachRefs())
@@ -102,7 +144,7 @@ func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state
 		}
 	}
 	body := objstore.NewBody(checkpoint.Encode())
-	if err := w.target.Put(ctx, keys.Checkpoint{Slot: state.Slot}.GetKey(name), body); err != nil {
+	if err := w.target.Put(ctx, keys.Checkpoint{Slot: state.Slot}.GetKey(name), body); err != nil || !isWhole {
 		return err
 	}
 	return w.target.Put(ctx, keys.GetLatestKey(name), body)

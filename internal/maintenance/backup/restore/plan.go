@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -32,6 +33,8 @@ type plan struct {
 	SnapshotNumber uint64 `json:"snapshot"`
 	// IndexHash tells apart the snapshots of two backups.
 	IndexHash string `json:"index_sha256"`
+	// Sources holds the stores of that snapshot and of the later ones when the restore began. A prune may remove those records.
+	Sources []planSource `json:"sources,omitempty"`
 }
 
 func formatIndexHash(snapshot archive.Snapshot) string { return fmt.Sprintf("%x", snapshot.Index.Hash) }
@@ -49,6 +52,21 @@ func CheckFinished(ctx context.Context, store objstore.Store) (restoreID string,
 			ErrUnfinished, stored.SnapshotNumber)
 	}
 	return stored.RestoreID, err
+}
+
+// MatchPlan reports whether a restore may have filled store with a snapshot of backup.
+// isProven is false if backup has pruned or lost the record with that number.
+func MatchPlan(ctx context.Context, store objstore.Store, backup archive.Archive) (isOfBackup, isProven bool, _ error) {
+	var stored plan
+	if hasPlan, err := readRecord(ctx, store, keys.RestorePlanKey, &stored); !hasPlan {
+		return false, true, err
+	}
+	snapshot, err := backup.ReadSnapshot(ctx, stored.SnapshotNumber)
+	if errors.Is(err, archive.ErrNoSnapshot) || transfer.IsLost(err) {
+		newestNumber, err := backup.FindNewestNumber(ctx)
+		return stored.SnapshotNumber <= newestNumber, false, err
+	}
+	return formatIndexHash(snapshot) == stored.IndexHash, true, err
 }
 
 // joinPlan returns the plan of target and its snapshot. In an empty target it
@@ -71,8 +89,13 @@ func joinPlan(ctx context.Context, backup archive.Archive, target objstore.Store
 			return stored, archive.Snapshot{}, fmt.Errorf("%w: expected an empty prefix, found the key %s", ErrTargetInUse, usedKey)
 		}
 		snapshot, err := backup.ReadSnapshot(ctx, number)
+		var snapshots []archive.Snapshot
 		if err == nil {
-			err = createRecord(ctx, target, keys.RestorePlanKey, plan{rand.Text(), snapshot.Number, formatIndexHash(snapshot)})
+			snapshots, err = backup.ListSnapshots(ctx)
+		}
+		if err == nil {
+			sources := addSources([]planSource{planSource(snapshot.Source)}, snapshots, snapshot.Number)
+			err = createRecord(ctx, target, keys.RestorePlanKey, plan{rand.Text(), snapshot.Number, formatIndexHash(snapshot), sources})
 		}
 		if err != nil {
 			return stored, snapshot, err

@@ -43,7 +43,7 @@ type RepositoryResult struct {
 	SourceSlot       uint64        `json:"source_slot"`
 	RefCount         int           `json:"refs"`
 	LargeObjectCount int           `json:"lfs_objects"`
-	// Problems is not empty if the source was damaged, so that SourceSlot may precede the snapshot.
+	// Problems is not empty if the source was damaged, so that SourceSlot may precede the snapshot, or if a Git LFS object is lost.
 	Problems []archive.Problem `json:"problems"`
 }
 
@@ -57,6 +57,8 @@ type importer struct {
 	actor string
 	// hasCreated means that this call has committed the creation.
 	hasCreated bool
+	// lostOIDs holds the Git LFS objects that neither the backup nor the target has.
+	lostOIDs []string
 }
 
 // RestoreRepository creates a repository with the refs, settings, objects and Git LFS objects of one in a snapshot.
@@ -68,24 +70,24 @@ func RestoreRepository(ctx context.Context, backupStore objstore.Store, options 
 	if _, err := CheckFinished(ctx, options.TargetStore); err != nil {
 		return RepositoryResult{}, err
 	}
-	snapshot, err := i.backup.ReadSnapshot(ctx, options.SnapshotNumber)
-	if err != nil {
+	var err error
+	if i.content, err = i.selectContent(ctx); err != nil {
 		return RepositoryResult{}, err
 	}
-	if i.content, err = loadContent(ctx, i.backup, snapshot, options.Name); err == nil {
-		i.actor = fmt.Sprintf("backup:%s@%d", options.Name, i.content.state.Slot)
-		err = i.runSteps(ctx)
-	}
-	if err != nil {
-		return RepositoryResult{}, i.backup.ExplainLoss(ctx, snapshot.Number, err)
+	state := i.content.state
+	i.actor = fmt.Sprint(i.getActorPrefix(), state.Slot)
+	if err := i.runSteps(ctx); err != nil {
+		return RepositoryResult{}, i.backup.ExplainLoss(ctx, i.content.snapshotNumber, err)
 	}
 	i.Progress.RepositoryCount.Store(1)
 	var problems archive.ProblemList
 	problems.Add(options.Name, i.content.entry.DescribeSourceDamage())
-	state := i.content.state
+	for _, oid := range i.lostOIDs {
+		problems.Add(options.Name, fmt.Sprintf("the snapshot lacks the Git LFS object %s; upload it with 'git lfs push --all'", oid))
+	}
 	return RepositoryResult{
-		SnapshotNumber: snapshot.Number, Name: options.Target.Name, SourceName: options.Name, SourceSlot: state.Slot,
-		RefCount: state.Refs.Len(), LargeObjectCount: state.LargeObjects.Len(), Problems: problems.ListSorted(),
+		SnapshotNumber: i.content.snapshotNumber, Name: options.Target.Name, SourceName: options.Name, SourceSlot: state.Slot,
+		RefCount: state.Refs.Len(), LargeObjectCount: state.LargeObjects.Len() - len(i.lostOIDs), Problems: problems.ListSorted(),
 	}, nil
 }
 
@@ -120,7 +122,7 @@ func (i *importer) runSteps(ctx context.Context) error {
 
 func (i *importer) createRepository(ctx context.Context, free *repostate.State) error {
 	create, blobs := i.planCreation(free)
-	if err := i.copyBlobs(ctx, blobs, i.options.TargetStore.Put); err != nil {
+	if err := i.copyBlobs(ctx, blobs); err != nil {
 		return err
 	}
 	return i.submitOperation(ctx, free, repostate.Operation{Create: create})
@@ -128,14 +130,9 @@ func (i *importer) createRepository(ctx context.Context, free *repostate.State) 
 
 // finishRepository returns ErrTargetInUse unless a restore of the same state has created the repository of state.
 func (i *importer) finishRepository(ctx context.Context, state *repostate.State) error {
-	record, err := i.options.Target.Log.History.ReadRecord(ctx, state.CreatedSlot)
-	if err != nil {
+	if slot, err := i.findRestoredSlot(ctx, state); err != nil {
 		return err
-	}
-	isOwnCreation := func(decision repostate.Decision) bool {
-		return decision.Verdict.IsAccepted() && decision.Operation.Create != nil && decision.Operation.Actor == i.actor
-	}
-	if !slices.ContainsFunc(record.Decisions, isOwnCreation) {
+	} else if slot != i.content.state.Slot {
 		return fmt.Errorf("%w: repository %s exists; choose a free name with --as", ErrTargetInUse, i.options.Target.Name)
 	}
 	if err := i.addLargeObjects(ctx, state); err != nil {
@@ -186,36 +183,53 @@ func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[s
 	return create, blobs
 }
 
-// addLargeObjects stores and registers the Git LFS objects that the repository of state lacks, as an upload does.
+// addLargeObjects stores and registers the Git LFS objects that the repository of state lacks, as an upload does. It sets lostOIDs.
 func (i *importer) addLargeObjects(ctx context.Context, state *repostate.State) error {
-	target := i.options.Target
-	var missing []repostate.LargeObject
-	blobs, lfsPrefix := make(map[string]transfer.Object), keys.GetLFSPrefix(target.Name, state.CreatedSlot)
+	added, err := i.copyLargeObjects(ctx, state)
+	isAdded := make(map[string]bool)
+	for _, largeObject := range added {
+		isAdded[largeObject.OID] = true
+	}
+	i.lostOIDs = nil
 	for original := range i.content.state.LargeObjects.All() {
-		if _, isRegistered := state.LargeObjects.Get(original.OID); !isRegistered {
-			blobs[lfsPrefix+original.OID] = i.content.blobs[original.LFSPrefix+original.OID]
-			missing = append(missing, repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: lfsPrefix})
+		if _, isRegistered := state.LargeObjects.Get(original.OID); !isRegistered && !isAdded[original.OID] {
+			i.lostOIDs = append(i.lostOIDs, original.OID)
 		}
 	}
-	if len(missing) == 0 {
-		return nil
-	}
-	writer, err := target.OpenLargeObjectWriter(ctx, i.options.TargetStore, state.Slot)
-	if err != nil {
-		return err
-	}
-	defer writer.Close(ctx)
-	if err := i.copyBlobs(ctx, blobs, writer.PutObject); err != nil {
-		return err
-	}
-	return i.submitOperation(ctx, state, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: missing}})
+	return err
 }
 
-func (i *importer) copyBlobs(
-	ctx context.Context, blobs map[string]transfer.Object, put func(context.Context, string, *io.SectionReader) error,
-) error {
+// copyLargeObjects returns the objects that it has registered. It omits those whose blobs are lost.
+func (i *importer) copyLargeObjects(ctx context.Context, state *repostate.State) ([]repostate.LargeObject, error) {
+	missing := i.content.listUnregisteredObjects(state)
+	if len(missing) == 0 {
+		return nil, nil
+	}
+	writer, err := i.options.Target.OpenLargeObjectWriter(ctx, i.options.TargetStore, state.Slot)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close(ctx)
+	lfsPrefix := keys.GetLFSPrefix(i.options.Target.Name, state.CreatedSlot)
+	copyObject := func(ctx context.Context, original repostate.LargeObject) (repostate.LargeObject, error) {
+		write := func(content *io.SectionReader) error { return writer.PutObject(ctx, lfsPrefix+original.OID, content) }
+		err := i.CopyObject(ctx, i.backup.Store, i.content.blobs[original.LFSPrefix+original.OID], write)
+		if err = i.backup.ExplainLoss(ctx, i.content.snapshotNumber, err); transfer.IsLost(err) {
+			return repostate.LargeObject{}, nil
+		}
+		return repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: lfsPrefix}, err
+	}
+	copied, err := parallel.Map(ctx, transfer.NewRequestPool(), missing, copyObject)
+	copied = slices.DeleteFunc(copied, func(largeObject repostate.LargeObject) bool { return largeObject.OID == "" })
+	if err != nil || len(copied) == 0 {
+		return nil, err
+	}
+	return copied, i.submitOperation(ctx, state, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: copied}})
+}
+
+func (i *importer) copyBlobs(ctx context.Context, blobs map[string]transfer.Object) error {
 	copyBlob := func(ctx context.Context, key string) error {
-		write := func(content *io.SectionReader) error { return put(ctx, key, content) }
+		write := func(content *io.SectionReader) error { return i.options.TargetStore.Put(ctx, key, content) }
 		return i.CopyObject(ctx, i.backup.Store, blobs[key], write)
 	}
 	return parallel.ForEach(ctx, transfer.NewRequestPool(), slices.Collect(maps.Keys(blobs)), copyBlob)

@@ -80,7 +80,7 @@ func NewEngine(options Options) *Engine {
 
 // IsLost reports whether err means that an object is absent or damaged, which another attempt would not change.
 func IsLost(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, frame.ErrDamaged)
+	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, frame.ErrDamaged) || errors.Is(err, objstore.ErrCorrupt)
 }
 
 // CopyObject waits for memory, and passes the verified content of object to write.

@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// LargeObjectSizes holds the sizes of registered Git LFS objects by their keys.
+// Only the log has those of a deleted or renamed repository, whose state keeps just their prefixes.
+type LargeObjectSizes map[string]int64
+
+func (s LargeObjectSizes) addObject(largeObject repostate.LargeObject) {
+	s[largeObject.LFSPrefix+largeObject.OID] = largeObject.Size
+}
+
+// AddRecord adds the objects that the accepted operations of record register.
+func (s LargeObjectSizes) AddRecord(record *repostate.Record) {
+	for _, decision := range record.Decisions {
+		var largeObjects []repostate.LargeObject
+		switch operation := decision.Operation; {
+		case !decision.Verdict.IsAccepted():
+		case operation.AddLargeObjects != nil:
+			largeObjects = operation.AddLargeObjects.Objects
+		case operation.Create != nil:
+			largeObjects = operation.Create.LargeObjects
+		case operation.Reset != nil:
+			for _, largeObject := range operation.Reset.State.LargeObjects {
+				largeObjects = append(largeObjects, *largeObject)
+			}
+		}
+		for _, largeObject := range largeObjects {
+			s.addObject(largeObject)
+		}
+	}
+}
+
+// ReadLargeObjectSizes returns the objects that the history of state, the last state of l, has registered.
+// That history has the substitutes of the last reset in place of the slots that it supersedes.
+func (l *Log) ReadLargeObjectSizes(ctx context.Context, directory Directory, state *repostate.State) (LargeObjectSizes, error) {
+	sizes, slot := LargeObjectSizes{}, uint64(0)
+	for data, err := range l.ReadSlots(ctx, directory) {
+		if slot++; err == nil && !state.LastReset.SupersedesSlot(slot) {
+			err = sizes.addSlot(data, slot, slot == state.LastReset.Slot)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sizes, nil
+}
+
+func (s LargeObjectSizes) addSlot(data []byte, slot uint64, isLastReset bool) error {
+	record, err := repostate.DecodeRecord(data, slot)
+	if errors.Is(err, repostate.ErrDamaged) { // A later reset has replaced the state, or the log would not have been captured.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if s.AddRecord(record); !isLastReset {
+		return nil
+	}
+	for _, substitute := range record.GetReset().Substitutes {
+		if err := s.addSlot(substitute.Frame, substitute.Slot, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ProtectedFile is a pack or Git LFS object that is live or pinned.
+type ProtectedFile struct {
+	Key  string
+	Size int64
+	// Pack is the file's element of State.GetProtectedPacks.
+	Pack *repostate.Pack
+}
+
+// ListProtectedFiles returns the protected packs of state, and those of s whose prefixes it protects. A key may repeat.
+func (s LargeObjectSizes) ListProtectedFiles(state *repostate.State) (files []ProtectedFile) {
+	lfsPrefixes := make(map[string][]*repostate.Pack)
+	for _, protected := range state.GetProtectedPacks() {
+		if protected.IsLFSPrefix() {
+			lfsPrefixes[protected.Key] = append(lfsPrefixes[protected.Key], protected)
+		} else {
+			files = append(files, ProtectedFile{protected.Key, protected.Size, protected})
+		}
+	}
+	for key, size := range s {
+		for _, lfsPrefix := range lfsPrefixes[path.Dir(key)+"/"] {
+			files = append(files, ProtectedFile{key, size, lfsPrefix})
+		}
+	}
+	return files
+}
+
+// Repository is the captured state of one name.
+type Repository struct {
+	Entry     Entry
+	Directory Directory
+	Manifest  *Manifest
+	State     *repostate.State
+}
+
+// LoadRepository reads the manifest of entry, and replays its last slots.
+func (a Archive) LoadRepository(ctx context.Context, entry Entry) (Repository, error) {
+	directory := a.OpenRepository(entry.Name)
+	manifest, state, err := directory.LoadRepository(ctx, entry)
+	return Repository{entry, directory, manifest, state}, err
+}
+
+// ListLiveKeys returns the keys of the live packs and Git LFS objects.
+func (r Repository) ListLiveKeys() (fileKeys []string) {
+	for _, pack := range r.State.Packs {
+		fileKeys = append(fileKeys, pack.Key)
+	}
+	for largeObject := range r.State.LargeObjects.All() {
+		fileKeys = append(fileKeys, largeObject.LFSPrefix+largeObject.OID)
+	}
+	return fileKeys
+}
+
+// ListProtectedKeys returns the keys of the live and the pinned files. It reads the whole log only if a Git LFS prefix is retained.
+func (r Repository) ListProtectedKeys(ctx context.Context) (_ []string, err error) {
+	var sizes LargeObjectSizes
+	if slices.ContainsFunc(r.State.Retained, func(retained repostate.RetainedPack) bool { return retained.Pack.IsLFSPrefix() }) {
+		if sizes, err = r.Manifest.Log.ReadLargeObjectSizes(ctx, r.Directory, r.State); err != nil {
+			return nil, err
+		}
+	}
+	fileKeys := r.ListLiveKeys()
+	for _, file := range sizes.ListProtectedFiles(r.State) {
+		fileKeys = append(fileKeys, file.Key)
+	}
+	slices.Sort(fileKeys)
+	return slices.Compact(fileKeys), nil
+}
