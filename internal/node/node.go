@@ -108,7 +108,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	options.UploadPack.Refs, options.UploadPack.ClonePacks = n.Advertisements, n.clonePacks
 	n.UploadPack = uploadpack.NewService(options.UploadPack)
 	n.Admin = repoadmin.NewService(objstore.ConfirmListings(store), n.Clock, n.Repositories.Open, n.Ingester)
-	n.Merger = merge.NewService(store, n.Clock, n.Ingester)
+	n.Merger = merge.NewService(store, n.Clock, n.Repositories.Open, n.Ingester)
 	return n, nil
 }
 

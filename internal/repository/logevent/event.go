@@ -95,6 +95,9 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 	var updates []RefUpdate
 	if push := operation.Push; push != nil {
 		for _, update := range push.Updates {
+			if push.DependsOnSettings && update.Old == update.New { // The precondition of a deletion of merged sources.
+				continue
+			}
 			updates = append(updates, RefUpdate{
 				Ref: update.Name, Old: push.Format.FormatID(update.Old), New: push.Format.FormatID(update.New),
 				Forced: update.Ancestry == repostate.Forced,

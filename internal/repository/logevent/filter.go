@@ -8,6 +8,7 @@ import (
 
 // Filter selects events. An empty field selects all.
 type Filter struct {
+	// Actor must be that of the event, or of one of its merges.
 	Actor string
 	// RefPattern must match one of the refs that the event updates.
 	RefPattern string
@@ -17,8 +18,10 @@ type Filter struct {
 func (f Filter) SelectEvents(page Page) Page {
 	if f != (Filter{}) {
 		matchesRef := func(update RefUpdate) bool { return refname.Match(f.RefPattern, update.Ref) }
+		matchesActor := func(merge Merge) bool { return merge.Actor == f.Actor }
 		page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event FeedEvent) bool {
-			return f.Actor != "" && event.Actor != f.Actor || f.RefPattern != "" && !slices.ContainsFunc(event.Updates, matchesRef)
+			return f.Actor != "" && event.Actor != f.Actor && !slices.ContainsFunc(event.Merges, matchesActor) ||
+				f.RefPattern != "" && !slices.ContainsFunc(event.Updates, matchesRef)
 		})
 	}
 	return page

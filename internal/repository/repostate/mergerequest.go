@@ -18,6 +18,8 @@ type MergeRequest struct {
 	Credential *MergeCredential `cbor:"8,keyasint,omitempty"`
 	// Results, unless empty, is the answer to every copy: no source changes the ref as it was at ObservedSlot.
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
+	// ResultsSlot, unless 0, replaces ObservedSlot as the slot of the state that gave Results.
+	ResultsSlot uint64 `cbor:"20,keyasint,omitempty"`
 	// Decided, if not nil, replaces the other fields. Release 0.3.0 stored a first copy with Results in this way.
 	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
 	// SourceDetails is the stored form of that part of each source. Only Encode and DecodeMergeRequest use it.

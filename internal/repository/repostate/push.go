@@ -112,7 +112,7 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	if verdict := p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount); !verdict.IsAccepted() {
 		return verdict
 	}
-	return state.checkValidation(operation)
+	return getFirstRejection(state.checkMergedSources(operation.Merges), state.checkValidation(operation))
 }
 
 // getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".

@@ -101,19 +101,34 @@ func (s *Settings) getRefRule(pattern string) RefRule {
 }
 
 // ListMissingChecks returns the check refs that must be created before commit may be pushed to or merged into the ref name.
-func (v RefView) ListMissingChecks(name string, commit object.ID) (missing []string) {
-	for _, rule := range v.RefRules {
+func (v RefView) ListMissingChecks(name string, commit object.ID) []string {
+	return slices.DeleteFunc(v.ListRequiredChecks(name, commit), func(checkName string) bool {
+		_, exists := v.Get(checkName)
+		return exists
+	})
+}
+
+// ListRequiredChecks returns the check refs that must exist when commit is pushed to or merged into the ref name.
+func (s *Settings) ListRequiredChecks(name string, commit object.ID) (required []string) {
+	for _, rule := range s.RefRules {
 		if len(rule.RequiredChecks) == 0 || !refname.Match(rule.Pattern, name) {
 			continue
 		}
 		for _, check := range rule.RequiredChecks {
-			checkName := fmt.Sprintf("refs/checks/%s/%s", commit, check)
-			if _, exists := v.Get(checkName); !exists && !slices.Contains(missing, checkName) {
-				missing = append(missing, checkName)
+			if checkName := fmt.Sprintf("refs/checks/%s/%s", commit, check); !slices.Contains(required, checkName) {
+				required = append(required, checkName)
 			}
 		}
 	}
-	return missing
+	return required
+}
+
+// MayHaveChangedChecks reports whether ListMissingChecks can differ from its result after afterSlot.
+func (v RefView) MayHaveChangedChecks(name string, commit object.ID, afterSlot uint64) bool {
+	return max(v.ConfiguredSlot, v.DeletedSlot) > afterSlot || slices.ContainsFunc(v.ListRequiredChecks(name, commit), func(checkName string) bool {
+		ref, isKnown := v.findLastChange(checkName, afterSlot)
+		return ref.Slot > afterSlot || !isKnown && v.DeltaHorizon > afterSlot
+	})
 }
 
 // checkRequiredChecks covers the new value of a ref or, since a merge creates that commit, each merged source.

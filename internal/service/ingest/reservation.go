@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,28 +10,21 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const (
-	reservationPollInterval = 250 * time.Millisecond
-	// reservationTimeout is below the usual timeouts of load balancers.
-	reservationTimeout = 45 * time.Second
-)
+const reservationPollInterval = 250 * time.Millisecond
 
-// waitForReservedRefs delays the validated push while a merge has reserved one of its refs. It rejects the push as stale
-// once the merge has moved that ref, or after reservationTimeout. Without such a reservation it sends no store request.
+// waitForReservedRefs delays the validated push until the reservations that its refs have now have ended. Later ones do not
+// prolong the wait. It rejects the push only as the log would. Without a reservation it sends no store request.
 func (p *pendingPush) waitForReservedRefs(ctx context.Context) error {
+	awaited := p.listReservations()
 	var previous repostate.Reservation
-	for startedAt, deadline := time.Now(), time.Now(); ; {
-		current := p.findReservation()
-		if current != previous {
+	for deadline := time.Now(); len(awaited) > 0; {
+		if current := awaited[0]; current != previous {
 			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(p.repo.Log.Reader.GetState().Time.ToTime()))
 		}
 		// The expiry may come from a fast clock, so a reservation without renewals also ends on the monotonic one.
-		if current.Ref == "" || time.Now().After(deadline) {
-			return nil
-		}
-		if time.Since(startedAt) >= reservationTimeout {
-			message := fmt.Sprintf("a merge into the ref is still in progress after %s", reservationTimeout)
-			return &rejectionError{repostate.Verdict{Code: repostate.Stale, Ref: current.Ref, Message: message}}
+		if time.Now().After(deadline) {
+			awaited = awaited[1:]
+			continue
 		}
 		p.reservation.ReleaseCount() // The merge may need this admission.
 		ctxtime.Sleep(ctx, reservationPollInterval)
@@ -44,19 +36,26 @@ func (p *pendingPush) waitForReservedRefs(ctx context.Context) error {
 		if err := p.evaluateOnBasis(); err != nil {
 			return err
 		}
+		awaited = slices.DeleteFunc(p.listReservations(), func(renewed repostate.Reservation) bool {
+			return !slices.ContainsFunc(awaited, func(other repostate.Reservation) bool {
+				return other.Ref == renewed.Ref && other.Holder == renewed.Holder
+			})
+		})
 	}
+	return nil
 }
 
-// findReservation returns an unexpired reservation of a ref of the push in the cached state, or the zero value.
-func (p *pendingPush) findReservation() repostate.Reservation {
-	if p.request.Merges != nil { // Their queue orders merges.
-		return repostate.Reservation{}
+// listReservations returns the unexpired reservations in the cached state that delay the push.
+func (p *pendingPush) listReservations() (delaying []repostate.Reservation) {
+	reservations := p.repo.Log.NewCursor().State.Reservations
+	if p.request.SelectReservations != nil {
+		reservations = p.request.SelectReservations(reservations)
 	}
-	for _, reservation := range p.repo.Log.NewCursor().State.Reservations {
+	for _, reservation := range reservations {
 		isUpdated := func(update repostate.RefUpdate) bool { return update.Name == reservation.Ref }
 		if p.options.Clock.ReadTime().Before(reservation.ExpiresAt.ToTime()) && slices.ContainsFunc(p.request.Updates, isUpdated) {
-			return reservation
+			delaying = append(delaying, reservation)
 		}
 	}
-	return repostate.Reservation{}
+	return delaying
 }

@@ -80,6 +80,8 @@ type Request struct {
 	RetainedIDs       []object.ID
 	// Merges is that of the repostate.Operation.
 	Merges *repostate.MergeBatch
+	// SelectReservations, if not nil, returns those of the repository's reservations that may delay the push. It must not modify them.
+	SelectReservations func([]repostate.Reservation) []repostate.Reservation
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader

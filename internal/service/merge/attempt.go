@@ -14,14 +14,18 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.stopReservation == nil {
-		c.stopReservation = c.target.startReservation(ctx, c.own.ID)
+	if c.reservation == nil {
+		c.reservation = c.target.startReservation(ctx, c.own.ID)
 	}
-	outcomes, err := c.target.commitRequests(ctx, c.history, requests)
+	basisSlot := c.target.state.Slot
+	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectReservations)
 	switch refusal := getRefusal(err); {
 	case err == nil:
-		return c.finishBatch(ctx, requests[:len(outcomes)], outcomes)
-	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded:
+		c.history.addOutcomes(slot, basisSlot, outcomes...)
+		return c.finishBatch(ctx, requests[:len(outcomes)])
+	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
+		refusal.Code == repostate.Protected && c.target.repo.Log.NewCursor().State.Slot > basisSlot: // A source lost its check.
+		c.reservation.recordLoss()
 		return c.target.advanceState(ctx)
 	}
 	c.builder.releaseIfOwned(c)
@@ -37,8 +41,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	return nil
 }
 
-func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest, outcomes []repostate.MergeOutcome) error {
-	c.history.addOutcomes(c.target.state.Slot, outcomes...)
+func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest) error {
 	c.queue.deleteRequests(ctx, requests...)
 	if c.history.isDecided(c.own.MergeRequestHeader) {
 		return nil

@@ -27,8 +27,6 @@ type batch struct {
 	tip      object.ID
 	head     mergeHead
 	outcomes []repostate.MergeOutcome
-	// mergeSlotByCommit is that of the refHistory.
-	mergeSlotByCommit map[object.ID]uint64
 	// isRebased holds the commits of which the batch has a copy.
 	isRebased map[object.ID]bool
 }
@@ -38,26 +36,31 @@ func newBatch(ctx context.Context, merger *commitMerger, target *target, tip obj
 	return b, b.moveTip(ctx, tip)
 }
 
-// buildBatch merges the first request into tip, and as many further ones as fit.
-func buildBatch(ctx context.Context, merger *commitMerger, history *refHistory, requests []*repostate.MergeRequest) (b *batch, err error) {
-	tip := history.target.ref.ID
-	merger.prefetchSources(ctx, tip, requests)
-	if b, err = newBatch(ctx, merger, history.target, tip); err != nil {
-		return nil, err
-	}
-	b.mergeSlotByCommit = history.mergeSlotByCommit
+// buildBatch merges the first request into the target's ref, and as many further ones as fit.
+func buildBatch(ctx context.Context, merger *commitMerger, target *target, sources *sourceRefs, requests []*repostate.MergeRequest) (b *batch, err error) {
+	merger.prefetchSources(ctx, target.ref.ID, requests)
+	b, err = newBatch(ctx, merger, target, target.ref.ID)
 	for index := 0; err == nil && index < len(requests) && b.stage.GetByteCount() < maxBatchSize; index++ {
-		err = b.addRequest(ctx, requests[index])
+		err = b.addRequest(ctx, requests[index], sources)
 	}
 	return b, err
 }
 
-func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest) error {
+// addRequest refuses the whole request if a withdrawn source would change the ref.
+func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest, sources *sourceRefs) error {
+	oldTip, oldHead := b.tip, b.head
 	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: request.Refusal}
 	for _, source := range request.Sources {
 		merged, err := b.addSource(ctx, request, source)
+		if err == nil && merged.status == repostate.Merged {
+			outcome.Refusal, err = sources.checkWithdrawal(ctx, request, source)
+		}
 		if err != nil {
 			return fmt.Errorf("merge %s: %w", source.Commit, err)
+		}
+		if !outcome.Refusal.IsAccepted() {
+			b.tip, b.head, outcome.Results, outcome.Sources = oldTip, oldHead, nil, nil
+			break
 		}
 		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: merged.status, Tip: b.tip})
 		outcome.Sources = append(outcome.Sources, repostate.MergedSource{Commit: source.Commit, Ref: source.Ref})
@@ -67,9 +70,6 @@ func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest)
 }
 
 func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
-	if b.mergeSlotByCommit[source.Commit] > request.ObservedSlot { // Merging it again could undo the revert of a squash.
-		return mergedTree{status: repostate.UpToDate}, nil
-	}
 	if missing, err := b.target.listMissingChecks(ctx, source.Commit); len(missing) > 0 || err != nil {
 		return mergedTree{status: repostate.Blocked, Conflict: Conflict{MissingChecks: missing}}, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 const (
@@ -54,8 +55,8 @@ type queuedCall struct {
 	isAlone bool
 	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
 	failure error
-	// stopReservation is nil until the call has tried to merge.
-	stopReservation func()
+	// reservation is nil until the call has tried to merge.
+	reservation *refReservation
 }
 
 func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
@@ -67,7 +68,7 @@ func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sou
 
 // run may stop at any point. Once the request is stored, another call may merge it for maxRequestAge
 // after that, unless the ref is rewound, the repository is deleted or the credential is revoked first.
-func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err error) {
+func (c *queuedCall) run(ctx context.Context) (_ slotOutcome, err error) {
 	if len(c.own.Results) == 0 {
 		err = c.enqueueAndWait(ctx)
 	} else {
@@ -78,16 +79,16 @@ func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err err
 			c.isCopy = true
 			c.queue.deleteRequests(ctx, c.own)
 		}
-		if c.isCopy && c.history.isObsolete(c.own.MergeRequestHeader) {
+		if c.isCopy && outcome.Refusal.IsAccepted() && c.history.isObsolete(c.own.MergeRequestHeader) {
 			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
 		}
 		return outcome, repoadmin.CheckVerdict(c.target.repo.Name, outcome.Refusal)
 	}
 	c.queue.deleteRequests(ctx, c.own)
 	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
-		return repostate.MergeOutcome{}, markOutcomeUnknown(err)
+		return slotOutcome{}, markOutcomeUnknown(err)
 	}
-	return repostate.MergeOutcome{}, c.target.preferRenameRejection(ctx, err)
+	return slotOutcome{}, c.target.preferRenameRejection(ctx, err)
 }
 
 // adoptResults takes the outcome from a request that changes nothing.
@@ -97,7 +98,8 @@ func (c *queuedCall) adoptResults(ctx context.Context) error {
 		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
 	}
 	if err == nil {
-		c.history.addOutcomes(c.own.ObservedSlot, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
+		slot := max(c.own.ObservedSlot, c.own.ResultsSlot)
+		c.history.addOutcomes(slot, slot, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
 	}
 	return err
 }
@@ -115,8 +117,8 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
 	defer closeBuilder()
 	defer func() {
-		if c.stopReservation != nil {
-			c.stopReservation()
+		if c.reservation != nil {
+			c.reservation.stop()
 		}
 	}()
 	c.builder = builder
@@ -144,16 +146,10 @@ func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err err
 	if !c.history.isDecided(c.own.MergeRequestHeader) {
 		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
 	}
-	switch {
-	case c.history.isDecided(c.own.MergeRequestHeader):
+	if c.history.isDecided(c.own.MergeRequestHeader) {
 		return true, nil
-	case err == nil && c.own.RequiresUnchangedRef && c.target.ref.Slot > c.own.ObservedSlot:
-		return false, c.target.newRejection(repostate.Stale, "ref was updated during the request")
-	case err == nil && c.history.isObsolete(c.own.MergeRequestHeader):
-		return false, c.target.newRejection(repostate.Stale, "ref was rewound or deleted during the request")
-	default:
-		return false, cmp.Or(err, c.failure)
 	}
+	return false, cmp.Or(err, c.history.checkObsolescence(c.own), c.failure)
 }
 
 func (c *queuedCall) runStep(ctx context.Context) error {
@@ -219,8 +215,11 @@ func getRefusal(err error) repostate.Verdict {
 	}
 	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
 	switch {
-	case isInvalidPack || errors.Is(err, errTooLarge) || errors.Is(err, admission.ErrTooLarge):
+	case isInvalidPack || errors.Is(err, errTooLarge) || errors.Is(err, admission.ErrTooLarge),
+		errors.Is(err, browse.ErrWrongType) || errors.Is(err, browse.ErrInvalidRevision):
 		return repostate.Verdict{Code: repostate.Invalid, Message: err.Error()}
+	case errors.Is(err, writelimit.ErrExceeded):
+		return repostate.Verdict{Code: repostate.Restricted, Message: err.Error()}
 	case errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound):
 		return repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}
 	default:

@@ -18,22 +18,24 @@ type refHistory struct {
 	outcomes            map[copyGroupID][]slotOutcome
 	// rewindSlot is the last slot that deleted the ref or removed commits from it.
 	rewindSlot uint64
-	// mergeSlotByCommit and isMergedRef describe the sources that were merged.
-	mergeSlotByCommit map[object.ID]uint64
-	isMergedRef       map[string]bool
+	// mergeSlotByCommit and mergedCommitsByRef describe the sources that were merged.
+	mergeSlotByCommit  map[object.ID]uint64
+	mergedCommitsByRef map[string][]object.ID
 }
 
 // slotOutcome is an outcome and the slot that holds it.
 type slotOutcome struct {
 	repostate.MergeOutcome
 	slot uint64
+	// basisSlot is the slot of the state on which the sources were merged.
+	basisSlot uint64
 }
 
 func newRefHistory(target *target) *refHistory {
 	slot := target.state.Slot
 	return &refHistory{
 		target: target, afterSlot: slot, lastSlot: slot, outcomes: map[copyGroupID][]slotOutcome{},
-		mergeSlotByCommit: map[object.ID]uint64{}, isMergedRef: map[string]bool{},
+		mergeSlotByCommit: map[object.ID]uint64{}, mergedCommitsByRef: map[string][]object.ID{},
 	}
 }
 
@@ -70,7 +72,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			h.addOutcomes(record.Slot, merges.Outcomes...)
+			h.addOutcomes(record.Slot, decision.Operation.GetObservedSlot(), merges.Outcomes...)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {
@@ -83,12 +85,15 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 	return nil
 }
 
-func (h *refHistory) addOutcomes(slot uint64, outcomes ...repostate.MergeOutcome) {
+func (h *refHistory) addOutcomes(slot, basisSlot uint64, outcomes ...repostate.MergeOutcome) {
 	for _, outcome := range outcomes {
 		groupID := getCopyGroupID(outcome.RequestID)
-		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot})
+		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot, basisSlot})
 		for _, source := range outcome.ListMergedSources() {
-			h.mergeSlotByCommit[source.Commit], h.isMergedRef[source.Ref] = max(h.mergeSlotByCommit[source.Commit], slot), true
+			h.mergeSlotByCommit[source.Commit] = max(h.mergeSlotByCommit[source.Commit], slot)
+			if source.Ref != "" {
+				h.mergedCommitsByRef[source.Ref] = append(h.mergedCommitsByRef[source.Ref], source.Commit)
+			}
 		}
 	}
 }
@@ -97,7 +102,15 @@ func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpda
 	if !update.MayDiscardObjects() || update.New.IsZero() {
 		return !update.MayDiscardObjects(), nil
 	}
-	isAncestor, err := revwalk.NewWalker(h.target.repo.OpenObjects(h.target.state)).IsAncestor(ctx, update.Old, update.New)
+	return containsCommit(ctx, h.target.repo.OpenObjects(h.target.state), update.New, update.Old)
+}
+
+// containsCommit reports whether the commit tip reaches commit. It is false if one of them was pruned.
+func containsCommit(ctx context.Context, objects *odb.Snapshot, tip, commit object.ID) (bool, error) {
+	if tip == commit {
+		return true, nil
+	}
+	isAncestor, err := revwalk.NewWalker(objects).IsAncestor(ctx, commit, tip)
 	if errors.Is(err, odb.ErrNotFound) {
 		return false, nil
 	}
@@ -105,14 +118,13 @@ func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpda
 }
 
 // findOutcome returns the first outcome of request or of a concurrent copy. One up to its observed slot belongs to an earlier use of its key.
-func (h *refHistory) findOutcome(request repostate.MergeRequestHeader) (_ repostate.MergeOutcome, found bool) {
-	var first slotOutcome
+func (h *refHistory) findOutcome(request repostate.MergeRequestHeader) (first slotOutcome, found bool) {
 	for _, outcome := range h.outcomes[getCopyGroupID(request.ID)] {
 		if (outcome.RequestID == request.ID || outcome.slot > request.ObservedSlot) && (!found || outcome.slot < first.slot) {
 			first, found = outcome, true
 		}
 	}
-	return first.MergeOutcome, found
+	return first, found
 }
 
 func (h *refHistory) isDecided(request repostate.MergeRequestHeader) bool {
@@ -123,6 +135,17 @@ func (h *refHistory) isDecided(request repostate.MergeRequestHeader) bool {
 // isObsolete reports whether the ref is no longer the one that entry was meant for. The history must cover its observed slot.
 func (h *refHistory) isObsolete(entry repostate.MergeRequestHeader) bool {
 	return entry.ObservedSlot < max(h.rewindSlot, h.target.state.DeletedSlot)
+}
+
+// checkObsolescence returns the rejection of a request that no call may decide any more. The history must cover its observed slot.
+func (h *refHistory) checkObsolescence(request *repostate.MergeRequest) error {
+	switch {
+	case request.RequiresUnchangedRef && h.target.ref.Slot > request.ObservedSlot:
+		return h.target.newRejection(repostate.Stale, "ref was updated during the request")
+	case h.isObsolete(request.MergeRequestHeader):
+		return h.target.newRejection(repostate.Stale, "ref was rewound or deleted during the request")
+	}
+	return nil
 }
 
 // isPending reports whether any call may decide entry on the target's state.

@@ -116,21 +116,46 @@ func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 	})
 }
 
+// The proxy ends each merge call too, and its client repeats it at once.
 func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
-	const attemptDuration, proxyTimeout = 2 * time.Minute, 90 * time.Second
+	const proxyTimeout, maxCallCount = 90 * time.Second, 8
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
+	for _, attemptDuration := range []time.Duration{40 * time.Second, 2 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			store, result := newStore(t), make(chan error, 1)
+			committer := maintenancetest.StartInstance(t, store)
+			go func() {
+				err := context.DeadlineExceeded
+				for callCount := 0; err != nil && callCount < maxCallCount; callCount++ {
+					err = squashSlowly(t, store, attemptDuration, proxyTimeout)
+				}
+				result <- err
+			}()
+			for round := 0; len(result) == 0; round++ {
+				time.Sleep(17 * time.Second)
+				assert.Less(t, pushToMain(t, committer, committer, round), proxyTimeout)
+			}
+			if err := <-result; attemptDuration < proxyTimeout {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestMergeThatOutlastsTheTimeoutOfHAProxyRejectsOnlyPushesThatItMakesStale(t *testing.T) {
+	const attemptDuration = 2 * time.Minute
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
 		store, result := newStore(t), make(chan error, 1)
 		committer := maintenancetest.StartInstance(t, store)
 		go func() { result <- squashSlowly(t, store, attemptDuration, 8*attemptDuration) }()
 		for round := 0; len(result) == 0; round++ {
 			time.Sleep(17 * time.Second)
-			if duration := pushToMain(t, committer, committer, round); duration >= proxyTimeout {
-				violation = fmt.Errorf("a push yielded for %s, expected less than %s", duration, proxyTimeout)
-			}
+			tip := readMain(committer)
+			pushed, err := committer.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit(strconv.Itoa(round), tip))
+			require.NoError(t, err)
+			assert.NotEqual(t, tip, readMain(committer), pushed.Verdict)
 		}
 		require.NoError(t, <-result)
 	})
-	require.NoError(t, violation)
 }

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // startOverwritingInstance returns an instance whose write of a first copy calls beforeWrite, and then ignores its condition.
@@ -68,22 +68,42 @@ func TestDelayedCopyOnAStoreThatIgnoresConditions(t *testing.T) {
 }
 
 // The first answer changes nothing, so only the overwritten key holds it.
-func TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer(t *testing.T) {
-	var violation error
+func TestDelayedCopyWithAnotherSourceCommitGetsNoOtherAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		store, base := objstore.WithProfile(objstore.NewMemory(), objstore.VersityProfile), maintenancetest.NewCommit("base")
 		instance, topic := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("topic", base)
 		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
 		instance.Fork(testRepository, testFork)
 		instance.Push(testFork, "0", maintenancetest.Commit{}, topic)
-		var first []merge.Result
-		results, err := sendKeyedRequest(t, startOverwritingInstance(t, store, func() {
+		_, err := sendKeyedRequest(t, startOverwritingInstance(t, store, func() {
 			instance.Push(testFork, "0", topic, base)
-			first, _ = sendKeyedRequest(t, instance)
+			first, err := sendKeyedRequest(t, instance)
+			if assert.NoError(t, err) {
+				assert.Equal(t, repostate.UpToDate, first[0].Status)
+			}
+			instance.Push(testFork, "0", base, topic)
 		}))
-		if assert.NoError(t, err) && assert.Len(t, first, 1) && results[0].Status != first[0].Status {
-			violation = fmt.Errorf("the answers are %s and %s", first[0].Status, results[0].Status)
-		}
+		assert.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		_, err = sendKeyedRequest(t, instance)
+		assert.ErrorIs(t, err, repolog.ErrOutcomeUnknown, "a later copy reads the overwritten key")
+		assert.Equal(t, base.ID, readMain(instance).ID)
 	})
-	knownbug.ExpectFailure(t, violation, "are up_to_date and merged")
+}
+
+func TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, objstore.WithProfile(newStore(t), objstore.VersityProfile))
+		instance.Fork(testRepository, testFork)
+		for _, expected := range []repostate.MergeStatus{repostate.Merged, repostate.Merged, repostate.UpToDate} {
+			results, err := sendKeyedRequest(t, instance)
+			require.NoError(t, err)
+			assert.Equal(t, expected, results[0].Status)
+			time.Sleep(maintenance.DefaultGrace * 3 / 4)
+			instance.RequireCollect(testRepository, maintenance.Policy{})
+		}
+		time.Sleep(maintenance.DefaultGrace)
+		instance.RequireCollect(testRepository, maintenance.Policy{})
+		assert.Empty(t, maintenancetest.ListKeys(t, instance.Recorder, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, "")))
+	})
 }

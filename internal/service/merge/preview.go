@@ -12,27 +12,31 @@ import (
 // decideIfUnchanged sets request.Results if no source changes the target's ref. Such a request is only a read. A push
 // that decided it would make the log reject the concurrent merges into every other ref.
 func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeRequest) {
-	// The state is newer than the request if that has copied from a fork.
-	hasMoved := t.ref.ID.IsZero() || max(t.ref.Slot, t.state.DeletedSlot) > request.ObservedSlot
-	if hasMoved || !request.Refusal.IsAccepted() {
+	if !request.Refusal.IsAccepted() {
+		return
+	}
+	// The state is newer than the request if that states its slot, or has copied from a fork.
+	history := newRefHistory(t)
+	if history.readMissingSlots(ctx, request.ObservedSlot) != nil || history.checkObsolescence(request) != nil || history.isDecided(request.MergeRequestHeader) {
 		return
 	}
 	results, err := t.trySources(ctx, request, true)
 	if err != nil || len(results) < len(request.Sources) { // After an error the queue decides the request.
 		return
 	}
+	request.ResultsSlot = t.state.Slot
 	for _, result := range results {
 		request.Results = append(request.Results, result.MergeResult)
 	}
 }
 
-// previewRequest returns the results that request would have as the next update of the ref.
-func (t *target) previewRequest(ctx context.Context, request *repostate.MergeRequest) ([]Result, error) {
-	if err := repoadmin.CheckVerdict(t.repo.Name, request.Refusal); err != nil {
+// previewRequest returns the results that request would have as the next update of the ref. failure is the error of resolveRequest.
+func (t *target) previewRequest(ctx context.Context, request Request, resolved *repostate.MergeRequest, failure error) ([]Result, error) {
+	if err := cmp.Or(failure, repoadmin.CheckVerdict(t.repo.Name, resolved.Refusal), authorizeDeletions(resolved.Sources, request.AuthorizeDeletion)); err != nil {
 		return nil, err
 	}
-	results, err := t.trySources(ctx, request, false)
-	if err = cmp.Or(repoadmin.CheckVerdict(t.repo.Name, getRefusal(err)), err, t.confirmAccess(ctx, request)); err != nil {
+	results, err := t.trySources(ctx, resolved, false)
+	if err = cmp.Or(repoadmin.CheckVerdict(t.repo.Name, getRefusal(err)), err, t.confirmAccess(ctx, resolved)); err != nil {
 		return nil, err
 	}
 	return results, nil
@@ -55,7 +59,7 @@ func (t *target) trySources(ctx context.Context, request *repostate.MergeRequest
 				return err
 			}
 			result := repostate.MergeResult{Status: merged.status, Tip: trial.tip}
-			results = append(results, Result{MergeResult: result, Conflict: merged.truncateConflict(&remainingPathBytes)})
+			results = append(results, Result{MergeResult: result, Conflict: merged.truncateConflict(&remainingPathBytes), Slot: t.state.Slot})
 		}
 		return nil
 	})

@@ -17,6 +17,8 @@ import (
 // for reservationDelay therefore reserves the ref, and pushes wait. See journal/merge-reservations.md.
 const (
 	reservationDelay = 2 * time.Second
+	// maxUncontestedDuration ends the renewals of a holder that has lost no race, and so may be slow because its own uploads fail.
+	maxUncontestedDuration = 45 * time.Second
 	// The lifetime of a reservation bounds the delay of pushes after a crash.
 	minReservationLifetime = 10 * time.Second
 	maxReservationLifetime = 10 * time.Minute
@@ -29,13 +31,39 @@ const (
 	maxStallLatency = 20 * time.Second
 )
 
+// deletionHolder is the holder for every deletion of sources, which no batch decides.
+var deletionHolder repostate.MergeRequestID
+
+// selectReservations returns the reservations that delay the call's push. The queue orders the calls that
+// share batches. Any other call waits for the reservations before its own, so no two calls wait for each other.
+func (c *queuedCall) selectReservations(reservations []repostate.Reservation) (selected []repostate.Reservation) {
+	for _, reservation := range reservations {
+		if reservation.Holder == c.own.ID {
+			break
+		}
+		if c.isAlone || reservation.Holder == deletionHolder {
+			selected = append(selected, reservation)
+		}
+	}
+	return selected
+}
+
+// refReservation controls the renewals of one reservation.
+type refReservation struct {
+	// recordLoss reports that another update of the ref has defeated an attempt.
+	recordLoss func()
+	stop       func()
+}
+
 // startReservation keeps the ref reserved for holder from reservationDelay until stop. The push that decides holder
 // ends the reservation by itself. Errors are ignored, because no answer depends on a reservation.
-func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) (stop func()) {
+func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) *refReservation {
 	renewalContext, cancel := context.WithCancel(ctx)
+	untilLoss, recordLoss := context.WithCancel(renewalContext)
 	var renewals sync.WaitGroup
 	var latencies latencyRange
 	renewals.Go(func() {
+		uncontestedUntil := time.Now().Add(maxUncontestedDuration)
 		ctxtime.Sleep(renewalContext, reservationDelay)
 		for renewalContext.Err() == nil {
 			interval, lifetime := latencies.computeSchedule()
@@ -44,10 +72,12 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime) })
 				latencies.addLatency(time.Since(startedAt))
 			})
-			ctxtime.Sleep(renewalContext, interval)
+			if ctxtime.Sleep(renewalContext, interval); time.Now().After(uncontestedUntil) {
+				<-untilLoss.Done()
+			}
 		}
 	})
-	return func() {
+	stop := func() {
 		cancel()
 		renewals.Wait()
 		isOwn := func(reservation repostate.Reservation) bool { return reservation.Holder == holder }
@@ -57,6 +87,7 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 			t.reserveRef(releaseContext, holder, 0)
 		}
 	}
+	return &refReservation{recordLoss: recordLoss, stop: stop}
 }
 
 func (t *target) reserveRef(ctx context.Context, holder repostate.MergeRequestID, lifetime time.Duration) {

@@ -6,18 +6,17 @@
 package merge
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -37,11 +36,13 @@ type Service struct {
 	ingester *ingest.Service
 	builders builderTable
 	pointers *pointerFinder
+	// openRepository opens the fork of another call's source.
+	openRepository func(reponame.Name) *repository.Repository
 }
 
 // NewService returns a Service.
-func NewService(store objstore.Store, clock *objstore.Clock, ingester *ingest.Service) *Service {
-	return &Service{store: store, clock: clock, ingester: ingester, pointers: newPointerFinder()}
+func NewService(store objstore.Store, clock *objstore.Clock, openRepository func(reponame.Name) *repository.Repository, ingester *ingest.Service) *Service {
+	return &Service{store: store, clock: clock, openRepository: openRepository, ingester: ingester, pointers: newPointerFinder()}
 }
 
 // Request merges Sources into Ref, in their order.
@@ -86,6 +87,8 @@ type Result struct {
 	repostate.MergeResult
 	Conflict
 	IsSourceDeleted bool
+	// Slot holds the push that decided the request. If the request needed none, it is that of the state that decided it.
+	Slot uint64
 }
 
 // MergeSources returns one Result per source. After an error no ref has
@@ -110,120 +113,88 @@ func (s *Service) mergeSources(
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
-	target.checkAccess, target.policy = request.CheckAccess, request.Policy
-	own, err := s.resolveRequest(ctx, target, request, write.GetObservedSlot())
-	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {
-		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
+	target.checkAccess, target.policy, target.openRepository = request.CheckAccess, request.Policy, s.openRepository
+	resolved, err := s.newStoredRequest(target, request, write.GetObservedSlot())
+	if err != nil {
+		return nil, err
+	}
+	err = target.resolveRequest(ctx, write, request, resolved)
+	if request.IsDryRun {
+		return target.previewRequest(ctx, request, resolved, err)
 	}
 	if err == nil {
-		err = authorizeDeletions(own.Sources, request.AuthorizeDeletion)
+		decideEarly(ctx, target, resolved)
 	}
-	if err == nil && request.IsDryRun {
-		return target.previewRequest(ctx, own)
+	if err := target.confirmAccess(ctx, resolved); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = target.checkDependencies(ctx, write, own)
-	}
-	if err == nil {
-		decideEarly(ctx, target, own)
-		err = target.confirmAccess(ctx, own)
+	own, err := s.chooseRequest(ctx, target, request, resolved, err)
+	if err == nil && request.ID != 0 {
+		err = s.claimFirstCopy(ctx, target, own)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.submitRequest(ctx, target, request, own)
+	return s.submitRequest(ctx, target, request, own, own.ID != resolved.ID)
 }
 
-// submitRequest waits for the decision of resolved, or of the first copy of request.
-func (s *Service) submitRequest(ctx context.Context, target *target, request Request, resolved *repostate.MergeRequest) (_ []Result, err error) {
-	own := resolved
-	if request.ID != 0 {
-		if own, err = s.chooseFirstCopy(ctx, target, request.ID, resolved); err != nil {
-			return nil, err
-		}
-		for index := range own.Sources {
-			own.Sources[index].Message, own.Sources[index].Author = request.Sources[index].Message, request.Sources[index].Author
-		}
-		if err := authorizeDeletions(own.Sources, request.AuthorizeDeletion); err != nil {
-			return nil, err
-		}
-	}
-	if err := repoadmin.CheckVerdict(target.repo.Name, own.Refusal); err != nil {
+// submitRequest waits for the decision of own, which is the stored form of request or of its first copy.
+func (s *Service) submitRequest(ctx context.Context, target *target, request Request, own *repostate.MergeRequest, isCopy bool) ([]Result, error) {
+	if err := cmp.Or(repoadmin.CheckVerdict(target.repo.Name, own.Refusal), authorizeDeletions(own.Sources, request.AuthorizeDeletion)); err != nil {
 		return nil, err
 	}
 	call := s.newQueuedCall(target, own, request.Sources)
-	call.isCopy = own.ID != resolved.ID
+	call.isCopy = isCopy
 	outcome, err := call.run(ctx)
 	if err != nil {
 		return nil, err
 	}
 	results, err := describeOutcome(ctx, target, own, outcome)
 	if err == nil && request.AuthorizeDeletion != nil {
-		if err := target.deleteSources(ctx, own, results); err != nil {
+		deletion := sourceDeletion{target: target, history: call.history, request: own, results: results, decidedSlot: outcome.slot}
+		if err := deletion.deleteSources(ctx); err != nil {
 			return nil, markOutcomeUnknown(fmt.Errorf("the sources are merged, but their deletion failed: %w", err))
 		}
 	}
 	return results, err
 }
 
-// resolveRequest fixes the commits and the preconditions of request, or the reason for its refusal.
-func (s *Service) resolveRequest(ctx context.Context, target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
-	resolved := &repostate.MergeRequest{
+// newStoredRequest returns request without its sources. Its error depends only on request, and so is that of every copy.
+func (s *Service) newStoredRequest(target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
+	stored := &repostate.MergeRequest{
 		Actor: request.Actor, Method: request.Method, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
-		Credential: &request.Credential, DeniedPaths: request.Policy.DeniedPaths,
+		Credential: &request.Credential, DeniedPaths: request.Policy.DeniedPaths, MaxBlobSize: request.Policy.MaxBlobSize,
 	}
-	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
-	resolved.ID = newMergeRequestID(request.ID)
+	stored.CreatedAt, stored.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
+	stored.ID = newMergeRequestID(request.ID)
 	for _, source := range append([]Source{{}}, request.Sources...) {
 		details := repostate.MergeSourceDetails{Message: source.Message}
-		if _, err := describeCommit(resolved, target.refName, repostate.MergeSource{MergeSourceDetails: details}); err != nil {
+		if _, err := describeCommit(stored, target.refName, repostate.MergeSource{MergeSourceDetails: details}); err != nil {
 			return nil, err
 		}
 	}
-	err := target.checkWritable(ctx, request.Old)
-	if err == nil {
-		resolved.Sources, err = resolveSources(ctx, target, request.Sources)
-	}
-	if err == nil {
-		err = target.checkDeniedPaths(ctx, resolved.Sources)
-	}
-	if resolved.Refusal = getRefusal(err); !resolved.Refusal.IsAccepted() {
-		return resolved, nil
-	}
-	return resolved, err
+	return stored, nil
 }
 
-// describeOutcome repeats each conflicting merge for its paths, which the log does not hold.
-func describeOutcome(ctx context.Context, target *target, request *repostate.MergeRequest, outcome repostate.MergeOutcome) ([]Result, error) {
-	results := make([]Result, len(outcome.Results))
-	objects, remainingPathBytes := target.repo.OpenObjects(target.state), treemerge.MaxPathBytes
-	for index, result := range outcome.Results {
-		results[index].MergeResult = result
-		if result.Status == repostate.Blocked {
-			results[index].MissingChecks, _ = target.listMissingChecks(ctx, request.Sources[index].Commit) // The status is the answer.
-		}
-		if result.Status != repostate.Conflict {
-			continue
-		}
-		var merged mergedTree
-		err := odb.ErrNotFound // The objects of a later repository are not read.
-		if target.state.DeletedSlot <= request.ObservedSlot {
-			err = runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-				repeated, err := newBatch(ctx, newCommitMerger(objects, memory), target, result.Tip)
-				if err == nil {
-					merged, err = repeated.applyWithinLimits(ctx, request, request.Sources[index])
-				}
-				return err
-			})
-		}
-		if errors.Is(err, odb.ErrNotFound) && target.hasLostCommits(ctx, request.ObservedSlot, result.Tip, request.Sources[index].Commit) {
-			merged = newConflict("the paths are unknown, because a commit was pruned or deleted after the merge")
-		} else if err != nil {
-			return nil, markOutcomeUnknown(err)
-		}
-		results[index].Conflict = merged.truncateConflict(&remainingPathBytes)
+// resolveRequest sets the sources of resolved, or the reason for its refusal. Its error is no final verdict.
+func (t *target) resolveRequest(ctx context.Context, write *commit.Write, request Request, resolved *repostate.MergeRequest) error {
+	err := t.checkWritable(ctx, request.Old)
+	if err == nil {
+		resolved.Sources, err = resolveSources(ctx, t, request.Sources)
 	}
-	return results, nil
+	if err == nil {
+		err = t.checkDeniedPaths(ctx, resolved.Sources)
+	}
+	if err == nil && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != t.repo.Name }) {
+		err = t.syncState(ctx) // The state lacks the sources that were copied from forks.
+	}
+	if err == nil && (!request.IsDryRun || request.Precondition.ObservedSlot != nil) { // A late dry run undoes nothing.
+		err = t.checkDependencies(ctx, write, resolved)
+	}
+	if resolved.Refusal = getRefusal(err); !resolved.Refusal.IsAccepted() {
+		return nil
+	}
+	return err
 }
 
 func markOutcomeUnknown(err error) error {

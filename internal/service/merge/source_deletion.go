@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -25,36 +26,107 @@ func authorizeDeletions(sources []repostate.MergeSource, authorize func(refName 
 	return nil
 }
 
-// deleteSources deletes the branches whose changes the ref has, unless they were updated since the request, and sets IsSourceDeleted.
+// sourceDeletion deletes the branches whose changes the target's ref has, unless they were updated since the request.
 // It is a push of its own, so that a branch that moves does not make the log reject the merges of other calls.
-func (t *target) deleteSources(ctx context.Context, request *repostate.MergeRequest, results []Result) error {
-	for {
-		if err := t.syncState(ctx); err != nil {
-			return err
-		}
-		var updates []repostate.RefUpdate
-		err := t.repo.Log.ReadRefs(ctx, t.state, func(refs repostate.RefView) { updates = t.planDeletions(refs, request, results) })
-		if err != nil || len(updates) == 0 {
-			return err
-		}
-		if _, err := t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true}); getRefusal(err).Code != repostate.Stale {
-			return err
-		}
-	}
+type sourceDeletion struct {
+	target  *target
+	history *refHistory
+	request *repostate.MergeRequest
+	// results, in which IsSourceDeleted is set, were decided in decidedSlot.
+	results     []Result
+	decidedSlot uint64
 }
 
-func (t *target) planDeletions(refs repostate.RefView, request *repostate.MergeRequest, results []Result) (updates []repostate.RefUpdate) {
-	for index, source := range request.Sources {
-		if status := results[index].Status; !isLocalBranch(source) || status != repostate.Merged && status != repostate.UpToDate {
+func (d sourceDeletion) deleteSources(ctx context.Context) error {
+	t := d.target
+	err := t.syncState(ctx)
+	for attemptCount := 0; err == nil; attemptCount++ {
+		var updates []repostate.RefUpdate
+		if updates, err = d.planDeletions(ctx); err != nil || len(updates) == 0 {
+			return err
+		}
+		if !t.state.IsProtected(t.refName) { // This update makes the log reject the push if the ref has changed.
+			updates = append(updates, repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: t.ref.ID})
+			if attemptCount == 1 {
+				reservation := t.startReservation(ctx, deletionHolder)
+				reservation.recordLoss()
+				defer reservation.stop()
+			}
+		}
+		ignoreReservations := func([]repostate.Reservation) []repostate.Reservation { return nil }
+		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectReservations: ignoreReservations})
+		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
+			return err
+		}
+		err = t.advanceState(ctx)
+	}
+	return err
+}
+
+// planDeletions returns the deletions that are valid on the target's state, and sets IsSourceDeleted as it is after them.
+func (d sourceDeletion) planDeletions(ctx context.Context) (updates []repostate.RefUpdate, err error) {
+	t := d.target
+	for index := range d.results {
+		d.results[index].IsSourceDeleted = false
+	}
+	if t.state.DeletedSlot > d.request.ObservedSlot { // After a rename the branches exist under another name.
+		return nil, nil
+	}
+	refs := make([]repostate.Ref, len(d.results))
+	err = t.repo.Log.ReadRefs(ctx, t.state, func(view repostate.RefView) {
+		for index, source := range d.request.Sources {
+			refs[index], _ = view.Get(source.Ref)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	wasKept, err := d.readFormerSettings(ctx)
+	for index := 0; err == nil && index < len(d.results); index++ {
+		source, result, ref := d.request.Sources[index], &d.results[index], refs[index]
+		if !isLocalBranch(source) || result.Status != repostate.Merged && result.Status != repostate.UpToDate {
 			continue
 		}
-		ref, exists := refs.Get(source.Ref)
-		isUnchanged := ref.ID == source.Commit && ref.Slot <= request.ObservedSlot
-		isDeletable := isUnchanged && ref.Name != t.refName && ref.Name != refs.Head && !refs.IsProtected(ref.Name)
-		if update := (repostate.RefUpdate{Name: ref.Name, Old: ref.ID}); isDeletable && !slices.Contains(updates, update) {
+		isUnchanged := ref.ID == source.Commit && ref.Slot <= d.request.ObservedSlot
+		isKept := ref.Name == t.refName || ref.Name == t.state.Head || t.state.IsProtected(ref.Name) || wasKept(ref.Name)
+		if !isUnchanged || isKept || t.state.Status != repostate.Active {
+			result.IsSourceDeleted = ref.ID.IsZero()
+			continue
+		}
+		result.IsSourceDeleted, err = d.hasResult(ctx, result.Tip)
+		if update := (repostate.RefUpdate{Name: ref.Name, Old: ref.ID}); result.IsSourceDeleted && !slices.Contains(updates, update) {
 			updates = append(updates, update)
 		}
-		results[index].IsSourceDeleted = isDeletable || !exists
 	}
-	return updates
+	return updates, err
+}
+
+// hasResult reports whether the target's ref still reaches tip, the value that it had after a source.
+func (d sourceDeletion) hasResult(ctx context.Context, tip object.ID) (bool, error) {
+	t := d.target
+	if err := d.history.readMissingSlots(ctx, d.request.ObservedSlot); err != nil || t.ref.ID.IsZero() {
+		return false, err
+	}
+	if max(d.history.rewindSlot, t.state.ValidationFloor) <= d.request.ObservedSlot { // A repair, which may drop updates, raises the floor.
+		return true, nil
+	}
+	return containsCommit(ctx, t.repo.OpenObjects(t.state), t.ref.ID, tip)
+}
+
+// readFormerSettings returns whether a branch may have been protected or the default one at some time since
+// the decision. The first call may have kept it for that reason, and so its copies keep it too.
+func (d sourceDeletion) readFormerSettings(ctx context.Context) (wasKept func(refName string) bool, _ error) {
+	var former repostate.Settings
+	hasNewHead := false
+	for record, err := range d.target.repo.Log.History.ReadCachedRecords(ctx, d.decidedSlot+1, d.target.state.ConfiguredSlot) {
+		if err != nil {
+			return nil, err
+		}
+		for _, decision := range record.Decisions {
+			if configure := decision.Operation.GetConfigure(); configure != nil && decision.Verdict.IsAccepted() {
+				former.Protected, hasNewHead = append(former.Protected, configure.Unprotect...), hasNewHead || configure.Head != ""
+			}
+		}
+	}
+	return func(refName string) bool { return hasNewHead || former.IsProtected(refName) }, nil
 }

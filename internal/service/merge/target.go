@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -31,6 +33,7 @@ type target struct {
 	checkCredential func(context.Context, string, repostate.MergeCredential) error
 	spoolBudget     spoolBudget
 	pointers        *pointerFinder
+	openRepository  func(reponame.Name) *repository.Repository
 
 	state *repostate.State
 	// ref is zero if state lacks it.
@@ -99,9 +102,9 @@ func (t *target) confirmAccess(ctx context.Context, requests ...*repostate.Merge
 	return nil
 }
 
-// commitPush commits request if its refs have not changed since t.state, and returns the state after it.
-func (t *target) commitPush(ctx context.Context, request ingest.Request) (*repostate.State, error) {
-	request.Actor, request.IsRefLimited, request.RequiresRepository = t.actor, t.isRefLimited, true
+// commitPush commits request if its refs have not changed since t.state.
+func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolog.Result, error) {
+	request.Actor, request.IsRefLimited, request.RequiresRepository = cmp.Or(request.Actor, t.actor), t.isRefLimited, true
 	request.Format, request.Precondition = t.state.Format, commit.AtSlot(t.state.Slot)
 	if confirmAccess := request.ConfirmAccess; t.checkAccess != nil {
 		request.ConfirmAccess = func() error {
@@ -112,24 +115,25 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (*repos
 		}
 	}
 	result, err := t.ingester.Push(ctx, t.repo, request)
-	if err != nil {
-		return nil, err
-	}
-	return result.State, repoadmin.CheckVerdict(t.repo.Name, result.Verdict)
+	return result, cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, result.Verdict))
 }
 
-// commitRequests decides the first request, and as many further ones as fit in one push.
+// commitRequests decides the first request, and as many further ones as fit in one push. It returns the slot of that push.
 func (t *target) commitRequests(
-	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
-) ([]repostate.MergeOutcome, error) {
+	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectReservations func([]repostate.Reservation) []repostate.Reservation,
+) (_ []repostate.MergeOutcome, slot uint64, _ error) {
+	sources, err := readSourceRefs(ctx, history, requests)
+	if err != nil {
+		return nil, 0, err
+	}
 	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID}
 	var outcomes []repostate.MergeOutcome
 	spool := t.ingester.NewSpool(ctx)
 	defer spool.Close()
-	err := runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
+	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
 		objects := t.repo.OpenObjects(t.state)
 		objects.ReadAhead(ctx, t.state.GetHeadID())
-		built, err := buildBatch(ctx, t.newMerger(ctx, objects, memory), history, requests)
+		built, err := buildBatch(ctx, t.newMerger(ctx, objects, memory), t, sources, requests)
 		if err != nil {
 			return err
 		}
@@ -137,17 +141,28 @@ func (t *target) commitRequests(
 		return built.stage.WritePack(ctx, spool, built.tip)
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	state, err := t.commitPush(ctx, ingest.Request{
-		Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: outcomes}, Pack: spool.NewReader(),
-		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) },
+	result, err := t.commitPush(ctx, ingest.Request{
+		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
+		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
+		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	t.state, t.ref = state, repostate.Ref{} // A call that reads more than objects syncs first.
-	return outcomes, nil
+	t.state, t.ref = result.State, repostate.Ref{} // A call that reads more than objects syncs first.
+	return outcomes, result.Slot, nil
+}
+
+// findLastMergingActor returns the actor whose request gave the ref its new value, or "".
+func findLastMergingActor(outcomes []repostate.MergeOutcome) string {
+	for _, outcome := range slices.Backward(outcomes) {
+		if len(outcome.ListMergedSources()) > 0 {
+			return outcome.Actor
+		}
+	}
+	return ""
 }
 
 func (t *target) listMissingChecks(ctx context.Context, commit object.ID) (missing []string, err error) {

@@ -49,6 +49,7 @@ type mergeResult struct {
 
 type mergeResponse struct {
 	Ref     string        `json:"ref"`
+	Slot    uint64        `json:"slot"`
 	Results []mergeResult `json:"results"`
 }
 
@@ -73,7 +74,7 @@ func mergeSources(c *call) error {
 		} else if result.Status != repostate.Blocked && !body.DryRun {
 			described.ID = result.Tip.String()
 		}
-		response.Results = append(response.Results, described)
+		response.Results, response.Slot = append(response.Results, described), result.Slot
 	}
 	return c.writeResult(http.StatusOK, response, err)
 }

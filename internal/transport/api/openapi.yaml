@@ -571,9 +571,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [ref, results]
+                required: [ref, slot, results]
                 properties:
                   ref: { type: string }
+                  slot: { type: integer, description: "The slot of the merge, or of the state that gave the results if the call needed no push." }
                   results:
                     type: array
                     items:

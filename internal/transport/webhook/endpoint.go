@@ -14,6 +14,8 @@ import (
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/veltrane/packlog/internal/process/httpclient"
 )
 
 const (
@@ -37,12 +39,7 @@ func NewEndpoint(address, secrets string) (*Endpoint, error) {
 	if parsed, err := url.Parse(address); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, errors.New("the URL must start with http:// or https:// and a host")
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = maxConnectionCount, maxConnectionCount, 0
-	endpoint := &Endpoint{url: address, client: &http.Client{
-		Transport: transport, Timeout: requestTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	endpoint := &Endpoint{url: address, client: httpclient.New(requestTimeout, maxConnectionCount)}
 	for index, secret := range strings.Fields(secrets) {
 		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
 		if err != nil || len(key) < minSecretSize {

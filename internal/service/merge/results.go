@@ -1,0 +1,75 @@
+package merge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// describeOutcome adds what the log does not hold: the paths of each conflict, and the checks that each blocked source lacked.
+func describeOutcome(ctx context.Context, target *target, request *repostate.MergeRequest, outcome slotOutcome) ([]Result, error) {
+	results := make([]Result, len(outcome.Results))
+	objects, remainingPathBytes := target.repo.OpenObjects(target.state), treemerge.MaxPathBytes
+	checks := pastChecks{target: target, slot: outcome.basisSlot}
+	for index, result := range outcome.Results {
+		results[index] = Result{MergeResult: result, Slot: outcome.slot}
+		var merged mergedTree
+		var err error
+		switch result.Status {
+		case repostate.Blocked:
+			merged.MissingChecks, err = checks.listMissingChecks(ctx, request.Sources[index].Commit)
+		case repostate.Conflict:
+			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip)
+		}
+		if err != nil {
+			return nil, markOutcomeUnknown(err)
+		}
+		results[index].Conflict = merged.truncateConflict(&remainingPathBytes)
+	}
+	return results, nil
+}
+
+// repeatConflict merges source into tip again.
+func (t *target) repeatConflict(
+	ctx context.Context, objects *odb.Snapshot, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
+) (merged mergedTree, _ error) {
+	err := odb.ErrNotFound // The objects of a later repository are not read.
+	if t.state.DeletedSlot <= request.ObservedSlot {
+		err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+			repeated, err := newBatch(ctx, newCommitMerger(objects, memory), t, tip)
+			if err == nil {
+				merged, err = repeated.applyWithinLimits(ctx, request, source)
+			}
+			return err
+		})
+	}
+	if errors.Is(err, odb.ErrNotFound) && t.hasLostCommits(ctx, request.ObservedSlot, tip, source.Commit) {
+		return newConflict("the paths are unknown, because a commit was pruned or deleted after the merge"), nil
+	}
+	return merged, err
+}
+
+// pastChecks reads the required checks of the target's ref in the state after slot.
+type pastChecks struct {
+	target *target
+	slot   uint64
+	// state is nil until the target's state differs from it in a check.
+	state *repostate.State
+}
+
+func (p *pastChecks) listMissingChecks(ctx context.Context, commit object.ID) (missing []string, err error) {
+	log, hasChanged := p.target.repo.Log, false
+	read := func(refs repostate.RefView) {
+		missing, hasChanged = refs.ListMissingChecks(p.target.refName, commit), refs.MayHaveChangedChecks(p.target.refName, commit, p.slot)
+	}
+	if p.state != nil {
+		err = log.History.Checkpoints.ReadStoredRefs(ctx, p.state, read)
+	} else if err = log.ReadRefs(ctx, p.target.state, read); err == nil && hasChanged {
+		p.state, err = log.History.LoadPartialStateAt(ctx, p.slot, read)
+	}
+	return missing, err
+}

@@ -1,0 +1,143 @@
+package merge_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// getVerdictCode returns Accepted unless err is a rejection.
+func getVerdictCode(err error) repostate.VerdictCode {
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
+		return rejection.Verdict.Code
+	}
+	return repostate.Accepted
+}
+
+// exportWithdrawalHistory has the branch 0, which adds the files "feature" and "debug", and two later versions without "debug".
+func exportWithdrawalHistory(t *testing.T) func(*testing.T) objstore.Store {
+	history := newAgentHistory(0)
+	history.addCommit("0", files{"shared": "base", "feature": "work", "debug": "on"}, "main")
+	history.addCommit("amended", files{"shared": "base", "feature": "work"}, "main")
+	history.addCommit("descendant", files{"shared": "base", "feature": "work"}, "0")
+	history.addCommit("1", files{"shared": "base", "other": "work"}, "main")
+	return exportBranches(t, history.createRepository(t))
+}
+
+// newKeyedRequest merges the branch 0 with an idempotency key and a stated slot.
+func newKeyedRequest(instance *maintenancetest.Instance, method repostate.MergeMethod) merge.Request {
+	request := newRequest(instance, method, "0")
+	request.ID, request.Precondition = 1, commit.AtSlot(1)
+	return request
+}
+
+func hasFirstCopy(t *testing.T, instance *maintenancetest.Instance) bool {
+	return len(maintenancetest.ListKeys(t, instance.Recorder, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))) > 0
+}
+
+func TestReplacedSourceIsNotMergedAfterItsReplacement(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
+		return newKeyedRequest(instance, repostate.BySquash)
+	}
+	for _, replacement := range []string{"amended", "descendant"} {
+		t.Run(replacement, func(t *testing.T) {
+			rejectionCount := 0
+			runPausedCalls(t, newStore, buildRequest, func(t *testing.T, call pausedCall) {
+				call.other.Push(testRepository, "0", readBranch(t, call.other, "0"), readBranch(t, call.other, replacement))
+				request := newRequest(call.other, repostate.BySquash, "0")
+				request.Old = readMain(call.other).ID // This call serves no other request.
+				if results, err := sendRequest(t.Context(), call.other, request); err != nil || results[0].Status != repostate.Merged {
+					_, err := call.resume() // The paused call came first.
+					require.NoError(t, err)
+					return
+				}
+				requireSquash(t, call.other, "1")
+				expectedMain := readMain(call.other)
+				_, err := call.resume()
+				assert.Equal(t, repostate.Stale, getVerdictCode(err), err)
+				assert.Equal(t, expectedMain, readMain(call.other))
+				_, copyErr := sendRequest(t.Context(), call.other, buildRequest(call.other))
+				assert.Equal(t, err, copyErr)
+				rejectionCount++
+			})
+			assert.Positive(t, rejectionCount)
+		})
+	}
+}
+
+func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	for _, method := range []repostate.MergeMethod{repostate.ByMergeCommit, repostate.ByFastForward} {
+		buildRequest := func(instance *maintenancetest.Instance) merge.Request { return newRequest(instance, method, "0") }
+		runPausedCalls(t, newStore, buildRequest, func(t *testing.T, call pausedCall) {
+			request := newRequest(call.other, repostate.BySquash, "0")
+			request.Old = readMain(call.other).ID
+			_, _ = sendRequest(t.Context(), call.other, request) // It is stale if the paused call comes first.
+			if results, err := call.resume(); err == nil {
+				assert.NotEqual(t, repostate.UpToDate, results[0].Status)
+			} else {
+				assert.Equal(t, repostate.Stale, getVerdictCode(err), err)
+			}
+		})
+	}
+}
+
+func TestConcurrentSquashOfADeletedSourceIsUpToDate(t *testing.T) {
+	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
+		request := newDeletingRequest(instance, "0")
+		request.ID = 1
+		return request
+	}
+	runPausedCalls(t, exportWithdrawalHistory(t), buildRequest, func(t *testing.T, call pausedCall) {
+		isResolved := hasFirstCopy(t, call.other)
+		request := newDeletingRequest(call.other, "0")
+		request.Old = readMain(call.other).ID
+		_, _ = sendRequest(t.Context(), call.other, request)
+		if results, err := call.resume(); isResolved {
+			require.NoError(t, err)
+			assert.True(t, results[0].IsSourceDeleted)
+		}
+	})
+}
+
+func TestDeletedSourceIsNotMerged(t *testing.T) {
+	rejectionCount := 0
+	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
+		return newRequest(instance, repostate.BySquash, "1", "0")
+	}
+	runPausedCalls(t, exportWithdrawalHistory(t), buildRequest, func(t *testing.T, call pausedCall) {
+		base := readMain(call.other)
+		call.other.Push(testRepository, "0", readBranch(t, call.other, "0"), maintenancetest.Commit{})
+		expectedMain := readMain(call.other)
+		_, err := call.resume()
+		assert.Equal(t, expectedMain, readMain(call.other))
+		if err != nil && assert.Equal(t, repostate.NotFound, getVerdictCode(err), err) {
+			assert.Equal(t, base, readMain(call.other))
+			rejectionCount++
+		}
+	})
+	assert.Positive(t, rejectionCount)
+}
+
+func TestSourceThatGetsAnotherCommitIsMerged(t *testing.T) {
+	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
+		return newRequest(instance, repostate.BySquash, "0")
+	}
+	runPausedCalls(t, exportWithdrawalHistory(t), buildRequest, func(t *testing.T, call pausedCall) {
+		call.other.Push(testRepository, "0", readBranch(t, call.other, "0"), readBranch(t, call.other, "descendant"))
+		results, err := call.resume()
+		require.NoError(t, err)
+		assert.Equal(t, repostate.Merged, results[0].Status)
+	})
+}
