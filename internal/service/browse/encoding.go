@@ -13,6 +13,12 @@ import (
 // parseCommitAsUTF8 converts the identities and the message from the encoding that the commit declares, as git log does.
 func parseCommitAsUTF8(format object.Format, content []byte) (object.Commit, error) {
 	commit, err := object.ParseCommit(format, content)
+	ConvertCommitToUTF8(&commit)
+	return commit, err
+}
+
+// ConvertCommitToUTF8 is the conversion of parseCommitAsUTF8. It returns false unless commit declares a known encoding.
+func ConvertCommitToUTF8(commit *object.Commit) (isConverted bool) {
 	var declared encoding.Encoding
 	for line := range bytes.Lines(commit.ExtraHeaders) {
 		switch name, value, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" ")); string(name) {
@@ -25,14 +31,14 @@ func parseCommitAsUTF8(format object.Format, content []byte) (object.Commit, err
 		}
 	}
 	if declared == nil {
-		return commit, err
+		return false
 	}
 	for _, text := range []*[]byte{&commit.Author, &commit.Committer, &commit.Message} {
 		if decoded, err := declared.NewDecoder().Bytes(*text); err == nil {
 			*text = decoded
 		}
 	}
-	return commit, err
+	return true
 }
 
 // findEncoding returns nil for an unknown name. The HTML index adds aliases such as "cp1251" and "sjis".

@@ -27,12 +27,12 @@ type batch struct {
 	tip      object.ID
 	head     mergeHead
 	outcomes []repostate.MergeOutcome
-	// isRebased holds the commits of which the batch has a copy.
-	isRebased map[object.ID]bool
+	// patchHashes caches the results of hashPatches.
+	patchHashes map[patchQuery]uint64
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {
-	b := &batch{commitMerger: merger, target: target, isRebased: map[object.ID]bool{}}
+	b := &batch{commitMerger: merger, target: target, patchHashes: map[patchQuery]uint64{}}
 	return b, b.moveTip(ctx, tip)
 }
 
@@ -107,6 +107,9 @@ func (b *batch) applyMethod(ctx context.Context, request *repostate.MergeRequest
 func (b *batch) appendCommit(commit object.Commit, secondParent object.ID) {
 	commit.Parents = slices.DeleteFunc([]object.ID{b.tip, secondParent}, object.ID.IsZero)
 	b.tip = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit))
+	if secondParent.IsZero() {
+		b.head.newChanges = append(b.head.newChanges, newCommitChange(commit, b.head.tree))
+	}
 	b.head.addCommit(commit.Tree, revwalk.UnstoredCommit{Time: commit.GetCommitTime(), SecondParent: secondParent})
 }
 

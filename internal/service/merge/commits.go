@@ -46,6 +46,8 @@ type mergedTree struct {
 type mergeHead struct {
 	tree  object.ID
 	chain revwalk.CommitChain
+	// newChanges holds those of the unstored commits with one parent.
+	newChanges []commitChange
 }
 
 func (h *mergeHead) addCommit(tree object.ID, commit revwalk.UnstoredCommit) {

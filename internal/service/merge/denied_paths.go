@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"maps"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -13,17 +12,14 @@ const deniedPathReason = "the merge would change paths that the credential's lim
 
 // applyWithinLimits is applyMethod, but skips a source whose merge gives a denied path new content.
 func (b *batch) applyWithinLimits(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
-	oldTip, oldHead, wasRebased := b.tip, b.head, b.isRebased
-	if len(request.DeniedPaths) > 0 {
-		b.isRebased = maps.Clone(wasRebased)
-	}
+	oldTip, oldHead := b.tip, b.head
 	merged, err := b.applyMethod(ctx, request, source)
 	if err != nil || len(request.DeniedPaths) == 0 || merged.status != repostate.Merged {
 		return merged, err
 	}
 	paths, err := b.listDeniedChanges(ctx, request.DeniedPaths, oldHead.tree, source.Commit)
 	if len(paths) > 0 {
-		b.tip, b.head, b.isRebased = oldTip, oldHead, wasRebased
+		b.tip, b.head = oldTip, oldHead
 		merged = mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: paths, Reason: deniedPathReason}}
 	}
 	return merged, err

@@ -11,23 +11,24 @@ import (
 	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/browse"
 )
 
+// maxRebasedCommitCount bounds the commits of one source.
+const maxRebasedCommitCount = 1000
+
 const (
-	// maxRebasedCommitCount bounds the commits of one source.
-	maxRebasedCommitCount = 1000
-	// maxComparedCommitCount bounds the commits of the branch in which a rebase looks for copies of the source's.
-	maxComparedCommitCount = 10_000
-	// maxCandidateCount bounds the trial merges for one commit of the source.
-	maxCandidateCount = 16
+	droppedMergeReason  = "a rebase would lose what a merge commit of the source changed; use the method merge or squash"
+	skippedCommitReason = "a rebase would skip a commit that undoes another, and so land unchecked content; use the method merge or squash"
 )
 
 // rebasedCommit is a commit of a source with one parent.
 type rebasedCommit struct {
 	id object.ID
 	object.Commit
-	// copyCandidates holds the commits of the branch that have its author, author time and subject.
-	copyCandidates []*revwalk.Commit
+	change commitChange
+	// isApplied means that a commit of the branch makes the same change.
+	isApplied bool
 }
 
 // fastForward moves the tip to source if that loses no commit.
@@ -58,61 +59,72 @@ func (b *batch) rebaseSource(ctx context.Context, source object.ID, committer []
 	case slices.ContainsFunc(onlyTheirs, func(commit *revwalk.Commit) bool { return len(commit.Parents) == 0 }):
 		return newConflict(unrelatedReason), nil
 	}
-	commits, err := b.readRebasedCommits(ctx, onlyTheirs, onlyOurs[:min(len(onlyOurs), maxComparedCommitCount)])
+	commits, err := b.readRebasedCommits(ctx, onlyTheirs)
+	if err == nil {
+		err = b.markAppliedCommits(ctx, commits, onlyOurs)
+	}
 	if err != nil {
 		return mergedTree{}, err
 	}
 	oldTip, oldHead := b.tip, b.head
-	for _, commit := range commits {
-		if picked, err := b.pickCommit(ctx, commit, committer); err != nil || picked.status == repostate.Conflict {
-			b.tip, b.head = oldTip, oldHead
-			return picked, err
-		}
+	var picked mergedTree
+	for index := 0; err == nil && picked.status != repostate.Conflict && index < len(commits); index++ {
+		picked, err = b.pickCommit(ctx, commits[index], committer)
 	}
-	for _, commit := range commits {
-		b.isRebased[commit.id] = true
+	if err == nil && picked.status != repostate.Conflict {
+		picked, err = b.checkDroppedCommits(ctx, oldHead, source, commits, len(commits) < len(onlyTheirs))
 	}
-	if b.tip == oldTip {
+	switch {
+	case err != nil || picked.status == repostate.Conflict:
+		b.tip, b.head = oldTip, oldHead
+		return picked, err
+	case b.tip == oldTip:
 		return mergedTree{status: repostate.UpToDate}, nil
 	}
 	return mergedTree{status: repostate.Merged}, nil
 }
 
-func (b *batch) readRebasedCommits(ctx context.Context, onlyTheirs, onlyOurs []*revwalk.Commit) (commits []*rebasedCommit, _ error) {
-	byAuthor := map[string][]*rebasedCommit{}
-	err := b.visitNonMerges(ctx, onlyTheirs, func(node *revwalk.Commit, content []byte) error {
-		parsed, err := object.ParseCommit(b.objects.GetFormat(), bytes.Clone(content))
-		commit := &rebasedCommit{id: node.ID, Commit: parsed}
-		commits, byAuthor[string(parsed.Author)] = append(commits, commit), append(byAuthor[string(parsed.Author)], commit)
-		return cmp.Or(err, b.stage.memory.chargeMemory(int64(len(content))))
+func (b *batch) readRebasedCommits(ctx context.Context, onlyTheirs []*revwalk.Commit) (commits []*rebasedCommit, _ error) {
+	err := b.visitNonMerges(ctx, onlyTheirs, func(id object.ID, commit object.Commit, parentTree object.ID) error {
+		commit.Author, commit.Committer, commit.Message, commit.ExtraHeaders = bytes.Clone(commit.Author), nil, bytes.Clone(commit.Message), bytes.Clone(commit.ExtraHeaders)
+		commits = append(commits, &rebasedCommit{id: id, Commit: commit, change: newCommitChange(commit, parentTree)})
+		return b.stage.memory.chargeMemory(int64(len(commit.Author) + len(commit.Message) + len(commit.ExtraHeaders)))
 	})
-	if err != nil {
-		return nil, err
-	}
-	return commits, b.visitNonMerges(ctx, onlyOurs, func(node *revwalk.Commit, content []byte) error {
-		parsed, err := object.ParseCommit(b.objects.GetFormat(), content)
-		for _, commit := range byAuthor[string(parsed.Author)] {
-			if subject, _, _ := bytes.Cut(commit.Message, []byte("\n")); bytes.HasPrefix(parsed.Message, subject) {
-				commit.copyCandidates = append(commit.copyCandidates, node)
-			}
-		}
-		return err
-	})
+	return commits, err
 }
 
-func (b *batch) visitNonMerges(ctx context.Context, nodes []*revwalk.Commit, visit func(*revwalk.Commit, []byte) error) error {
-	nodes = slices.DeleteFunc(nodes, func(node *revwalk.Commit) bool { return len(node.Parents) != 1 })
-	ids := make([]object.ID, len(nodes))
-	for index, node := range nodes {
-		ids[index] = node.ID
+// visitNonMerges passes each commit as a copy would have it: in UTF-8, and without a signature. It is valid only during visit.
+func (b *batch) visitNonMerges(ctx context.Context, nodes []*revwalk.Commit, visit func(id object.ID, commit object.Commit, parentTree object.ID) error) error {
+	var ids, parentIDs []object.ID
+	for _, node := range nodes {
+		if len(node.Parents) == 1 {
+			ids, parentIDs = append(ids, node.ID), append(parentIDs, node.Parents[0])
+		}
 	}
-	return b.objects.VisitInOrder(ctx, ids, object.TypeCommit, func(index int, content []byte) error { return visit(nodes[index], content) })
+	parents, err := b.objects.ReadCommits(ctx, parentIDs, 0)
+	if err != nil {
+		return err
+	}
+	return b.objects.VisitInOrder(ctx, ids, object.TypeCommit, func(index int, content []byte) error {
+		commit, err := object.ParseCommit(b.objects.GetFormat(), content)
+		if err != nil {
+			return err
+		}
+		isConverted, headers := browse.ConvertCommitToUTF8(&commit), commit.ExtraHeaders
+		commit.ExtraHeaders = nil
+		for header := range bytes.Lines(headers) {
+			if !isConverted && bytes.HasPrefix(header, []byte("encoding ")) {
+				commit.ExtraHeaders = header
+			}
+		}
+		return visit(ids[index], commit, parents[index][0].Tree)
+	})
 }
 
 // pickCommit keeps a commit that follows the tip, and drops one whose change the branch has or had.
 func (b *batch) pickCommit(ctx context.Context, commit *rebasedCommit, committer []byte) (mergedTree, error) {
-	if isCopied, err := b.hasCopy(ctx, commit); isCopied || err != nil {
-		return mergedTree{}, err
+	if commit.isApplied {
+		return mergedTree{}, nil
 	}
 	if commit.Parents[0] == b.tip {
 		return mergedTree{}, b.moveTip(ctx, commit.id)
@@ -121,27 +133,52 @@ func (b *batch) pickCommit(ctx context.Context, commit *rebasedCommit, committer
 	if err != nil || picked.status == repostate.Conflict || picked.tree == b.head.tree && !isEmpty {
 		return picked, err
 	}
-	copied := object.Commit{Tree: picked.tree, Author: commit.Author, Committer: committer, Message: commit.Message}
-	for header := range bytes.Lines(commit.ExtraHeaders) {
-		if bytes.HasPrefix(header, []byte("encoding ")) { // A signature would no longer match.
-			copied.ExtraHeaders = header
-		}
-	}
+	copied := commit.Commit
+	copied.Tree, copied.Committer = picked.tree, committer
 	b.appendCommit(copied, object.ID{})
 	return picked, nil
 }
 
-// hasCopy reports whether a commit of the branch makes exactly the change of commit, at the same paths.
-func (b *batch) hasCopy(ctx context.Context, commit *rebasedCommit) (bool, error) {
-	for _, candidate := range commit.copyCandidates[:min(len(commit.copyCandidates), maxCandidateCount)] {
-		parent, err := b.readHead(ctx, candidate.Parents[0])
-		if err != nil {
+// checkDroppedCommits returns a conflict if the rebase of commits onto oldHead has lost a change of a merge commit of source. For a
+// ref with required checks, which cover only the tree of source, it does so too if a skipped commit has undone a copied one.
+func (b *batch) checkDroppedCommits(ctx context.Context, oldHead mergeHead, source object.ID, commits []*rebasedCommit, hasMerges bool) (mergedTree, error) {
+	// The branch has the changes of the skipped commits before those of the copied ones.
+	isApplied := func(commit *rebasedCommit) bool { return commit.isApplied }
+	reordered := slices.DeleteFunc(slices.Clone(commits), func(commit *rebasedCommit) bool { return !isApplied(commit) })
+	reordered = append(reordered, slices.DeleteFunc(slices.Clone(commits), isApplied)...)
+	if !hasMerges && (slices.Equal(reordered, commits) || len(b.target.state.ListRequiredChecks(b.target.refName, source)) == 0) {
+		return mergedTree{}, nil
+	}
+	if merged, err := b.mergeIntoHead(ctx, oldHead, source); err != nil || merged.tree == b.head.tree {
+		return mergedTree{}, err
+	}
+	// A merge also differs if the branch has changed or reverted what a skipped commit did.
+	if isComplete, err := b.reproducesSource(ctx, oldHead, source, reordered); err != nil || isComplete {
+		return mergedTree{}, err
+	}
+	if hasMerges {
+		return newConflict(droppedMergeReason), nil
+	}
+	return newConflict(skippedCommitReason), nil
+}
+
+// reproducesSource reports whether commits, applied in their order to the merge base of head and source, give the tree of source.
+func (b *batch) reproducesSource(ctx context.Context, head mergeHead, source object.ID, commits []*rebasedCommit) (bool, error) {
+	bases, err := b.walker.FindMergeBases(ctx, head.chain, source)
+	if err != nil || len(bases) == 0 {
+		return false, err
+	}
+	chains, err := b.objects.ReadCommits(ctx, []object.ID{bases[0], source}, 0)
+	if err != nil {
+		return false, err
+	}
+	tree := chains[0][0].Tree
+	for _, commit := range commits {
+		picked, _, err := b.applyChange(ctx, commit.id, commit.Parents[0], treemerge.Input{Ours: tree})
+		if err != nil || picked.status == repostate.Conflict {
 			return false, err
 		}
-		picked, isEmpty, err := b.applyChange(ctx, commit.id, commit.Parents[0], treemerge.Input{Ours: parent.tree, IgnoresRenames: true})
-		if err != nil || picked.tree == candidate.Tree && isEmpty == (candidate.Tree == parent.tree) {
-			return err == nil, err
-		}
+		tree = picked.tree
 	}
-	return b.isRebased[commit.id], nil
+	return tree == chains[1][0].Tree, nil
 }

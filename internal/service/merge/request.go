@@ -40,6 +40,7 @@ func readSquashAuthor(ctx context.Context, objects *odb.Snapshot, source object.
 	encoded := committer
 	err := objects.VisitObjects(ctx, []object.ID{source}, object.TypeCommit, func(_ int, content []byte) error {
 		commit, err := object.ParseCommit(objects.GetFormat(), content)
+		browse.ConvertCommitToUTF8(&commit)
 		name, email, _ := object.ParseSignature(commit.Author)
 		_, _, committedAt := object.ParseSignature(committer)
 		author := object.Signature{Name: string(name), Email: string(email), Time: committedAt}
