@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -20,11 +19,11 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders, UnverifiedRelatives, IsFinal and request are set only by a purge.
+	// Holders, UnverifiedRelatives, IsFinal and objectFlags are set only by a purge.
 	Holders             []maintenance.Holder `json:"holders,omitempty"`
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
 	IsFinal             *bool                `json:"final,omitempty"`
-	request             purge.Request
+	objectFlags         string
 }
 
 func (s *gcSummary) addReport(report maintenance.Report, err error) {
@@ -46,7 +45,7 @@ func (s *gcSummary) formatText() string {
 		deleted.Add(report.Deleted)
 	}
 	for _, holder := range s.Holders {
-		text.WriteString(s.formatHolder(holder))
+		text.WriteString(formatHolder(holder, s.objectFlags))
 	}
 	text.WriteString(s.formatUnverifiedRelatives())
 	if s.DryRun {
@@ -80,21 +79,25 @@ func formatRemainder(report maintenance.Report) string {
 	return text
 }
 
-func (s *gcSummary) formatHolder(holder maintenance.Holder) string {
-	kind, remedy := "repository", "rewrite or delete its refs that reach them, then run"
+// formatHolder prints commands that remove from holder only what the purge searches for. objectFlags select that.
+func formatHolder(holder maintenance.Holder, objectFlags string) string {
+	kind, content := "repository", fmt.Sprintf("%d git objects, such as %s", holder.ObjectCount, holder.ExampleID)
+	remedy := fmt.Sprintf("rewrite or delete its refs that reach them, then run: packlog purge %s --no-wait%s", holder.Repository, objectFlags)
+	if holder.ObjectCount == 0 {
+		content, objectFlags = "every Git LFS object", ""
+	} else if holder.HasLFSObjects {
+		content += ", and every Git LFS object"
+	}
 	if holder.IsDeleted {
-		kind, remedy = "deleted repository", "to delete it permanently, run"
+		var deletionFlags strings.Builder
+		for _, slot := range holder.DeletionSlots {
+			fmt.Fprintf(&deletionFlags, " --deletion %d", slot)
+		}
+		kind, remedy = "deleted repository", fmt.Sprintf("to delete it permanently, run: packlog purge %s --no-wait%s%s", holder.Repository, &deletionFlags, objectFlags)
+	} else if holder.HasLFSObjects {
+		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command"
 	}
-	var objectFlags strings.Builder
-	for _, id := range s.request.ObjectIDs {
-		fmt.Fprintf(&objectFlags, " --object %s", id)
-	}
-	command := fmt.Sprintf("gc %s --grace 0s --retention 0s%s", holder.Repository, &objectFlags)
-	if s.request.KeepsOtherObjects && !holder.IsDeleted {
-		command = fmt.Sprintf("purge %s --no-wait%s", holder.Repository, &objectFlags)
-	}
-	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog %s\n",
-		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy, command)
+	return fmt.Sprintf("  kept by the %s %s: %s\n    %s\n", kind, holder.Repository, content, remedy)
 }
 
 func (s *gcSummary) formatUnverifiedRelatives() string {

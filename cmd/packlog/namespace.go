@@ -106,7 +106,7 @@ func (c *namespaceFlags) runOnNames(ctx context.Context, output *console, run fu
 	if err != nil {
 		return err
 	}
-	result.NameCount = len(names)
+	result.NameCount, result.Remainders = len(names), append([]*offboard.Remainder{}, result.Remainders...)
 	return c.printRemainders(output, result)
 }
 
@@ -118,7 +118,7 @@ func (c *namespaceFlags) printRemainders(output *console, result namespaceResult
 			exitCode = exitcode.Failure
 		}
 		for _, holder := range remainder.Holders {
-			text.WriteString(new(gcSummary).formatHolder(holder))
+			text.WriteString(formatHolder(holder, " --objects-of "+string(remainder.Name)))
 		}
 		for _, relative := range remainder.UnverifiedRelatives {
 			fmt.Fprintf(&text, "  possibly kept by the repository %s\n", relative)

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
@@ -14,8 +17,10 @@ type purgeCommand struct {
 	collectorFlags
 	maintenanceMemoryFlag
 	Name           reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
-	ObjectIDs      []string      `name:"object" xor:"objects" required:"" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
-	AllUnreachable bool          `xor:"objects" required:"" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`
+	ObjectIDs      []string      `name:"object" xor:"objects" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
+	ObjectsOf      reponame.Name `xor:"objects" placeholder:"NAME" help:"Remove the objects for which a purge of NAME with --all-unreachable has found holders."`
+	DeletionSlots  []uint64      `name:"deletion" xor:"deletions" placeholder:"SLOT" help:"Remove for good the repository of that name that was deleted in SLOT. Repeatable."`
+	AllUnreachable bool          `xor:"objects,deletions" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`
 	purgeWaitFlag
 }
 
@@ -36,19 +41,35 @@ Examples:
 
 func (c *purgeCommand) Run(ctx context.Context, output *console) error {
 	ids, err := parseObjectIDs(c.ObjectIDs)
-	if err == nil && len(ids) == 0 && !c.AllUnreachable {
-		err = errors.New("expected --object ID or --all-unreachable")
+	if err == nil && len(ids)+len(c.DeletionSlots) == 0 && c.ObjectsOf == "" && !c.AllUnreachable {
+		err = errors.New("expected --object ID, --objects-of NAME, --deletion SLOT or --all-unreachable")
 	}
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
 	c.memoryLimit = int64(c.MaintenanceMemory)
-	return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids, KeepsOtherObjects: !c.AllUnreachable, AwaitsDelayedUploads: c.Wait})
+	request := purge.Request{ObjectIDs: ids, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
+	return c.runPurge(ctx, output, c.Name, request, c.ObjectsOf)
 }
 
-func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request) error {
-	summary := &gcSummary{request: request}
+// runPurge takes the objects from the unfinished purge of objectsOf, unless that is empty.
+func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request, objectsOf reponame.Name) error {
+	summary := &gcSummary{objectFlags: " --objects-of " + string(cmp.Or(objectsOf, name))}
+	if request.KeepsOtherObjects && objectsOf == "" {
+		var flags strings.Builder
+		for _, id := range request.ObjectIDs {
+			fmt.Fprintf(&flags, " --object %s", id)
+		}
+		summary.objectFlags = flags.String()
+	}
 	return c.runCollector(ctx, output, name, summary, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
+		if objectsOf != "" {
+			ids, err := maintainer.ListUnfinishedObjects(ctx, objectsOf)
+			if err != nil {
+				return 0, err
+			}
+			request.ObjectIDs, request.AllowsOtherFormats = ids, true
+		}
 		result, err := maintainer.RunPurge(ctx, name, request, observer)
 		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
 		return result.AbortedUploadCount, err

@@ -76,7 +76,7 @@ func TestPurgeOfOneObjectKeepsADeletedRepositoryRestorable(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardLeakAndUnrelatedBranch(c)
 		deleteRepository(c, project)
-		expected := maintenance.Holder{Repository: project, IsDeleted: true, ObjectCount: 1, ExampleID: secretCommit.BlobID.String()}
+		expected := maintenance.Holder{Repository: project, IsDeleted: true, DeletionSlots: []uint64{c.Sync(project).DeletedSlot}, ObjectCount: 1, ExampleID: secretCommit.BlobID.String()}
 		assert.Equal(t, []maintenance.Holder{expected}, c.purgeOneObject(project))
 	})
 }

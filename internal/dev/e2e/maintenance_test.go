@@ -266,5 +266,5 @@ func requireIncompletePurge(t *testing.T, operator *Workspace, name, holder stri
 	t.Helper()
 	result := operator.TryPacklog("gc", name, "--grace", "0s", "--retention", "0s")
 	require.Equal(t, exitcode.Conflict, result.ExitCode, result.Stderr)
-	require.Contains(t, result.Stdout, "packlog gc "+holder+" --grace 0s --retention 0s")
+	require.Contains(t, result.Stdout, "packlog purge "+holder+" --no-wait --objects-of "+name)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -15,6 +17,8 @@ type dueScheduler struct {
 	*collection
 	// nextSweepAt is Target.NextSweepAt.
 	nextSweepAt time.Time
+	// markerKey is the last marker that the run has stored.
+	markerKey string
 }
 
 // minDueDelay keeps a new marker out of the sweep that writes it.
@@ -35,7 +39,8 @@ func (c *dueScheduler) writeDueMarker(ctx context.Context, roundTime func(time.T
 		dueAt = c.Clock.ReadTime().Add(minDueDelay)
 	}
 	if !c.Policy.DryRun {
-		err = c.PutDueMarker(ctx, c.Repository, dueAt)
+		c.markerKey = keys.GetDueKey(dueAt, c.Repository.Name, c.Repository.Log.Runtime.DrawNonce())
+		err = c.Store.Put(ctx, c.markerKey, objstore.NewBody(nil))
 	}
 	return err
 }

@@ -18,6 +18,10 @@ type garbageRemover struct {
 	hasShards bool
 	// toleratesMissingPacks lets the run delete garbage although a live pack is missing.
 	toleratesMissingPacks bool
+	// isUploadSelected is nil if the grace period of the policy applies to every upload.
+	isUploadSelected UploadFilter
+	// isReleasePostponed means that the last pass has kept a pin in a source only because of garbage.
+	isReleasePostponed bool
 }
 
 // maxListedKeys bounds the unprotected keys of one pass over a repository, and so its memory at about 60 MB.
@@ -38,7 +42,7 @@ func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 		if err := c.collectListedObjects(ctx, objects); err != nil {
 			return err
 		}
-		if !isTruncated || c.Policy.DryRun || c.Report.Deleted.KeyCount == deletedCount {
+		if !isTruncated && !c.isReleasePostponed || c.Policy.DryRun || c.Report.Deleted.KeyCount == deletedCount {
 			return nil
 		}
 	}
@@ -103,13 +107,16 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 		return err
 	}
 	objects = slices.DeleteFunc(objects, func(stored storedObject) bool { return isLinked[stored.key] })
+	if objects, err = c.omitUnselectedUploads(ctx, objects); err != nil {
+		return err
+	}
 	if err := c.closeUploadWindows(ctx, objects); err != nil {
 		return err
 	}
 	if err := c.pins.releaseOrphanPins(ctx, c.GetState(), objects); err != nil {
 		return err
 	}
-	if err := c.pins.releaseUnusedSources(ctx); err != nil {
+	if c.isReleasePostponed, err = c.pins.releaseUnusedSources(ctx, objects); err != nil {
 		return err
 	}
 	deferredPrefixCount, err := c.deleteLFSPrefixes(ctx, isLinked)
@@ -128,7 +135,9 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if err := c.executeDeletions(ctx, plan); err != nil {
 		return err
 	}
-	c.recordUsage(c.GetState())
+	if c.recordUsage(c.GetState()); c.isReleasePostponed && plan.deferred.KeyCount == 0 && c.scheduler.markerKey != "" {
+		c.ObsoleteManifestKeys = append(c.ObsoleteManifestKeys, c.scheduler.markerKey) // The next pass replaces it.
+	}
 	if c.Policy.DryRun || slices.ContainsFunc(objects, isYoungUpload) && !c.Policy.Exhaustive {
 		return nil
 	}

@@ -14,9 +14,10 @@ import (
 
 // storedObject is a listed pack or manifest.
 type storedObject struct {
-	key  string
-	size int64
-	base uint64
+	key        string
+	size       int64
+	base       uint64
+	modifiedAt time.Time
 	// isManifest is true of an upload that holds no pack, and so can never be live.
 	isManifest bool
 	isUpload   bool
@@ -30,7 +31,7 @@ func parseStoredObject(info objstore.ObjectInfo, policy job.Policy, now time.Tim
 	if info.Size == 0 && !policy.IsPartOfPurge() { // An upload marker, which also defers every pack with a later base.
 		grace = max(grace, logwriter.UploadMarkerLifetime)
 	}
-	stored := storedObject{key: info.Key, size: info.Size, isExpired: job.HasElapsed(grace, info.ModifiedAt, now)}
+	stored := storedObject{key: info.Key, size: info.Size, modifiedAt: info.ModifiedAt, isExpired: job.HasElapsed(grace, info.ModifiedAt, now)}
 	if upload, ok := keys.ParseUploadKey(info.Key); ok {
 		stored.base, stored.isManifest, stored.isUpload = upload.Base, !upload.HasPack, true
 		return stored, true

@@ -22,7 +22,8 @@ func (c *pinReleaser) releaseExpiredDeletions(ctx context.Context, state *repost
 	var expiredPins []repostate.Pin
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
-		if pin.Holder == "" && pin.Slot <= c.InitialState.Slot && job.HasElapsed(c.Policy.GetDeletionRetention(), pin.Time.ToTime(), c.Clock.ReadTime()) {
+		isExpired := slices.Contains(c.Policy.PurgedDeletionSlots, pin.Slot) || job.HasElapsed(c.Policy.GetDeletionRetention(), pin.Time.ToTime(), c.Clock.ReadTime())
+		if pin.Holder == "" && pin.Slot <= c.InitialState.Slot && isExpired {
 			c.ReportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
 			expiredPins, pinIDs = append(expiredPins, pin), append(pinIDs, pin.ID)
 		}

@@ -14,8 +14,9 @@ const expiryBatchSize = 1000
 
 // deleteExpiredRefs deletes refs by ordinary pushes, so they can be restored. The log rejects
 // one if any of its refs was updated meanwhile, and the next collection deletes the others.
+// A purge, and a run without retention, leave them to a sweep: they would destroy the objects at once.
 func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.State) error {
-	if !state.HasExpiringRefs() {
+	if !state.HasExpiringRefs() || c.Policy.IsPurge() || c.Policy.Retention == 0 {
 		return nil
 	}
 	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)

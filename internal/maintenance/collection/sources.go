@@ -15,16 +15,30 @@ import (
 
 // releaseUnusedSources removes this repository's pins in the logs of the
 // sources whose packs it stopped using at least a grace period ago.
-// An exhaustive collection also collects each of those names, after its last release.
-func (c *pinReleaser) releaseUnusedSources(ctx context.Context) error {
+// Only a pin leads a purge of the source here, so it stays while objects has a pack of a deleted repository.
+func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []storedObject) (isPostponed bool, _ error) {
 	state := c.GetState()
-	repo := lineage.SyncedRepository{Repository: c.Repository, State: state}
-	unused, err := repo.ListUnusedSources(ctx)
+	unused, err := lineage.SyncedRepository{Repository: c.Repository, State: state}.ListUnusedSources(ctx)
 	if err != nil || len(unused) == 0 {
-		return err
+		return false, err
 	}
+	isOfDeletedRepository := func(stored storedObject) bool {
+		return !stored.isManifest && stored.size > 0 && stored.base < state.DeletedSlot
+	}
+	if !c.Policy.DryRun && slices.ContainsFunc(listUnprotected(objects, state), isOfDeletedRepository) {
+		unusedCount := len(unused)
+		unused = slices.DeleteFunc(unused, func(release repostate.ReleaseSource) bool { return !release.KeepsLFSPrefixes })
+		if isPostponed = len(unused) < unusedCount; len(unused) == 0 {
+			return true, nil
+		}
+	}
+	return isPostponed, c.releaseSourcesAfterGrace(ctx, state, unused)
+}
+
+// releaseSourcesAfterGrace also collects each of the sources after its last release, in an exhaustive collection.
+func (c *pinReleaser) releaseSourcesAfterGrace(ctx context.Context, state *repostate.State, unused []repostate.ReleaseSource) error {
 	isWithinGrace := false
-	err = c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
+	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
 		owner, _ := keys.ParseRepository(key)
 		isWithinGrace = isWithinGrace || owner != c.Repository.Name
 	})
@@ -34,17 +48,23 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context) error {
 	if err != nil || isWithinGrace {
 		return err
 	}
+	isUnpinned := make(map[string]bool)
 	for index, release := range unused {
 		c.ReportProgress("releasing the pin in %s", release.Source.Name)
 		c.Report.ReleasedPinCount++
-		if err := c.releaseSource(ctx, release.Source, release.KeepsLFSPrefixes); err != nil {
+		if err := c.releaseSource(ctx, release.Source, release.KeepsLFSPrefixes, isUnpinned); err != nil {
 			return err
 		}
 		hasSameOrigin := func(later repostate.ReleaseSource) bool { return later.Source.Name == release.Source.Name }
-		if c.Policy.DryRun || !c.Policy.Exhaustive || slices.ContainsFunc(unused[index+1:], hasSameOrigin) {
+		if c.Policy.DryRun || !c.Policy.Exhaustive || c.Policy.SkipsSources || slices.ContainsFunc(unused[index+1:], hasSameOrigin) {
 			continue
 		}
-		deleted, err := c.collector.CollectOnlyGarbage(ctx, c.OpenRepository(release.Source.Name), c.links, c.Policy.Grace, c.Observer)
+		var isUploadSelected UploadFilter
+		origin := c.OpenRepository(release.Source.Name)
+		if origin.Name != c.Repository.Name && origin.Log.NewCursor().State.Exists() {
+			isUploadSelected = func(_ context.Context, pack *repostate.Pack) bool { return isUnpinned[pack.Key] }
+		}
+		deleted, err := c.collector.CollectOnlyGarbage(ctx, origin, c.links, c.Policy.Grace, isUploadSelected, c.Observer)
 		// The source's own collection reports if it needs recovery.
 		if c.Report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) && !errors.Is(err, errNeedsRepair) {
 			return err
@@ -53,7 +73,8 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context) error {
 	return nil
 }
 
-func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool) error {
+// releaseSource adds to isUnpinned the keys that the pins of source have retained.
+func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool, isUnpinned map[string]bool) error {
 	if c.Policy.DryRun {
 		return nil
 	}
@@ -66,6 +87,9 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 	for _, pin := range origin.State.Pins {
 		if repository.IsPinOfSource(pin, c.Repository.Name, holderState, source) {
 			pinIDs = append(pinIDs, pin.ID)
+			for _, retained := range origin.State.Retained {
+				isUnpinned[retained.Pack.Key] = isUnpinned[retained.Pack.Key] || pin.Covers(retained)
+			}
 		}
 	}
 	if err = c.recordUnpinnedPacks(ctx, origin, pinIDs); err == nil && len(pinIDs) > 0 {
@@ -84,15 +108,16 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 }
 
 // CollectOnlyGarbage deletes the packs of repo that are neither live nor pinned. It prunes nothing and releases
-// no deleted repository, so the retention decides only when a sweep looks at repo next.
+// no deleted repository, so the retention decides only when a sweep looks at repo next. isUploadSelected may be nil.
 func (c *Collector) CollectOnlyGarbage(
-	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, observer job.Observer,
+	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, isUploadSelected UploadFilter, observer job.Observer,
 ) (deleted job.Usage, err error) {
 	policy := job.Policy{Grace: grace, Retention: job.DefaultRetention, Exhaustive: true}
 	if policy, err = c.ResolveCommandPolicy(ctx, policy); err != nil {
 		return deleted, err
 	}
 	run := c.newCollection(repo, links, policy, observer)
+	run.garbage.isUploadSelected = isUploadSelected
 	err = run.garbage.collectGarbage(ctx)
 	return run.Report.Deleted, err
 }

@@ -2,6 +2,7 @@
 package inventory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -100,16 +101,25 @@ func ListReadableObjectIDs(ctx context.Context, env *job.Environment, pack Prote
 
 // ExcludeReachable returns those of ids that no ref of repo reaches. The zero value has no refs.
 func ExcludeReachable(ctx context.Context, repo lineage.SyncedRepository, ids ObjectIDs) (ObjectIDs, error) {
+	return ExcludeReachableSince(ctx, repo, 0, ids)
+}
+
+// ExcludeReachableSince is ExcludeReachable. Unless slot is 0, it also follows the values that refs have lost after slot.
+func ExcludeReachableSince(ctx context.Context, repo lineage.SyncedRepository, slot uint64, ids ObjectIDs) (ObjectIDs, error) {
 	if len(ids) == 0 || repo.Repository == nil {
 		return ids, nil
 	}
 	if stored := reach.NewSet(repo.OpenObjects(repo.State)); stored.AddPresent(ctx, ids) == nil && stored.Len() == 0 {
 		return ids, nil // After a pruning, that spares the walk.
 	}
+	discarded, err := listDiscardedValues(ctx, repo, slot)
+	if err != nil {
+		return nil, err
+	}
 	var reachableIDs []object.ID
-	err := surveyPacks(ctx, repo, func(survey Survey) (err error) {
+	err = surveyPacks(ctx, repo, func(survey Survey) (err error) {
 		present := reach.NewSet(survey.Objects)
-		if err = present.AddPresent(ctx, ids); err == nil {
+		if err = cmp.Or(survey.addStoredHistory(ctx, discarded), present.AddPresent(ctx, ids)); err == nil {
 			reachableIDs, err = present.Intersect(survey.Reachable).ListIDs(ctx)
 		}
 		return err
@@ -118,6 +128,29 @@ func ExcludeReachable(ctx context.Context, repo lineage.SyncedRepository, ids Ob
 		return nil, job.ClassifyReadError(ctx, repo.Repository, repo.State, repo.State.Packs, err)
 	}
 	return slices.DeleteFunc(slices.Clone(ids), NewObjectIDs(reachableIDs).Contains), nil
+}
+
+// listDiscardedValues returns the values that refs of repo have lost after slot, or none if that is 0.
+func listDiscardedValues(ctx context.Context, repo lineage.SyncedRepository, slot uint64) (values []object.ID, _ error) {
+	if slot == 0 {
+		return nil, nil
+	}
+	for record, err := range repo.Log.History.ReadRecords(ctx, slot+1, repo.State.LastDiscardSlot) {
+		if err != nil {
+			return nil, err
+		}
+		for _, decision := range record.Decisions {
+			push := decision.Operation.Push
+			if !decision.Verdict.IsAccepted() || push == nil || push.Format != repo.State.Format {
+				continue
+			}
+			values = append(values, push.RetainedIDs...)
+			for _, update := range slices.DeleteFunc(slices.Clone(push.Updates), func(update repostate.RefUpdate) bool { return !update.MayDiscardObjects() }) {
+				values = append(values, update.Old)
+			}
+		}
+	}
+	return values, nil
 }
 
 // surveyPacks calls visit, possibly again, with the objects that the refs of repo reach.

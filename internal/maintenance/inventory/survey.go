@@ -3,6 +3,7 @@ package inventory
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,6 +24,19 @@ func (s Survey) ReadObjects(ctx context.Context, packs ...*repostate.Pack) (all,
 	unreachable = all.Clone()
 	unreachable.Subtract(s.Reachable)
 	return all, unreachable, nil
+}
+
+// addStoredHistory adds to s.Reachable the history of each of values that no pruning has dropped.
+func (s Survey) addStoredHistory(ctx context.Context, values []object.ID) error {
+	stored := reach.NewSet(s.Objects)
+	if err := stored.AddPresent(ctx, values); err != nil || stored.Len() == 0 {
+		return err
+	}
+	ids, err := stored.ListIDs(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Reachable.AddHistory(ctx, ids)
 }
 
 // AddClosures adds to s.Reachable the objects of packs, and all that those refer to.

@@ -31,6 +31,14 @@ type Policy struct {
 	Exhaustive bool
 	// PurgedIDs, unless empty, limits pruning to those objects and the ones that reach them, however young they are.
 	PurgedIDs []object.ID
+	// PurgedDeletionSlots holds the slots of the deletions whose retention ends at once.
+	PurgedDeletionSlots []uint64
+	// LastPurgedSlot, unless 0, retains every value that a ref loses after that slot, whatever the retention.
+	LastPurgedSlot uint64
+	// RequiredIDs, which is sorted, ends a pruning that is superseded once no live pack has one of those objects.
+	RequiredIDs []object.ID
+	// SkipsSources leaves to the caller the collection of the sources whose pins the run releases.
+	SkipsSources bool
 	// SweepRate limits the repositories per second that all instances together claim in one sweep. 0 means DefaultSweepRate.
 	SweepRate int
 	// DryRun reports the plan of each step and writes nothing.

@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -54,11 +57,25 @@ func (p *Pruner) PruneObjects(ctx context.Context) error {
 		if !errors.Is(err, job.ErrSuperseded) {
 			return err
 		}
+		if p.Policy.LastPurgedSlot > 0 && p.areRequiredObjectsGone(ctx) {
+			return nil
+		}
 	}
 	if p.Policy.Exhaustive {
 		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", job.ErrSuperseded, job.MaxStepAttempts)
 	}
 	return nil
+}
+
+// areRequiredObjectsGone lets a purge end although a busy repository keeps gaining unreachable objects. It returns false after an error.
+func (p *Pruner) areRequiredObjectsGone(ctx context.Context) bool {
+	state := p.GetState()
+	if state.HasCondemnedPacks() || len(p.unreadableKeys) > 0 {
+		return false
+	}
+	ids, err := inventory.ExcludeReachableSince(ctx, lineage.SyncedRepository{Repository: p.Repository, State: state}, p.Policy.LastPurgedSlot, p.Policy.RequiredIDs)
+	stored := reach.NewSet(p.Repository.OpenObjects(state))
+	return err == nil && stored.AddPresent(ctx, ids) == nil && stored.Len() == 0
 }
 
 // ResumePruning retires the packs that another instance has condemned. That may have run

@@ -2,6 +2,7 @@ package pruning
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -59,7 +60,11 @@ func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State
 	// A purge may have given up younger values. If its Retire kept them, no later pruning would be due.
 	firstSlot := state.PrunedThroughSlot + 1
 	prunedThroughSlot = state.Slot
-	err = p.VisitRecentOperations(ctx, firstSlot, state.LastDiscardSlot, p.Policy.Retention, func(slot uint64, operation *repostate.Operation) {
+	retention := p.Policy.Retention
+	if p.Policy.LastPurgedSlot > 0 {
+		firstSlot, retention = max(firstSlot, p.Policy.LastPurgedSlot+1), math.MaxInt64
+	}
+	err = p.VisitRecentOperations(ctx, firstSlot, state.LastDiscardSlot, retention, func(slot uint64, operation *repostate.Operation) {
 		if condemn := operation.Condemn; condemn != nil && len(condemn.RetainedIDs) > 0 {
 			values, prunedThroughSlot = append(values, condemn.RetainedIDs...), slot-1
 		}

@@ -3,6 +3,7 @@ package purge
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
@@ -16,42 +17,71 @@ import (
 // Holder is a repository that keeps purged objects in the bucket until it is purged too.
 type Holder struct {
 	Repository reponame.Name `json:"repository"`
-	// IsDeleted means that the objects are kept for restoring a deleted repository of that name.
-	IsDeleted   bool `json:"deleted"`
-	ObjectCount int  `json:"objects"`
-	// ExampleID is one of the objects.
+	// IsDeleted means that the objects are kept for restoring the repositories of that name that were deleted in DeletionSlots.
+	IsDeleted     bool     `json:"deleted"`
+	DeletionSlots []uint64 `json:"deletion_slots,omitempty"`
+	ObjectCount   int      `json:"objects"`
+	// ExampleID is one of the objects, if there is any.
 	ExampleID string `json:"example_object"`
+	// HasLFSObjects means that it keeps every Git LFS object of a purged repository.
+	HasLFSObjects bool `json:"lfs_objects,omitempty"`
+}
+
+// searchScope is what one target must remove.
+type searchScope struct {
+	ids            inventory.ObjectIDs
+	isPurgedPrefix map[string]bool
+	// currentName is that of the target's last repository, if that exists.
+	currentName reponame.Name
 }
 
 // packMatches maps the key of a pack to the purged objects in it.
 type packMatches map[string][]object.ID
 
-// findHolders returns the members of network that have one of ids in a live or restorable pack.
-// If there is none, it returns those that have one in a pack whose pin is yet to be released.
-func (p *Purger) findHolders(ctx context.Context, network []lineage.SyncedRepository, ids inventory.ObjectIDs) ([]Holder, error) {
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	matches, err := p.searchPacks(ctx, network, ids)
-	if err != nil {
-		return nil, err
-	}
-	var holders, pinned []Holder
+// findHolders returns the members of network that have something of scope in a live or restorable pack.
+// If there is none, it returns those that have it in a pack whose pin is yet to be released.
+func (m packMatches) findHolders(network []lineage.SyncedRepository, scope searchScope) (holders []Holder) {
+	var pinned []Holder
 	for _, member := range network {
-		holders = matches.appendHolder(holders, Holder{Repository: member.Name}, member.State.Packs)
-		holders = matches.appendHolder(holders, Holder{Repository: member.Name, IsDeleted: true}, listRestorablePacks(member.State))
-		pinned = matches.appendHolder(pinned, Holder{Repository: member.Name}, member.State.GetProtectedPacks())
+		holder, isHolder := m.newHolder(member.Name, member.State.GetProtectedPacks(), scope)
+		if !isHolder {
+			continue
+		}
+		pinned = append(pinned, holder)
+		if holder, isHolder = m.newHolder(member.Name, slices.Concat(member.State.Packs, member.State.LFSPrefixes), scope); isHolder {
+			holders = append(holders, holder)
+		}
+		if holder, isHolder = m.newHolder(member.Name, listRestorablePacks(member.State), scope); isHolder {
+			holder.IsDeleted, holder.DeletionSlots = true, m.listDeletionSlots(member, scope)
+			holders = append(holders, holder)
+		}
 	}
 	if len(holders) == 0 {
-		return pinned, nil
+		return pinned
 	}
-	return holders, nil
+	return holders
+}
+
+// listDeletionSlots returns the slots that deleted those repositories of member which have something of scope.
+func (m packMatches) listDeletionSlots(member lineage.SyncedRepository, scope searchScope) (slots []uint64) {
+	for _, pin := range member.State.Pins {
+		if pin.Holder != "" {
+			continue
+		}
+		if _, isHolder := m.newHolder(member.Name, member.State.GetDeletedPacks(pin.ID), scope); isHolder {
+			slots = append(slots, pin.Slot)
+		}
+	}
+	return slots
 }
 
 // searchPacks reads the index of each protected pack once, however many forks share it.
 func (p *Purger) searchPacks(ctx context.Context, network []lineage.SyncedRepository, ids inventory.ObjectIDs) (packMatches, error) {
 	var packs []inventory.ProtectedPack
 	matches := make(packMatches)
+	if len(ids) == 0 {
+		return matches, nil
+	}
 	for _, member := range network {
 		for _, pack := range member.State.GetProtectedPacks() {
 			if _, isListed := matches[pack.Key]; !isListed {
@@ -72,18 +102,17 @@ func (p *Purger) searchPacks(ctx context.Context, network []lineage.SyncedReposi
 	return matches, err
 }
 
-// appendHolder appends holder if packs have a purged object.
-func (m packMatches) appendHolder(holders []Holder, holder Holder, packs []*repostate.Pack) []Holder {
+// newHolder describes what packs have of scope, and reports whether that is anything.
+func (m packMatches) newHolder(name reponame.Name, packs []*repostate.Pack, scope searchScope) (Holder, bool) {
+	holder := Holder{Repository: name}
 	var held []object.ID
 	for _, pack := range packs {
-		held = append(held, m[pack.Key]...)
+		held, holder.HasLFSObjects = append(held, m[pack.Key]...), holder.HasLFSObjects || scope.isPurgedPrefix[pack.Key]
 	}
-	if len(held) == 0 {
-		return holders
+	if held = inventory.NewObjectIDs(slices.DeleteFunc(held, func(id object.ID) bool { return !scope.ids.Contains(id) })); len(held) > 0 {
+		holder.ObjectCount, holder.ExampleID = len(held), held[0].String()
 	}
-	held = inventory.NewObjectIDs(held)
-	holder.ObjectCount, holder.ExampleID = len(held), held[0].String()
-	return append(holders, holder)
+	return holder, len(held) > 0 || holder.HasLFSObjects
 }
 
 func listRestorablePacks(state *repostate.State) (packs []*repostate.Pack) {

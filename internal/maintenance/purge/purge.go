@@ -2,16 +2,17 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
-	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -42,7 +43,7 @@ var ErrReachable = errors.New("a ref still reaches the object")
 // ErrRepositoryChanged reports a creation, restore or deletion during a purge, which does not apply to its result.
 var ErrRepositoryChanged = errors.New("a repository of that name was created, restored or deleted")
 
-// ErrNameInUse is the error of Request.RequiresUnusedName.
+// ErrNameInUse is the error of Request.RequiresUnusedName and Request.ObservedSlots.
 var ErrNameInUse = errors.New("a repository of that name exists or can be restored, and was left unchanged")
 
 // Result is the outcome of a purge that ran to its end.
@@ -64,12 +65,21 @@ const MaxUploadDelay = 16 * time.Minute
 type Request struct {
 	// ObjectIDs must be gone afterwards. They take the place of the objects that format version 1 has pruned.
 	ObjectIDs []object.ID
-	// KeepsOtherObjects removes only ObjectIDs, which must not be empty, and what reaches them.
+	// AllowsOtherFormats accepts ObjectIDs that come from another repository, whose object format may differ.
+	AllowsOtherFormats bool
+	// KeepsOtherObjects removes only ObjectIDs, what reaches them, and the repositories that were deleted in DeletionSlots.
 	KeepsOtherObjects bool
+	DeletionSlots     []uint64
 	// AwaitsDelayedUploads repeats the search after MaxUploadDelay. Otherwise a sweep deletes such an upload.
 	AwaitsDelayedUploads bool
 	// RequiresUnusedName changes nothing if a repository of the name exists or can be restored.
 	RequiresUnusedName bool
+	// ObservedSlots is RequiresUnusedName for the repositories that a name has gained after its slot.
+	ObservedSlots map[reponame.Name]uint64
+	// IgnoresOtherNamespaces does not attribute to a deleted fork the objects that a source in another namespace stores or has dropped.
+	IgnoresOtherNamespaces bool
+	// Concurrency, if it exceeds CollectionConcurrency, is the number of names that are processed at once.
+	Concurrency int
 }
 
 // Purge is RunPurge of every unreachable object, without the wait for delayed uploads.
@@ -89,33 +99,77 @@ func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Reque
 // PurgeStore removes the objects that no ref of the repository reaches, and then searches its
 // forks, sources and former names for them. It changes no ref, and prunes no other repository.
 // A record in the bucket makes a repeated call search for the same objects, until they are gone.
-func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (result Result, err error) {
-	initial, err := lineage.SyncRepository(ctx, p.Environment, name)
+func (p *Purger) PurgeStore(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (Result, error) {
+	outcome := p.PurgeStores(ctx, []reponame.Name{name}, request, observer)[0]
+	return outcome.Result, outcome.Err
+}
+
+// NameResult is the return values of PurgeStore.
+type NameResult struct {
+	Result
+	Err error
+}
+
+// PurgeStores is PurgeStore for each of names. Its requests grow linearly with the count of related names.
+func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request Request, observer job.Observer) []NameResult {
+	batch := purgeRun{Purger: p, request: request, observer: observer}
+	for _, name := range names {
+		batch.targets = append(batch.targets, &purgeTarget{initial: lineage.SyncedRepository{Repository: p.OpenRepository(name)}})
+	}
+	var mutex sync.Mutex
+	runsByRoot := make(map[reponame.Name]*purgeRun)
+	batch.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) (err error) {
+		root := target.initial.Name
+		if target.initial, err = lineage.SyncRepository(ctx, p.Environment, root); err == nil {
+			err = request.checkName(target.initial)
+		}
+		if err == nil && len(names) > 1 {
+			root, err = p.findRootName(ctx, target.initial)
+		}
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		runsByRoot[root] = cmp.Or(runsByRoot[root], &purgeRun{Purger: p, request: request, observer: observer})
+		runsByRoot[root].targets = append(runsByRoot[root].targets, target)
+		return nil
+	})
+	runs := slices.Collect(maps.Values(runsByRoot))
+	runErrors, panicErr := job.MapConcurrently(ctx, batch.getConcurrency(), runs, func(ctx context.Context, run *purgeRun) (runErr, _ error) {
+		return run.runSteps(ctx), nil
+	})
+	for index, run := range runs {
+		for _, target := range run.listActiveTargets() {
+			target.Err = errors.Join(runErrors[index], panicErr)
+		}
+	}
+	results := make([]NameResult, len(names))
+	for index, target := range batch.targets {
+		results[index] = target.NameResult
+	}
+	return results
+}
+
+// checkName returns ErrNameInUse if repo has a repository to which the request does not apply.
+func (r Request) checkName(repo lineage.SyncedRepository) error {
+	observedSlot, isObserved := r.ObservedSlots[repo.Name]
+	if (r.RequiresUnusedName || isObserved && repo.State.CreatedSlot > observedSlot) && (repo.State.Exists() || hasDeletionAfter(repo.State, observedSlot)) {
+		return ErrNameInUse
+	}
+	return nil
+}
+
+// findRootName returns the earliest name from which the last repository of repo descends by forks and renames.
+func (p *Purger) findRootName(ctx context.Context, repo lineage.SyncedRepository) (reponame.Name, error) {
+	incarnations, err := repo.NameHistory.LoadRepositoryIDs(ctx, repo.State)
 	if err != nil {
-		return result, err
+		return "", err
 	}
-	if request.RequiresUnusedName && (initial.State.Exists() || hasDeletionAfter(initial.State, 0)) {
-		return result, ErrNameInUse
-	}
-	histories, err := p.loadVersion1Histories(ctx, name)
-	if err != nil {
-		return result, err
-	}
-	record, recordKeys, err := p.preparePurge(ctx, name, request, slices.Sorted(maps.Keys(histories)))
-	if err != nil {
-		return result, err
-	}
-	run := purgeRun{Purger: p, initial: initial, request: request, record: record, observer: observer}
-	if err = run.removeObjects(ctx); err == nil && len(request.ObjectIDs) == 0 {
-		run.result.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, name, histories)
-	}
-	if err == nil && request.AwaitsDelayedUploads && len(run.result.Holders)+len(run.result.UnverifiedRelatives) == 0 {
-		err = run.removeDelayedUploads(ctx)
-	}
-	if err != nil || len(run.result.Holders) > 0 {
-		return run.result, err
-	}
-	return run.result, p.Store.Delete(ctx, recordKeys...)
+	last, _ := incarnations.FindByCreation(repo.State.FirstSlot)
+	formerNames, sources, err := lineage.LoadAncestry(ctx, p.Environment, last)
+	ancestors := slices.Concat([]lineage.LogSegment{{SyncedRepository: repo}}, formerNames, sources)
+	return ancestors[len(ancestors)-1].Name, err
 }
 
 // checkSameRepository returns ErrRepositoryChanged if the name has gained a repository or a deletion since initial.
@@ -152,34 +206,4 @@ func AwaitCachedStates(ctx context.Context, name reponame.Name, observer job.Obs
 	}
 	ctxtime.Sleep(ctx, logreader.MaxBoundedAge)
 	return context.Cause(ctx)
-}
-
-// preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.
-func (p *Purger) preparePurge(ctx context.Context, name reponame.Name, request Request, network []reponame.Name) (record inventory.Record, recordKeys []string, _ error) {
-	record, err := job.RetrySuperseded(func() (inventory.Record, error) { return p.planPurge(ctx, name, request, len(network) > 1) })
-	if err != nil {
-		return record, nil, err
-	}
-	if err := request.checkUnreachable(name, record.ObjectIDs); err != nil {
-		return record, nil, err
-	}
-	record.Names = slices.Compact(slices.Sorted(slices.Values(append(record.Names, network...))))
-	if request.KeepsOtherObjects { // The caller states the same objects again.
-		return record, nil, nil
-	}
-	if len(record.Names) > 1 {
-		if err := inventory.StorePurgeRecord(ctx, p.Environment, name, record); err != nil {
-			return record, nil, err
-		}
-	}
-	return inventory.AddUnfinishedPurges(ctx, p.Environment, name, record)
-}
-
-func (r Request) checkUnreachable(name reponame.Name, unreachableIDs inventory.ObjectIDs) error {
-	for _, id := range r.ObjectIDs {
-		if !unreachableIDs.Contains(id) {
-			return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
-		}
-	}
-	return nil
 }

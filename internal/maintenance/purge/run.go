@@ -4,135 +4,255 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/collection"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
-	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// purgeRun executes a planned purge.
-type purgeRun struct {
-	*Purger
-	initial  lineage.SyncedRepository
-	request  Request
-	record   inventory.Record
-	observer job.Observer
-	result   Result
+// purgeTarget is one name of a purge. No step runs for it after an error.
+type purgeTarget struct {
+	NameResult
+	initial lineage.SyncedRepository
+	plan    purgePlan
+	// recordKeys holds the records that make a repeated purge search for plan.ObjectIDs.
+	recordKeys []string
 }
 
-func (p *purgeRun) removeObjects(ctx context.Context) error {
-	if !p.request.KeepsOtherObjects {
-		return p.pruneThenSearch(ctx, purgePolicy)
+// purgeRun purges related names together, so that it searches and collects their fork network once.
+type purgeRun struct {
+	*Purger
+	targets  []*purgeTarget
+	request  Request
+	observer job.Observer
+}
+
+// runSteps returns the error that concerns every target without one of its own.
+func (p *purgeRun) runSteps(ctx context.Context) error {
+	var names []reponame.Name
+	for _, target := range p.targets {
+		names = append(names, target.initial.Name)
 	}
-	// A collection that retires the condemned packs first rescues every retained value, also a purged one.
-	policy := job.Policy{Exhaustive: true, UsesDefaultRetention: true, PurgedIDs: p.request.ObjectIDs}
-	_, err := job.RetrySuperseded(func() (struct{}, error) { return struct{}{}, p.pruneThenSearch(ctx, policy) })
+	histories, err := p.loadVersion1Histories(ctx, names)
+	if err != nil {
+		return err
+	}
+	network := slices.Sorted(maps.Keys(histories))
+	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error { return p.prepareTarget(ctx, target, network) })
+	if err := p.removeObjects(ctx, network); err != nil {
+		return err
+	}
+	if len(p.request.ObjectIDs) == 0 && !p.request.KeepsOtherObjects {
+		p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) (err error) {
+			target.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, target.initial.Name, histories)
+			return err
+		})
+	}
+	if p.request.AwaitsDelayedUploads && !slices.ContainsFunc(p.targets, (*purgeTarget).hasRemainder) {
+		if err := p.removeDelayedUploads(ctx, network); err != nil {
+			return err
+		}
+	}
+	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
+		if len(target.Holders) > 0 {
+			return nil
+		}
+		return p.Store.Delete(ctx, target.recordKeys...)
+	})
+	return nil
+}
+
+func (t *purgeTarget) hasRemainder() bool {
+	return t.Err != nil || len(t.Holders)+len(t.UnverifiedRelatives) > 0
+}
+
+// listActiveTargets returns the targets without an error.
+func (p *purgeRun) listActiveTargets() []*purgeTarget {
+	return slices.DeleteFunc(slices.Clone(p.targets), func(target *purgeTarget) bool { return target.Err != nil })
+}
+
+func (p *purgeRun) runForEachTarget(ctx context.Context, step func(context.Context, *purgeTarget) error) {
+	targets := p.listActiveTargets()
+	stepErrors, panicErr := job.MapConcurrently(ctx, p.getConcurrency(), targets, func(ctx context.Context, target *purgeTarget) (stepErr, _ error) {
+		return step(ctx, target), nil
+	})
+	for index, target := range targets {
+		target.Err = errors.Join(stepErrors[index], panicErr)
+	}
+}
+
+func (p *purgeRun) getConcurrency() int { return max(p.request.Concurrency, p.CollectionConcurrency) }
+
+// removeObjects repeats the purge of single objects if it was superseded. A collection
+// that retires the condemned packs first rescues every retained value, also a purged one.
+func (p *purgeRun) removeObjects(ctx context.Context, network []reponame.Name) error {
+	for attemptCount := 1; ; attemptCount++ {
+		p.runForEachTarget(ctx, p.collectTarget)
+		if err := p.awaitLargeObjectWrites(ctx, p.listSearchedNames(network), p.observer); err != nil {
+			return err
+		}
+		if err := p.searchRelatives(ctx, network); err != nil || !p.request.KeepsOtherObjects || attemptCount == job.MaxStepAttempts {
+			return err
+		}
+		isRepeated := false
+		for _, target := range p.targets {
+			if errors.Is(target.Err, job.ErrSuperseded) {
+				target.Err, isRepeated = nil, true
+			}
+		}
+		if !isRepeated {
+			return nil
+		}
+	}
+}
+
+func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error {
+	policy := purgePolicy
+	policy.LastPurgedSlot, policy.RequiredIDs = target.plan.slot, target.plan.ObjectIDs
+	if p.request.KeepsOtherObjects {
+		policy = job.Policy{Exhaustive: true, UsesDefaultRetention: true, PurgedIDs: p.request.ObjectIDs, PurgedDeletionSlots: p.request.DeletionSlots}
+	}
+	policy.SkipsSources = true // searchRelatives collects them.
+	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, p.observer)
+	if target.AbortedUploadCount += abortedCount; collection.MayUploadRemain(err) { // searchRelatives reports that.
+		return nil
+	}
 	return err
 }
 
-func (p *purgeRun) pruneThenSearch(ctx context.Context, policy job.Policy) error {
-	abortedCount, err := p.collector.CollectFromState(ctx, p.initial, policy, p.observer)
-	if p.result.AbortedUploadCount += abortedCount; err != nil && !collection.MayUploadRemain(err) { // searchRelatives reports that.
-		return err
+// listSearchedNames returns the sorted names from which the search of the active targets starts.
+func (p *purgeRun) listSearchedNames(network []reponame.Name) (names []reponame.Name) {
+	for _, target := range p.listActiveTargets() {
+		names = append(names, target.plan.Names...)
 	}
-	if err := p.awaitLargeObjectWrites(ctx, p.record.Names, p.observer); err != nil {
-		return err
+	if len(names) == 0 {
+		return nil
 	}
-	return p.searchRelatives(ctx)
+	return slices.Compact(slices.Sorted(slices.Values(append(names, network...))))
 }
 
 // removeDelayedUploads prunes nothing, so what is discarded during the wait stays restorable.
-func (p *purgeRun) removeDelayedUploads(ctx context.Context) error {
-	if err := AwaitDelayedUploads(ctx, p.initial.Name, p.observer); err != nil {
+func (p *purgeRun) removeDelayedUploads(ctx context.Context, network []reponame.Name) error {
+	if err := AwaitDelayedUploads(ctx, p.targets[0].initial.Name, p.observer); err != nil {
 		return err
 	}
-	err := p.searchRelatives(ctx)
-	p.result.IsFinal = err == nil && len(p.result.Holders) == 0
+	err := p.searchRelatives(ctx, network)
+	for _, target := range p.targets {
+		target.IsFinal = err == nil && !target.hasRemainder()
+	}
 	return err
 }
 
 // searchRelatives deletes the unprotected copies of the objects, and sets the holders of the others.
-func (p *purgeRun) searchRelatives(ctx context.Context) (err error) {
-	abortedCount, uploadErr := p.collector.AbortMultipartUploads(ctx, purgePolicy, slices.Sorted(slices.Values(p.record.Names))...)
-	if p.result.AbortedUploadCount += abortedCount; uploadErr != nil && !collection.MayUploadRemain(uploadErr) {
+func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name) error {
+	names := p.listSearchedNames(network)
+	if len(names) == 0 {
+		return nil
+	}
+	abortedCount, uploadErr := p.collector.AbortMultipartUploads(ctx, purgePolicy, names...)
+	if p.targets[0].AbortedUploadCount += abortedCount; uploadErr != nil && !collection.MayUploadRemain(uploadErr) {
 		return uploadErr
 	}
-	if p.result.Holders, err = p.searchThenCollect(ctx); err == nil && len(p.result.Holders) > 0 {
-		// The collection may have released the pins that the search found.
-		p.result.Holders, err = p.searchThenCollect(ctx)
+	err := p.searchThenCollect(ctx, names)
+	if err == nil && slices.ContainsFunc(p.listActiveTargets(), (*purgeTarget).hasRemainder) {
+		err = p.searchThenCollect(ctx, names) // The collection may have released the pins that the search found.
 	}
-	if err == nil {
-		err = p.checkSameRepository(ctx, p.initial)
-	}
-	isPruned := func(holder Holder) bool {
-		return holder.Repository == p.initial.Name && (!holder.IsDeleted || !p.request.KeepsOtherObjects)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case slices.ContainsFunc(p.result.Holders, isPruned):
-		return fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", job.ErrSuperseded)
-	case uploadErr != nil && len(p.result.Holders) == 0:
-		return fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: %w", uploadErr)
 	}
+	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
+		isPruned := func(holder Holder) bool {
+			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!holder.IsDeleted || !p.request.KeepsOtherObjects)
+		}
+		switch err := p.checkSameRepository(ctx, target.initial); {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(target.Holders, isPruned):
+			return fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", job.ErrSuperseded)
+		case uploadErr != nil && len(target.Holders) == 0:
+			return fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: %w", uploadErr)
+		}
+		return nil
+	})
 	return nil
 }
 
-// searchThenCollect returns the holders of the purged objects. It collects afterwards,
+// searchThenCollect sets the holders of the purged objects. It collects afterwards,
 // so every pack that had lost its protection before the search is deleted when it returns.
-func (p *purgeRun) searchThenCollect(ctx context.Context) ([]Holder, error) {
-	name, record := p.initial.Name, p.record
-	var network []lineage.SyncedRepository
-	var ids inventory.ObjectIDs
-	holders, err := job.RetrySuperseded(func() (_ []Holder, err error) {
-		if network, err = lineage.LoadForkNetwork(ctx, p.Environment, record.Names); err != nil {
-			return nil, err
-		}
-		purged, err := lineage.LocateLastRepository(ctx, p.Environment, name)
-		if err != nil {
-			return nil, err
-		}
-		if ids, err = inventory.ExcludeReachable(ctx, purged, record.ObjectIDs); err != nil {
-			return nil, err
-		}
-		if err := p.request.checkUnreachable(name, ids); err != nil {
-			return nil, err
-		}
-		return p.findHolders(ctx, network, ids)
-	})
+func (p *purgeRun) searchThenCollect(ctx context.Context, names []reponame.Name) error {
+	search, err := job.RetrySuperseded(func() (*networkSearch, error) { return p.searchNetwork(ctx, names) })
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if len(holders) > 0 {
-		ids = nil
+	if search.links, err = p.collector.PrepareCollections(ctx); err != nil {
+		return err
 	}
-	links, err := p.collector.PrepareCollections(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_, err = job.MapConcurrently(ctx, p.CollectionConcurrency, network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
-		return p.deleteCopies(ctx, member, links, ids)
+	_, err = job.MapConcurrently(ctx, p.getConcurrency(), search.network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
+		return p.deleteCopies(ctx, member, search)
 	})
-	return holders, err
+	return err
 }
 
-// deleteCopies deletes every key of member that holds git objects and is not a protected pack, and then goneIDs from its
-// records. A merge in flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
-func (p *purgeRun) deleteCopies(ctx context.Context, member lineage.SyncedRepository, links repository.Links, goneIDs inventory.ObjectIDs) (job.Usage, error) {
-	if err := p.PutPurgeMarker(ctx, member.Name); err != nil {
-		return job.Usage{}, err
+func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*networkSearch, error) {
+	network, err := lineage.LoadForkNetwork(ctx, p.Environment, names)
+	if err != nil {
+		return nil, err
 	}
-	deleted, err := p.collector.CollectOnlyGarbage(ctx, member.Repository, links, 0, job.Observer{})
-	// The other keys of a repository that was never pruned or deleted hold only objects that are also live there.
-	if err != nil || member.State.Exists() && member.State.ValidationFloor == 0 {
-		return deleted, err
+	targets := p.listActiveTargets()
+	scopes, err := job.MapConcurrently(ctx, p.getConcurrency(), targets, p.loadSearchScope)
+	if err != nil {
+		return nil, err
 	}
-	return deleted, errors.Join(
-		p.collector.DeleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, member.Name), purgePolicy),
-		p.Store.Delete(ctx, keys.ListHintKeys(member.Name)...),
-		inventory.EraseFromRecords(ctx, p.Environment, member, goneIDs))
+	search := &networkSearch{network: network, isPurgedName: map[reponame.Name]bool{}}
+	for index, scope := range scopes {
+		search.ids = append(search.ids, scope.ids...)
+		search.isPurgedName[targets[index].initial.Name], search.isPurgedName[scope.currentName] = true, true
+	}
+	search.ids = inventory.NewObjectIDs(search.ids)
+	matches, err := p.searchPacks(ctx, network, search.ids)
+	if err != nil {
+		return nil, err
+	}
+	for index, target := range targets {
+		target.Holders = matches.findHolders(network, scopes[index])
+	}
+	search.goneIDs = listGoneIDs(targets, scopes)
+	return search, nil
+}
+
+// listGoneIDs returns the objects of the targets without a holder.
+func listGoneIDs(targets []*purgeTarget, scopes []searchScope) (ids inventory.ObjectIDs) {
+	for index, target := range targets {
+		if len(target.Holders) == 0 {
+			ids = append(ids, scopes[index].ids...)
+		}
+	}
+	return inventory.NewObjectIDs(ids)
+}
+
+// loadSearchScope omits what the repository of target has come to use again.
+func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (scope searchScope, _ error) {
+	current, err := lineage.LocateLastRepository(ctx, p.Environment, target.initial.Name)
+	if err != nil {
+		return scope, err
+	}
+	scope.isPurgedPrefix = maps.Clone(target.plan.isPurgedPrefix)
+	if current.Repository != nil {
+		scope.currentName = current.Name
+		for _, prefix := range current.State.LFSPrefixes {
+			delete(scope.isPurgedPrefix, prefix.Key)
+		}
+	}
+	var retainedSlot uint64 // The pruning keeps what a ref has reached during the purge, such as a blob that a later push repeats.
+	if !p.request.KeepsOtherObjects && scope.currentName == target.initial.Name {
+		retainedSlot = target.plan.slot
+	}
+	if scope.ids, err = inventory.ExcludeReachableSince(ctx, current, retainedSlot, target.plan.ObjectIDs); err != nil {
+		return scope, err
+	}
+	return scope, p.request.checkUnreachable(target.initial.Name, scope.ids)
 }

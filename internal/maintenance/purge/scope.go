@@ -2,6 +2,8 @@ package purge
 
 import (
 	"context"
+	"maps"
+	"path"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -9,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -65,8 +68,17 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	return purged, nil
 }
 
-// planPurge returns the unreachable objects that request selects in the scope of name, and the names that may hold them.
-func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, hasRelatives bool) (plan inventory.Record, _ error) {
+// purgePlan is what a purge must remove, and the names that may hold it.
+type purgePlan struct {
+	inventory.Record
+	// slot is that of the state whose refs reach none of ObjectIDs, or 0 if the name has no repository.
+	slot uint64
+	// isPurgedPrefix holds the LFS prefixes of the deleted repositories.
+	isPurgedPrefix map[string]bool
+}
+
+// planPurge selects the unreachable objects of request in the scope of name. earlier is the record of its unfinished purges.
+func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, earlier inventory.Record, hasRelatives bool) (plan purgePlan, _ error) {
 	scope, err := p.loadPurgeScope(ctx, name)
 	if err != nil {
 		return plan, err
@@ -74,32 +86,64 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
 	if err != nil {
 		return plan, err
+	} else if current.Repository != nil && current.Name == name {
+		plan.slot = current.State.Slot
 	}
-	candidateIDs := slices.Clone(request.ObjectIDs)
+	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
+	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
 	for _, purged := range scope {
-		if !request.KeepsOtherObjects && (hasRelatives || len(purged.segments)+len(purged.sources) > 1 || !purged.isDeleted) { // Otherwise nothing needs the IDs, which may be millions.
-			unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
-			if err != nil {
-				return plan, err
-			}
-			plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
-		}
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
 		}
+		// Without relatives, nothing needs the IDs of a deleted repository, which may be millions.
+		if request.KeepsOtherObjects || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
+			continue
+		}
+		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
+		if err == nil && purged.isDeleted {
+			purged.addLFSPrefixes(plan.isPurgedPrefix)
+			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
+				// A repository that still exists has records of the objects that an earlier purge has dropped.
+				earlierIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, earlierIDs)
+			}
+		}
+		if err != nil {
+			return plan, err
+		}
+		plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
 	}
-	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(candidateIDs))
+	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
 	return plan, err
 }
 
-// excludeObjectsOfSources returns those of ids that no ref of sources reaches. A deleted fork never owned the others.
-func excludeObjectsOfSources(ctx context.Context, sources []lineage.LogSegment, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+// addLFSPrefixes adds each prefix under which the repository may have stored Git LFS objects.
+func (r purgedRepository) addLFSPrefixes(isPrefix map[string]bool) {
+	for _, segment := range r.segments {
+		for _, incarnation := range segment.Incarnations {
+			if incarnation.RepositoryID == segment.Incarnation.RepositoryID {
+				isPrefix[keys.GetLFSPrefix(segment.Name, incarnation.CreatedSlot)] = true
+			}
+		}
+	}
+}
+
+// excludeObjectsOfSources returns those of ids that belong to none of sources, from which a deleted fork of name descends.
+func (p *Purger) excludeObjectsOfSources(
+	ctx context.Context, name reponame.Name, request Request, sources []lineage.LogSegment, ids inventory.ObjectIDs,
+) (inventory.ObjectIDs, error) {
 	var previous *repository.Repository
-	for _, source := range sources {
-		successor, err := source.LocateSuccessor(ctx)
+	for index := 0; index < len(sources) && len(ids) > 0; index++ {
+		successor, err := sources[index].LocateSuccessor(ctx)
 		if err == nil && successor.Repository != previous { // A source has a segment for each of its former names.
 			ids, err = inventory.ExcludeReachable(ctx, lineage.SyncedRepository{Repository: successor.Repository, State: successor.State}, ids)
+		}
+		logs := []lineage.SyncedRepository{sources[index].SyncedRepository}
+		for _, target := range successor.Targets {
+			logs = append(logs, lineage.SyncedRepository{Repository: target.Repository, State: target.State})
+		}
+		if err == nil && request.IgnoresOtherNamespaces && path.Dir(string(logs[len(logs)-1].Name)) != path.Dir(string(name)) {
+			ids, err = p.excludeKnownObjects(ctx, logs, ids)
 		}
 		if err != nil {
 			return nil, err
@@ -107,6 +151,25 @@ func excludeObjectsOfSources(ctx context.Context, sources []lineage.LogSegment, 
 		previous = successor.Repository
 	}
 	return ids, nil
+}
+
+// excludeKnownObjects returns those of ids that none of logs stores or has dropped. It reads the records after the states.
+func (p *Purger) excludeKnownObjects(ctx context.Context, logs []lineage.SyncedRepository, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+	matches, err := p.searchPacks(ctx, logs, ids)
+	if err != nil {
+		return nil, err
+	}
+	knownIDs := slices.Concat(slices.Collect(maps.Values(matches))...)
+	for _, log := range logs {
+		records, err := inventory.LoadPurgeRecords(ctx, p.Environment, log.Name)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			knownIDs = append(knownIDs, slices.DeleteFunc(record.ObjectIDs, func(id object.ID) bool { return record.Slot == 0 || !ids.Contains(id) })...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ids), inventory.NewObjectIDs(knownIDs).Contains), nil
 }
 
 // listCandidateObjects returns the objects in the packs of purged, and those that collections have dropped from them.
@@ -143,8 +206,5 @@ func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedReposito
 	stored, err := job.MapConcurrently(ctx, p.CollectionConcurrency, packs, func(ctx context.Context, pack inventory.ProtectedPack) ([]object.ID, error) {
 		return inventory.ListReadableObjectIDs(ctx, p.Environment, pack, createdSlots[pack.Key])
 	})
-	if otherIDs = inventory.NewObjectIDs(slices.Concat(append(stored, droppedIDs, otherIDs)...)); err == nil && purged.isDeleted {
-		otherIDs, err = excludeObjectsOfSources(ctx, purged.sources, otherIDs)
-	}
-	return unreachableIDs, otherIDs, err
+	return unreachableIDs, inventory.NewObjectIDs(slices.Concat(append(stored, droppedIDs, otherIDs)...)), err
 }

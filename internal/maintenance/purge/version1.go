@@ -47,11 +47,11 @@ func (h *version1History) addOperation(operation *repostate.Operation) {
 	}
 }
 
-// loadVersion1Histories returns the history of name and of each relative, including those whose pins version 1 removed.
-func (p *Purger) loadVersion1Histories(ctx context.Context, name reponame.Name) (map[reponame.Name]version1History, error) {
+// loadVersion1Histories returns the history of each of names and of each relative, including those whose pins version 1 removed.
+func (p *Purger) loadVersion1Histories(ctx context.Context, names []reponame.Name) (map[reponame.Name]version1History, error) {
 	histories := make(map[reponame.Name]version1History)
 	isLoaded := func(name reponame.Name) bool { _, found := histories[name]; return found }
-	for names := []reponame.Name{name}; len(names) > 0; names = slices.DeleteFunc(names, isLoaded) {
+	for ; len(names) > 0; names = slices.DeleteFunc(names, isLoaded) {
 		network, err := lineage.LoadForkNetwork(ctx, p.Environment, names)
 		if err != nil {
 			return nil, err

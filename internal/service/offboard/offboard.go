@@ -4,6 +4,7 @@ package offboard
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -12,7 +13,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/namescan"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -51,28 +51,31 @@ func (p Purger) ListNames(ctx context.Context) (names []reponame.Name, _ error) 
 }
 
 // PurgeNames deletes all of names first, so that no fork among them keeps another's objects. It can be repeated after a crash.
+// It leaves unchanged each repository that a name gains after its first read.
 func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
-	if remainders, err := p.runForEach(ctx, names, p.deleteName); err != nil || len(remainders) > 0 {
-		return remainders, err
+	observedSlots, undeleted, err := p.deleteNames(ctx, names)
+	if err != nil {
+		return nil, err
 	}
-	remainders, err := p.runUntilUnchanged(ctx, names, p.purgeName)
+	names = slices.Sorted(maps.Keys(observedSlots))
+	remainders, err := p.purgeUntilUnchanged(ctx, names, purge.Request{ObservedSlots: observedSlots})
 	if err != nil {
 		return nil, err
 	}
 	namespace, observer := reponame.Name(p.Namespace), maintenance.Observer{OnProgress: p.OnProgress}
-	if len(remainders) > 0 || !p.AwaitsDelayedUploads {
+	if remainders = append(undeleted, remainders...); len(remainders) > 0 || !p.AwaitsDelayedUploads {
 		return remainders, purge.AwaitCachedStates(ctx, namespace, observer)
 	}
 	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
 		return nil, err
 	}
-	return p.runUntilUnchanged(ctx, names, p.purgeUnusedName)
+	return p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true})
 }
 
 // EraseLogs erases the logs of the purged ones among names, or none while a relative holds their objects.
 // It deletes no repository, so it can be repeated after a name is used again.
 func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
-	remainders, err := p.runUntilUnchanged(ctx, names, p.purgeUnusedName)
+	remainders, err := p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true})
 	if err != nil || slices.ContainsFunc(remainders, func(remainder *Remainder) bool { return !remainder.IsInUse }) {
 		return remainders, err
 	}
@@ -99,13 +102,24 @@ func (p Purger) eraseLog(ctx context.Context, name reponame.Name) *Remainder {
 // nameFunc processes one name, and returns nil if nothing remains.
 type nameFunc func(context.Context, reponame.Name) *Remainder
 
-// runUntilUnchanged repeats run for the remainders. A deleted fork holds its source's
-// objects until it is purged itself, and concurrent purges of relatives can supersede each other.
-func (p Purger) runUntilUnchanged(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {
+// purgeUntilUnchanged repeats the purge of the remainders, since concurrent purges of relatives can supersede each other.
+func (p Purger) purgeUntilUnchanged(ctx context.Context, names []reponame.Name, request purge.Request) ([]*Remainder, error) {
+	request.IgnoresOtherNamespaces, request.Concurrency = true, p.Concurrency
 	for passCount := 1; ; passCount++ {
-		remainders, err := p.runForEach(ctx, names, run)
-		if err != nil || len(remainders) == 0 || passCount > 1 && len(remainders) == len(names) {
-			return remainders, err
+		var remainders []*Remainder
+		for index, result := range p.Maintainer.PurgeStores(ctx, names, request, maintenance.Observer{}) {
+			switch {
+			// Without a repository, a log holds only rejections.
+			case result.Err != nil && !errors.Is(result.Err, maintenance.ErrNotFound):
+				remainders = append(remainders, newRemainder(names[index], result.Err))
+			case len(result.Holders)+len(result.UnverifiedRelatives) > 0:
+				remainders = append(remainders, &Remainder{Name: names[index], Holders: result.Holders, UnverifiedRelatives: result.UnverifiedRelatives})
+			default:
+				p.OnProgress(names[index], "purged")
+			}
+		}
+		if ctx.Err() != nil || len(remainders) == 0 || passCount > 1 && len(remainders) == len(names) {
+			return remainders, ctx.Err()
 		}
 		names = nil
 		for _, remainder := range remainders {
@@ -114,41 +128,17 @@ func (p Purger) runUntilUnchanged(ctx context.Context, names []reponame.Name, ru
 	}
 }
 
+// newRemainder returns nil if err is.
+func newRemainder(name reponame.Name, err error) *Remainder {
+	if err == nil {
+		return nil
+	}
+	return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse)}
+}
+
 func (p Purger) runForEach(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {
 	remainders, err := parallel.Map(ctx, parallel.NewPool(p.Concurrency), names, func(ctx context.Context, name reponame.Name) (*Remainder, error) {
 		return run(ctx, name), ctx.Err()
 	})
 	return slices.DeleteFunc(remainders, func(remainder *Remainder) bool { return remainder == nil }), err
-}
-
-func (p Purger) deleteName(ctx context.Context, name reponame.Name) *Remainder {
-	_, err := p.Admin.Delete(ctx, p.Actor, name)
-	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); err == nil || found && rejection.Verdict.Code == repostate.NotFound {
-		return nil
-	}
-	return &Remainder{Name: name, Error: err.Error()}
-}
-
-func (p Purger) purgeName(ctx context.Context, name reponame.Name) *Remainder {
-	if remainder := p.deleteName(ctx, name); remainder != nil { // A push may have created it again.
-		return remainder
-	}
-	return p.purgeStore(ctx, name, purge.Request{})
-}
-
-func (p Purger) purgeUnusedName(ctx context.Context, name reponame.Name) *Remainder {
-	return p.purgeStore(ctx, name, purge.Request{RequiresUnusedName: true})
-}
-
-func (p Purger) purgeStore(ctx context.Context, name reponame.Name, request purge.Request) *Remainder {
-	result, err := p.Maintainer.PurgeStore(ctx, name, request, maintenance.Observer{})
-	switch {
-	case err != nil:
-		return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse)}
-	case len(result.Holders)+len(result.UnverifiedRelatives) > 0:
-		return &Remainder{Name: name, Holders: result.Holders, UnverifiedRelatives: result.UnverifiedRelatives}
-	default:
-		p.OnProgress(name, "purged")
-		return nil
-	}
 }

@@ -1,0 +1,121 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// ErrObjectFormat reports an object ID that no repository of the purged name can hold.
+var ErrObjectFormat = errors.New("has another object format than the repository")
+
+// ErrNoUnfinishedPurge is the error of ListUnfinishedObjects for a name without a record.
+var ErrNoUnfinishedPurge = errors.New("no unfinished purge searches for git objects")
+
+// prepareTarget plans what this purge and the unfinished earlier ones must remove, and records that.
+func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, network []reponame.Name) (err error) {
+	name := target.initial.Name
+	if err := p.checkObjectFormats(ctx, target.initial, network); err != nil {
+		return err
+	}
+	var earlier inventory.Record
+	if !p.request.KeepsOtherObjects { // Otherwise the caller states the same objects again.
+		if earlier, target.recordKeys, err = inventory.AddUnfinishedPurges(ctx, p.Environment, name, earlier); err != nil {
+			return err
+		}
+	}
+	target.plan, err = job.RetrySuperseded(func() (purgePlan, error) { return p.planPurge(ctx, name, p.request, earlier, len(network) > 1) })
+	if err != nil {
+		return err
+	}
+	if err := p.request.checkUnreachable(name, target.plan.ObjectIDs); err != nil {
+		return err
+	}
+	record := &target.plan.Record
+	if record.Names = append(record.Names, name); len(p.targets) == 1 { // The records of several targets would grow with the square of their count.
+		record.Names = append(record.Names, network...)
+	}
+	if record.Names = slices.Compact(slices.Sorted(slices.Values(record.Names))); p.request.KeepsOtherObjects || max(len(record.Names), len(network)) == 1 {
+		return nil
+	}
+	if err := inventory.StorePurgeRecord(ctx, p.Environment, name, *record); err != nil {
+		return err
+	}
+	key, earlierKeys := keys.GetPurgeKey(name, record.Encode()), target.recordKeys
+	target.recordKeys = []string{key}
+	return p.Store.Delete(ctx, slices.DeleteFunc(earlierKeys, func(earlierKey string) bool { return earlierKey == key })...)
+}
+
+func (r Request) checkUnreachable(name reponame.Name, unreachableIDs inventory.ObjectIDs) error {
+	for _, id := range r.ObjectIDs {
+		if !unreachableIDs.Contains(id) {
+			return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
+		}
+	}
+	return nil
+}
+
+// checkObjectFormats compares the stated IDs with the packs of repo or, if it has none, with those of its relatives.
+func (p *purgeRun) checkObjectFormats(ctx context.Context, repo lineage.SyncedRepository, network []reponame.Name) error {
+	if len(p.request.ObjectIDs) == 0 || p.request.AllowsOtherFormats {
+		return nil
+	}
+	formats := listObjectFormats(repo.State)
+	if len(formats) == 0 {
+		relatives, err := lineage.SyncRepositories(ctx, p.Environment, network)
+		if err != nil {
+			return err
+		}
+		for _, relative := range relatives {
+			formats = append(formats, listObjectFormats(relative.State)...)
+		}
+	}
+	for _, id := range p.request.ObjectIDs {
+		if len(formats) > 0 && !slices.ContainsFunc(formats, func(format object.Format) bool { return format.Size() == len(id.Bytes()) }) {
+			return fmt.Errorf("the ID %s %w %s, which uses %s; run 'git hash-object' inside a clone", id, ErrObjectFormat, repo.Name, formats[0])
+		}
+	}
+	return nil
+}
+
+// listObjectFormats returns the formats of the existing repository of state, and of the packs that it keeps for earlier ones.
+func listObjectFormats(state *repostate.State) (formats []object.Format) {
+	if state.Exists() && !state.FormatIsUndecided {
+		formats = append(formats, state.Format)
+	}
+	for _, retained := range state.Retained {
+		if summary, err := storedpack.ParseSummary(retained.Pack.Summary); err == nil && !retained.Pack.IsLFSPrefix() && !slices.Contains(formats, summary.Format) {
+			formats = append(formats, summary.Format)
+		}
+	}
+	return formats
+}
+
+// ListUnfinishedObjects returns the objects for which a purge of every unreachable object of name has found holders.
+func (p *Purger) ListUnfinishedObjects(ctx context.Context, name reponame.Name) ([]object.ID, error) {
+	record, _, err := inventory.AddUnfinishedPurges(ctx, p.Environment, name, inventory.Record{})
+	if err != nil {
+		return nil, err
+	}
+	ids, err := job.RetrySuperseded(func() (inventory.ObjectIDs, error) {
+		current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
+		if err != nil {
+			return nil, err
+		}
+		return inventory.ExcludeReachable(ctx, current, record.ObjectIDs)
+	})
+	if err == nil && len(ids) == 0 {
+		err = fmt.Errorf("%w of %s", ErrNoUnfinishedPurge, name)
+	}
+	return ids, err
+}

@@ -1,0 +1,16 @@
+# The command that a purge printed destroyed unrelated data
+
+**Found by** an independent model test of maintenance.
+
+**Symptom.** For a deleted fork, `purge --object` printed `gc NAME --grace 0s --retention 0s`. The name had been reused, so that destroyed every former ref value of an unrelated repository.
+`--all-unreachable` printed the same command for every holder.
+
+**Cause.** No command removed less than everything unreachable of a name, unless the operator had the IDs.
+
+**Fix.** `purge --deletion SLOT` releases one deleted repository, and `--objects-of NAME` takes the IDs from the record of an unfinished purge. The summary prints only those and `--object`.
+
+**Rejected.** Printing every ID as `--object`: a purge can have millions.
+
+**Test.** `TestRemedyForAHolderDestroysNothingElse`.
+
+**Cost.** Two flags. The JSON of a holder gains `deletion_slots`.
