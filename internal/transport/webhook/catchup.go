@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -16,9 +17,12 @@ const (
 	maxBatchSize       = 2048
 	// maxCatchUpTime ends a call before the next sweep begins the same work.
 	maxCatchUpTime = 10 * time.Minute
-	// timeoutBackoff is the time after a timeout in which CatchUp posts nothing, so that a
-	// receiver that never answers does not take a sweep requestTimeout for each repository.
-	timeoutBackoff = 2 * requestTimeout
+	// maxCatchUpBytes bounds the memory of all calls, except for one slot that needs more by itself.
+	maxCatchUpBytes = 32 << 20
+	// memoryPerSlotByte covers a decoded slot, its events and its message.
+	memoryPerSlotByte = 16
+	// sampleSize is the number of earlier messages that must fail too before a call takes the receiver for unavailable.
+	sampleSize = 8
 )
 
 // slotOutcome is the result of CatchUp for one slot.
@@ -26,6 +30,8 @@ type slotOutcome uint8
 
 const (
 	slotUndelivered slotOutcome = iota
+	// slotRefused means that a message is undelivered although the receiver is available.
+	slotRefused
 	slotDelivered
 	slotWithoutEvents
 	slotBeforeSubscription
@@ -39,11 +45,12 @@ func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head
 	} else if err != nil {
 		return false, err
 	}
-	delivered, err := loadReceipts(ctx, s.store, repo.Name)
+	delivered, err := loadReceipts(ctx, s.store, repo)
 	if err != nil {
 		return false, err
 	}
-	run, deadline := catchUp{Service: s, repo: repo, subscribedAt: subscribedAt, delivered: delivered}, time.Now().Add(maxCatchUpTime)
+	run := catchUp{Service: s, repo: repo, subscribedAt: subscribedAt, delivered: delivered, isSampled: map[uint64]bool{}}
+	deadline := time.Now().Add(maxCatchUpTime)
 	for batch := range delivered.listMissingBatches(head, maxBatchSize) {
 		if !run.deliverBatch(ctx, batch) || time.Now().After(deadline) {
 			break
@@ -65,24 +72,56 @@ type catchUp struct {
 	repo         *repository.Repository
 	subscribedAt time.Time
 	delivered    *receipts
+	isSampled    map[uint64]bool
 }
 
-// deliverBatch reports whether earlier slots are worth an attempt. One message that the receiver always refuses blocks no other.
+// deliverBatch reports whether earlier slots are worth an attempt. Messages that always fail block no other: if all of
+// slots fail as for an unavailable receiver, a random sample of the earlier ones shows whether it is.
 func (c catchUp) deliverBatch(ctx context.Context, slots []uint64) (shouldContinue bool) {
+	endSlot := slots[len(slots)-1]
+	counts, err := c.deliverSlots(ctx, slices.DeleteFunc(slots, func(slot uint64) bool { return c.isSampled[slot] }))
+	switch {
+	case err != nil || counts[slotBeforeSubscription] > 0:
+		return false
+	case counts[slotUndelivered] == 0 || counts[slotDelivered] > 0:
+		return true
+	case !c.HasEndpoint() || c.timeouts.isBackingOff():
+		return false
+	}
+	sample := c.delivered.sampleMissingSlots(endSlot, sampleSize)
+	for _, slot := range sample {
+		c.isSampled[slot] = true
+	}
+	counts, err = c.deliverSlots(ctx, sample)
+	return err == nil && (counts[slotUndelivered] == 0 || counts[slotDelivered] > 0)
+}
+
+// deliverSlots takes slots newest first, and counts their outcomes. It counts slotBeforeSubscription only if no earlier slot needs a delivery.
+func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutcome]int, error) {
+	infos, err := listSlots(ctx, c.store, c.repo.Name, slots)
+	if err != nil {
+		return nil, err
+	}
 	outcomes, err := parallel.Map(ctx, c.catchUpPool, slots, func(ctx context.Context, slot uint64) (slotOutcome, error) {
+		byteCount := min(memoryPerSlotByte*infos[slot].Size, maxCatchUpBytes)
+		if err := c.catchUpMemory.Acquire(ctx, byteCount); err != nil {
+			return slotUndelivered, err
+		}
+		defer c.catchUpMemory.Release(byteCount)
 		return c.deliverSlot(ctx, slot), nil
 	})
 	counts := map[slotOutcome]int{}
 	for index, outcome := range outcomes {
-		if counts[outcome]++; outcome != slotUndelivered {
+		if counts[outcome]++; outcome != slotUndelivered && outcome != slotRefused {
 			c.delivered.addRange(slots[index], slots[index])
 		}
 	}
-	if last := len(slots) - 1; err == nil && outcomes[last] == slotBeforeSubscription {
+	if last := len(slots) - 1; err == nil && last >= 0 && outcomes[last] == slotBeforeSubscription {
 		c.delivered.addRange(1, slots[last])
-		return false
+	} else {
+		delete(counts, slotBeforeSubscription)
 	}
-	return err == nil && (counts[slotUndelivered] == 0 || counts[slotDelivered] > 0)
+	return counts, err
 }
 
 func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
@@ -94,11 +133,17 @@ func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	if record.Time.ToTime().Before(c.subscribedAt) {
 		return slotBeforeSubscription
 	}
-	switch posted := newMessage(c.repo.Name, record); {
-	case posted == nil:
+	posted := newMessage(c.repo.Name, record)
+	if posted == nil {
 		return slotWithoutEvents
-	case c.HasEndpoint() && time.Since(time.Unix(0, c.timedOutAt.Load())) > timeoutBackoff && c.postMessage(ctx, posted) == nil:
+	} else if !c.HasEndpoint() || c.timeouts.isBackingOff() {
+		return slotUndelivered
+	}
+	switch err := c.postMessage(ctx, posted); {
+	case err == nil:
 		return slotDelivered
+	case isRefusal(err):
+		return slotRefused
 	default:
 		return slotUndelivered
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -79,7 +80,20 @@ func (e *Endpoint) postMessage(ctx context.Context, posted *message, now time.Ti
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxDrainedSize)
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+		return statusError(response.StatusCode)
 	}
 	return nil
+}
+
+// statusError is a response that does not acknowledge its message.
+type statusError int
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("the receiver answered with status %d", int(e))
+}
+
+// isRefusal reports whether err may concern only its message. Any other error suggests that the receiver is unavailable.
+func isRefusal(err error) bool {
+	status, found := errors.AsType[statusError](err)
+	return found && !slices.Contains([]statusError{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status)
 }

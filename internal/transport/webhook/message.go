@@ -14,6 +14,9 @@ import (
 // maxBodySize is below the default limit of nginx, so that no message is refused forever for its size.
 const maxBodySize = 1_000_000
 
+// minUpdateSize is a lower bound of the JSON of a ref update, which has two IDs.
+const minUpdateSize = 100
+
 // message is the request for one slot.
 type message struct {
 	// id is the same on every instance. It differs for a slot number that a restored bucket uses again.
@@ -39,8 +42,15 @@ func newMessage(name reponame.Name, record *repostate.Record) *message {
 		return nil
 	}
 	content := payload{Type: "repository.changed", Timestamp: events[0].Time, Repository: name, Slot: record.Slot, Events: events}
-	body, _ := json.Marshal(content) // Every field has an encoding.
-	if len(body) > maxBodySize {
+	updateCount := 0
+	for _, event := range events {
+		updateCount += len(event.Updates)
+	}
+	var body []byte
+	if updateCount*minUpdateSize <= maxBodySize {
+		body, _ = json.Marshal(content) // Every field has an encoding.
+	}
+	if body == nil || len(body) > maxBodySize {
 		content.Events, content.Truncated = events[:0], true
 		body, _ = json.Marshal(content)
 	}

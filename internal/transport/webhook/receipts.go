@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -24,18 +26,26 @@ type receipts struct {
 	storedKeys []string
 }
 
-func loadReceipts(ctx context.Context, store objstore.Store, name reponame.Name) (*receipts, error) {
-	loaded := &receipts{name: name}
-	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.WebhooksRoot, name)}) {
+// loadReceipts omits the slots of a receipt that the store has lost. Later slots may have their numbers.
+func loadReceipts(ctx context.Context, store objstore.Store, repo *repository.Repository) (*receipts, error) {
+	loaded := &receipts{name: repo.Name}
+	var stored []storedReceipt
+	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.WebhooksRoot, repo.Name)}) {
 		if err != nil {
 			return nil, err
 		}
 		if first, last, ok := keys.ParseReceiptKey(info.Key); ok {
-			loaded.addRange(first, last)
-			loaded.storedKeys = append(loaded.storedKeys, info.Key)
+			stored, loaded.storedKeys = append(stored, storedReceipt{slotRange{first, last}, info.ModifiedAt}), append(loaded.storedKeys, info.Key)
 		}
 	}
-	return loaded, nil
+	var err error
+	if loaded.ranges, err = omitLostSlots(ctx, store, repo, stored); err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(loaded.ranges, stored, func(valid slotRange, receipt storedReceipt) bool { return valid == receipt.slotRange }) {
+		err = loaded.storeRanges(ctx, store) // The key of an outdated receipt may be needed again, with a later time.
+	}
+	return loaded, err
 }
 
 func (r *receipts) addRange(first, last uint64) { r.ranges = append(r.ranges, slotRange{first, last}) }
@@ -78,7 +88,24 @@ func (r *receipts) listMissingBatches(head uint64, maxSize int) iter.Seq[[]uint6
 	}
 }
 
-// storeRanges deletes a receipt only after it has stored a larger one, so the stored set never shrinks.
+// sampleMissingSlots returns up to count random slots before endSlot that the set lacks, newest first.
+func (r *receipts) sampleMissingSlots(endSlot uint64, count int) (sample []uint64) {
+	seenCount := 0
+	for batch := range r.listMissingBatches(endSlot-1, maxBatchSize) {
+		for _, slot := range batch {
+			if seenCount++; len(sample) < count {
+				sample = append(sample, slot)
+			} else if index := rand.N(seenCount); index < count {
+				sample[index] = slot
+			}
+		}
+	}
+	slices.Sort(sample)
+	slices.Reverse(sample)
+	return sample
+}
+
+// storeRanges deletes a receipt only after it has stored the current ones, so the stored set loses no delivered slot.
 func (r *receipts) storeRanges(ctx context.Context, store objstore.Store) error {
 	r.joinRanges()
 	var currentKeys []string

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,13 +38,15 @@ type Options struct {
 
 // Service delivers the webhooks of one process. It is safe for concurrent use.
 type Service struct {
-	store   objstore.Store
-	options Options
-	// timedOutAt is the Unix time in nanoseconds of the last request that timed out, or 0 if one has succeeded since.
-	timedOutAt   atomic.Int64
-	failureLog   rate.Sometimes
-	catchUpPool  parallel.Pool
-	promptMemory *semaphore.Weighted
+	store    objstore.Store
+	options  Options
+	timeouts timeoutTracker
+	// connections has a permit for each connection of the Endpoint, whose timeout would include the wait for one.
+	connections   *semaphore.Weighted
+	catchUpMemory *semaphore.Weighted
+	failureLog    rate.Sometimes
+	catchUpPool   parallel.Pool
+	promptMemory  *semaphore.Weighted
 
 	// Close cancels waitContext, which ends the delays of tasks, and later taskContext, which ends their requests.
 	waitContext, taskContext context.Context
@@ -62,6 +63,7 @@ func NewService(store objstore.Store, options Options) *Service {
 	s := &Service{
 		store: store, options: options, failureLog: rate.Sometimes{Interval: time.Minute}, unstored: map[reponame.Name]*receipts{},
 		catchUpPool: parallel.NewPool(catchUpConcurrency), promptMemory: semaphore.NewWeighted(maxPromptBytes),
+		connections: semaphore.NewWeighted(maxConnectionCount), catchUpMemory: semaphore.NewWeighted(maxCatchUpBytes),
 	}
 	s.taskContext, s.cancelTasks = context.WithCancel(admission.WithPriority(context.Background(), admission.Low))
 	s.waitContext, s.cancelWaits = context.WithCancel(s.taskContext)
@@ -82,14 +84,18 @@ func (s *Service) Close() {
 }
 
 func (s *Service) postMessage(ctx context.Context, posted *message) error {
+	if err := s.connections.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	err := s.options.Endpoint.postMessage(ctx, posted, s.options.Clock.ReadTime())
+	s.connections.Release(1)
 	switch {
 	case err == nil:
-		s.timedOutAt.Store(0)
+		s.timeouts.recordSuccess()
 	case ctx.Err() != nil:
 		return err
 	case os.IsTimeout(err):
-		s.timedOutAt.Store(time.Now().UnixNano())
+		s.timeouts.recordTimeout(posted.id)
 	}
 	if err != nil {
 		s.failureLog.Do(func() { s.options.Logger.Warn("webhook delivery failed, and will be repeated", "error", err) })

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 
 const subscriptionMagic, subscriptionVersion = "PLWH", 1
 
-// clockTolerance covers the error of two instances' estimates of the store's clock, which shows whole seconds.
-const clockTolerance = 5 * time.Second
+// clockTolerance is how far the timestamp of a slot can be behind the store's clock, which shows whole seconds.
+const clockTolerance = objstore.MaxClockSkew + 5*time.Second
 
 // Subscribe makes every later event of the bucket need a delivery, unless s has no Endpoint. It keeps an earlier subscription.
 func (s *Service) Subscribe(ctx context.Context) error {
@@ -26,7 +27,7 @@ func (s *Service) Subscribe(ctx context.Context) error {
 	if _, err := readSubscription(ctx, s.store); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	start := s.options.Clock.ReadTime().Add(-clockTolerance).UTC().AppendFormat(nil, time.RFC3339)
+	start := cmp.Or(s.options.Clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance).UTC().AppendFormat(nil, time.RFC3339)
 	err := s.store.Create(ctx, keys.WebhookSubscriptionKey, frame.Encode(subscriptionMagic, subscriptionVersion, start))
 	if errors.Is(err, objstore.ErrExists) {
 		return nil
