@@ -85,8 +85,9 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 
 // validatePush checks the push against the basis, completes t.request.Updates and prepares t.uploads.upload.
 func (t *transaction) validatePush(ctx context.Context) error {
-	if err := t.evaluateOnBasis(); err != nil {
-		return err
+	earlyErr := t.evaluateOnBasis()
+	if earlyErr != nil && !mayConcernAnnotatedTag(earlyErr) {
+		return earlyErr
 	}
 	if err := t.indexer.checkBasesExist(ctx); err != nil {
 		return err
@@ -117,8 +118,8 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := (largeObjectCheck{t.pendingPush}).checkLargeObjects(ctx); err != nil {
 		return err
 	}
-	if len(t.basis.state.Protected) > 0 {
-		if err := t.evaluateOnBasis(); err != nil { // The ancestry of the updates is known now.
+	if len(t.basis.state.Protected) > 0 || earlyErr != nil {
+		if err := t.evaluateOnBasis(); err != nil { // The ancestry and the peeled values of the updates are known now.
 			return err
 		}
 	}
