@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -17,7 +18,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	if c.reservation == nil {
 		c.reservation = c.target.startReservation(ctx, c.own.ID)
 	}
-	basisSlot := c.target.state.Slot
+	basisSlot, startedAt := c.target.state.Slot, time.Now()
 	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectReservations)
 	switch refusal := getRefusal(err); {
 	case err == nil:
@@ -25,7 +26,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return c.finishBatch(ctx, requests[:len(outcomes)])
 	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
 		refusal.Code == repostate.Protected && c.target.repo.Log.NewCursor().State.Slot > basisSlot: // A source lost its check.
-		c.reservation.recordLoss()
+		c.reservation.recordLoss(startedAt)
 		return c.target.advanceState(ctx)
 	}
 	c.builder.releaseIfOwned(c)

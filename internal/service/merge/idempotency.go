@@ -40,7 +40,7 @@ func (s *Service) chooseRequest(ctx context.Context, target *target, request Req
 	if request.ID == 0 {
 		return own, failure
 	}
-	key := keys.GetDerivedKey(target.repo.Name, keys.FirstMergeRequest, fmt.Sprintf("%016x", request.ID))
+	key := getFirstCopyKey(target.repo.Name, request.ID)
 	// The read precedes the write, since a store may ignore the condition of Create.
 	first, err := readRequest(ctx, s.store, key)
 	if errors.Is(err, objstore.ErrNotFound) {

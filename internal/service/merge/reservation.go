@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -50,8 +52,8 @@ func (c *queuedCall) selectReservations(reservations []repostate.Reservation) (s
 
 // refReservation controls the renewals of one reservation.
 type refReservation struct {
-	// recordLoss reports that another update of the ref has defeated an attempt.
-	recordLoss func()
+	// recordLoss reports that another update of the ref has defeated the attempt that began at startedAt.
+	recordLoss func(startedAt time.Time)
 	stop       func()
 }
 
@@ -59,9 +61,10 @@ type refReservation struct {
 // ends the reservation by itself. Errors are ignored, because no answer depends on a reservation.
 func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) *refReservation {
 	renewalContext, cancel := context.WithCancel(ctx)
-	untilLoss, recordLoss := context.WithCancel(renewalContext)
+	untilLoss, markContested := context.WithCancel(renewalContext)
 	var renewals sync.WaitGroup
 	var latencies latencyRange
+	var margin skewMargin
 	renewals.Go(func() {
 		uncontestedUntil := time.Now().Add(maxUncontestedDuration)
 		ctxtime.Sleep(renewalContext, reservationDelay)
@@ -69,7 +72,8 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 			interval, lifetime := latencies.computeSchedule()
 			renewals.Go(func() { // A slow renewal does not delay the next one.
 				startedAt := time.Now()
-				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime) })
+				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime+margin.getMargin()) })
+				margin.firstRenewalAt.CompareAndSwap(nil, new(time.Now()))
 				latencies.addLatency(time.Since(startedAt))
 			})
 			if ctxtime.Sleep(renewalContext, interval); time.Now().After(uncontestedUntil) {
@@ -87,7 +91,30 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 			t.reserveRef(releaseContext, holder, 0)
 		}
 	}
+	recordLoss := func(startedAt time.Time) {
+		markContested()
+		margin.recordLoss(startedAt)
+	}
 	return &refReservation{recordLoss: recordLoss, stop: stop}
+}
+
+// skewMargin prolongs a reservation that pushes keep ignoring, because it has expired by the clock of their
+// instance. Adding it to every reservation would delay pushes as long after each crash. It is safe for concurrent use.
+type skewMargin struct {
+	firstRenewalAt atomic.Pointer[time.Time]
+	// lossCount is the number of the lost attempts that began after firstRenewalAt.
+	lossCount atomic.Int64
+}
+
+func (m *skewMargin) recordLoss(startedAt time.Time) {
+	if firstRenewalAt := m.firstRenewalAt.Load(); firstRenewalAt != nil && startedAt.After(*firstRenewalAt) {
+		m.lossCount.Add(1)
+	}
+}
+
+// getMargin ignores the first loss, which a push from before the reservation can cause. Two clocks differ by at most twice MaxClockSkew.
+func (m *skewMargin) getMargin() time.Duration {
+	return objstore.MaxClockSkew * time.Duration(min(max(m.lossCount.Load()-1, 0), 2))
 }
 
 func (t *target) reserveRef(ctx context.Context, holder repostate.MergeRequestID, lifetime time.Duration) {

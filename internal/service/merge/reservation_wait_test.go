@@ -1,7 +1,9 @@
 package merge_test
 
 import (
+	"bytes"
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 func TestPushIsAcceptedAfterTheMergeThatDelayedItFails(t *testing.T) {
@@ -37,4 +42,26 @@ func TestSlowMergeFinishesBesideMergesWithOld(t *testing.T) {
 		defer startMerger(t, store, 2, branchCount, true)()
 		assert.NoError(t, <-result)
 	})
+}
+
+func TestSlowMergeFinishesBesidePushesOfAnInstanceWithAFastClock(t *testing.T) {
+	const attemptDuration = 3 * time.Second
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
+	for _, skew := range []time.Duration{objstore.MaxClockSkew + time.Second, 2 * objstore.MaxClockSkew} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*attemptDuration)
+			defer cancel()
+			store := newStore(t)
+			fast, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
+			fast.Node.Clock.AddSample(time.Now().Add(skew), time.Now())
+			for round := 0; len(result) == 0; round++ {
+				tip := readMain(fast)
+				child := maintenancetest.NewCommit(strconv.Itoa(round), tip)
+				request := ingest.Request{Updates: []repostate.RefUpdate{{Name: mainRef, Old: tip.ID, New: child.ID}}, Pack: bytes.NewReader(child.Pack)}
+				_, err := fast.Node.Ingester.Push(t.Context(), fast.Open(testRepository), request)
+				require.NoError(t, err)
+			}
+			assert.NoError(t, <-result, skew)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -39,28 +40,33 @@ type sourceDeletion struct {
 
 func (d sourceDeletion) deleteSources(ctx context.Context) error {
 	t := d.target
-	err := t.syncState(ctx)
-	for attemptCount := 0; err == nil; attemptCount++ {
-		var updates []repostate.RefUpdate
-		if updates, err = d.planDeletions(ctx); err != nil || len(updates) == 0 {
+	var reservation *refReservation
+	for err := t.syncState(ctx); ; err = t.advanceState(ctx) {
+		if err != nil {
 			return err
 		}
-		if !t.state.IsProtected(t.refName) { // This update makes the log reject the push if the ref has changed.
+		startedAt := time.Now()
+		updates, err := d.planDeletions(ctx)
+		if err != nil || len(updates) == 0 {
+			return err
+		}
+		needsUnchangedTarget := !t.state.IsProtected(t.refName)
+		if needsUnchangedTarget { // This update makes the log reject the push if the ref has changed.
 			updates = append(updates, repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: t.ref.ID})
-			if attemptCount == 1 {
-				reservation := t.startReservation(ctx, deletionHolder)
-				reservation.recordLoss()
-				defer reservation.stop()
-			}
 		}
 		ignoreReservations := func([]repostate.Reservation) []repostate.Reservation { return nil }
 		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectReservations: ignoreReservations})
 		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
 			return err
 		}
-		err = t.advanceState(ctx)
+		if needsUnchangedTarget && reservation == nil {
+			reservation = t.startReservation(ctx, deletionHolder)
+			defer reservation.stop()
+		}
+		if reservation != nil {
+			reservation.recordLoss(startedAt)
+		}
 	}
-	return err
 }
 
 // planDeletions returns the deletions that are valid on the target's state, and sets IsSourceDeleted as it is after them.
