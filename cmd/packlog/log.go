@@ -74,7 +74,7 @@ func (c *logCommand) printEvent(output *console, event logevent.Event) error {
 	case !c.All && !event.IsUserChange(), c.Ref != "" && len(event.Updates) == 0:
 		return nil
 	case c.JSON:
-		return output.printJSON(event)
+		return output.printJSON(logevent.NewFeedEvent(event))
 	default:
 		return output.printf("%s", event.FormatText())
 	}

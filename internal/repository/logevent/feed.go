@@ -64,6 +64,11 @@ type FeedEvent struct {
 	Event
 }
 
+// NewFeedEvent returns event with its ID.
+func NewFeedEvent(event Event) FeedEvent {
+	return FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event}
+}
+
 // Page is a run of consecutive user changes. A feed has no storage but the log,
 // so it is ordered, gap-free and the same on every instance.
 type Page struct {
@@ -118,7 +123,7 @@ func ListFeedEvents(record *repostate.Record) (events []FeedEvent) {
 	for _, event := range ListEvents(record) {
 		if event.IsUserChange() {
 			event.Pack = "" // Store keys are for operators.
-			events = append(events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
+			events = append(events, NewFeedEvent(event))
 		}
 	}
 	return events

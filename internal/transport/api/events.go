@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/clientio"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 // heartbeatInterval is below the interval of git's keepalives, which a balancer must tolerate.
@@ -49,6 +51,14 @@ func (c *call) readFeedState(ctx context.Context) (*repostate.State, error) {
 	state, err := c.repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
+	}
+	return c.redirectFeedState(ctx, state)
+}
+
+// redirectFeedState is RedirectIfMoved. The feed of a read-only instance ends with the freeze until another one writes the redirect.
+func (c *call) redirectFeedState(ctx context.Context, state *repostate.State) (*repostate.State, error) {
+	if state.Status != repostate.Frozen || errors.Is(c.grant.Authorize(c.repo.Name, auth.ScopeWrite), auth.ErrReadOnly) {
+		return state, nil
 	}
 	return c.repo.RedirectIfMoved(ctx, state)
 }
@@ -179,7 +189,7 @@ func (s *eventStream) awaitNextState(ctx context.Context, state *repostate.State
 	if poll.State.Slot < state.Slot { // The poll read the log before this stream did.
 		return state, nil
 	}
-	return s.repo.RedirectIfMoved(ctx, poll.State)
+	return s.redirectFeedState(ctx, poll.State)
 }
 
 func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) (hasMore bool, _ error) {
