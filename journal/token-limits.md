@@ -12,7 +12,7 @@
 | A pre-receive URL | 0, and one HTTP round trip | Not built: every push would wait for another service. |
 
 `writelimit` makes every comparison. `ingest` measures pushes, API commits, ref updates and the history that a merge copies from a fork.
-One push holds the merges of many credentials, so a merge request is checked before it is queued.
+One push holds the merges of many credentials, so a merge request carries its limits, and the instance that builds the batch checks each source.
 
 ## Denied paths
 
@@ -22,7 +22,8 @@ One push holds the merges of many credentials, so a merge request is checked bef
 | Compare each new commit with its parents | Accepts a fast-forward to someone else's stored commit, and `git merge -s ours`, which reverts the workflow. |
 | Both, and each may take changes from a merge base | Accepts a new ref at any stored commit, so a token can delete a branch and create it again with another workflow. |
 | The same, and a new ref starts at its merge base with the default branch | Rejects every branch from a release branch whose workflow differs. |
-| The same, and protected branches are trusted too | Chosen. The end-to-end tests have each case above. |
+| The same, and protected branches are trusted too | Fails with several merge bases, with repeated commits, and for the commits of a rebase. |
+| The same, with all merge bases merged as git does, and for the server's commits too | Chosen: see [the bug](bugs/denied-path-depends-on-one-merge-base.md). The end-to-end tests have each case above. |
 
 The comparison reads only directories that differ and can match, and searches for a merge base only after it has found a denied path.
 

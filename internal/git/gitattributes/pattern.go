@@ -1,6 +1,12 @@
 package gitattributes
 
-import "strings"
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// caseBit is the difference between the two cases of an ASCII letter.
+const caseBit = 'a' - 'A'
 
 // anyDirectories is the component of a pattern that matches any number of components of a path.
 const anyDirectories = "**"
@@ -47,11 +53,15 @@ func (p pattern) matchesPath(names []string, ignoresCase bool) bool {
 	return globIndex == len(p)
 }
 
-// matchesName backtracks only to the last "*".
+// matchesName ignores the case of ASCII letters as git does, and that of other letters by converting both sides.
 func matchesName(glob, name string, ignoresCase bool) bool {
-	if ignoresCase {
-		glob, name = strings.ToLower(glob), strings.ToLower(name)
-	}
+	isMultibyte := func(character rune) bool { return character >= utf8.RuneSelf }
+	return matchesBytes(glob, name, ignoresCase) ||
+		ignoresCase && strings.ContainsFunc(name, isMultibyte) && matchesBytes(strings.ToLower(glob), strings.ToLower(name), true)
+}
+
+// matchesBytes backtracks only to the last "*".
+func matchesBytes(glob, name string, ignoresCase bool) bool {
 	var retryGlob, retryName string
 	for name != "" {
 		if strings.HasPrefix(glob, "*") {
@@ -60,6 +70,10 @@ func matchesName(glob, name string, ignoresCase bool) bool {
 			continue
 		}
 		remainder, isMatch := matchByte(glob, name[0])
+		// A letter is a member of a set if either of its cases is.
+		if lower := name[0] | caseBit; ignoresCase && 'a' <= lower && lower <= 'z' && isMatch == isNegatedSet(glob) {
+			remainder, isMatch = matchByte(glob, name[0]^caseBit)
+		}
 		switch {
 		case isMatch:
 			glob, name = remainder, name[1:]
@@ -73,12 +87,16 @@ func matchesName(glob, name string, ignoresCase bool) bool {
 	return strings.Trim(glob, "*") == ""
 }
 
+func isNegatedSet(glob string) bool {
+	return strings.HasPrefix(glob, "[!") || strings.HasPrefix(glob, "[^")
+}
+
 // matchByte compares value with the first element of glob, and returns the other elements.
 func matchByte(glob string, value byte) (remainder string, isMatch bool) {
 	switch {
 	case strings.HasPrefix(glob, "?"):
 		return glob[1:], true
-	case strings.HasPrefix(glob, "[!") || strings.HasPrefix(glob, "[^"):
+	case isNegatedSet(glob):
 		remainder, isMember, isValid := matchSet(glob[2:], value)
 		return remainder, isValid && !isMember
 	case strings.HasPrefix(glob, "["):

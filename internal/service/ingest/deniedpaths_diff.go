@@ -22,10 +22,28 @@ const (
 
 var errPathCheckTooLarge = newLimitRejection("", fmt.Errorf("%w deny-path: the write has too many changes to check; send fewer at once", writelimit.ErrExceeded))
 
-type (
-	pathSet        map[string]bool
-	readObjectFunc func(context.Context, object.ID) (object.Type, []byte, error)
-)
+type readObjectFunc func(context.Context, object.ID) (object.Type, []byte, error)
+
+// entryVersion describes a denied path relative to a reference commit. The zero value is the reference's own version.
+type entryVersion struct {
+	differs bool
+	// hasConflict marks a path that several merge bases have changed differently.
+	hasConflict bool
+	// mode and id are zero if there is no denied entry at the path.
+	mode object.Mode
+	id   object.ID
+}
+
+// entryVersions holds the versions that differ from the reference commit, by path.
+type entryVersions map[string]entryVersion
+
+// deniedChangeError is the *rejectionError for a change of paths, which are sorted.
+type deniedChangeError struct {
+	error
+	paths []string
+}
+
+func (e *deniedChangeError) Unwrap() error { return e.error }
 
 // deniedPathDiffer compares commits. It reads only the directories that differ and may hold a denied path.
 type deniedPathDiffer struct {
@@ -52,33 +70,56 @@ func (d *deniedPathDiffer) chargeWork(cost int64) error {
 	return nil
 }
 
-// rejectPaths names the first of paths, which commit has. It returns nil if there is none.
-func (d *deniedPathDiffer) rejectPaths(refName string, commit object.ID, paths pathSet) error {
-	if len(paths) == 0 {
+// chargeVersions charges one pass over versions, and bounds their memory.
+func (d *deniedPathDiffer) chargeVersions(versions entryVersions) error {
+	byteCount := 0
+	for path := range versions {
+		byteCount += memoryPerDirectory + len(path)
+	}
+	if byteCount > maxComparisonMemory {
+		return errPathCheckTooLarge
+	}
+	return d.chargeWork(int64(byteCount))
+}
+
+// rejectChanges names the first path of changes, which commit makes. It returns nil if there is none.
+func (d *deniedPathDiffer) rejectChanges(refName string, commit object.ID, changes entryVersions) error {
+	if len(changes) == 0 {
 		return nil
 	}
-	return newLimitRejection(refName, fmt.Errorf("%w, and commit %s changes it", d.matcher.CheckFile(slices.Min(slices.Collect(maps.Keys(paths)))), commit))
+	paths := slices.Sorted(maps.Keys(changes))
+	limitErr := cmp.Or(d.matcher.CheckEntry(paths[0], object.ModeFile), d.matcher.CheckEntry(paths[0], object.ModeSymlink))
+	return &deniedChangeError{newLimitRejection(refName, fmt.Errorf("%w, and commit %s changes it", limitErr, commit)), paths}
 }
 
-// listChanges returns the denied paths that differ between two commits. A zero commit has no files.
-func (d *deniedPathDiffer) listChanges(ctx context.Context, oldCommit, newCommit object.ID) (pathSet, error) {
-	oldRoot, oldErr := d.readRootTreeID(ctx, oldCommit)
-	newRoot, newErr := d.readRootTreeID(ctx, newCommit)
-	if err := cmp.Or(oldErr, newErr); err != nil {
+// listVersions returns the versions of commit relative to reference. A zero commit has no files.
+func (d *deniedPathDiffer) listVersions(ctx context.Context, reference, commit object.ID) (entryVersions, error) {
+	if reference == commit {
+		return nil, nil
+	}
+	referenceCommit, referenceErr := d.readCommit(ctx, reference)
+	otherCommit, otherErr := d.readCommit(ctx, commit)
+	if err := cmp.Or(referenceErr, otherErr); err != nil {
 		return nil, err
 	}
-	return d.compareTrees(ctx, oldRoot, newRoot)
+	return d.compareTrees(ctx, referenceCommit.Tree, otherCommit.Tree)
 }
 
-func (d *deniedPathDiffer) compareTrees(ctx context.Context, oldRoot, newRoot object.ID) (_ pathSet, err error) {
-	paths, usedMemory := pathSet{}, 0
+// compareTrees returns the versions of newRoot relative to oldRoot.
+func (d *deniedPathDiffer) compareTrees(ctx context.Context, oldRoot, newRoot object.ID) (_ entryVersions, err error) {
+	versions, usedMemory := entryVersions{}, 0
 	for pending := []directoryPair{{"", oldRoot, newRoot}}; len(pending) > 0 && err == nil; pending = pending[1:] {
-		err = d.compareDirectory(ctx, pending[0], func(path string, isTree bool, oldID, newID object.ID) bool {
+		err = d.compareDirectory(ctx, pending[0], func(path string, oldEntry, newEntry object.TreeEntry) bool {
 			switch {
-			case isTree && d.matcher.MayMatchBelow(path):
-				pending = append(pending, directoryPair{path + "/", oldID, newID})
-			case !isTree && d.matcher.CheckFile(path) != nil:
-				paths[path] = true
+			case cmp.Or(oldEntry.Mode, newEntry.Mode).GetType() == object.TypeTree:
+				if !d.matcher.MayMatchBelow(path) {
+					return true
+				}
+				pending = append(pending, directoryPair{path + "/", oldEntry.ID, newEntry.ID})
+			case d.isDenied(path, newEntry):
+				versions[path] = entryVersion{differs: true, mode: newEntry.Mode.Canonicalize(), id: newEntry.ID}
+			case d.isDenied(path, oldEntry):
+				versions[path] = entryVersion{differs: true}
 			default:
 				return true
 			}
@@ -86,11 +127,18 @@ func (d *deniedPathDiffer) compareTrees(ctx context.Context, oldRoot, newRoot ob
 			return usedMemory <= maxComparisonMemory
 		})
 	}
-	return paths, err
+	return versions, err
+}
+
+func (d *deniedPathDiffer) isDenied(path string, entry object.TreeEntry) bool {
+	return entry.Name != nil && d.matcher.CheckEntry(path, entry.Mode.Canonicalize()) != nil
 }
 
 // compareDirectory calls visit for each entry that differs. visit returns false if it has exceeded its memory.
-func (d *deniedPathDiffer) compareDirectory(ctx context.Context, pair directoryPair, visit func(path string, isTree bool, oldID, newID object.ID) bool) error {
+func (d *deniedPathDiffer) compareDirectory(ctx context.Context, pair directoryPair, visit func(path string, oldEntry, newEntry object.TreeEntry) bool) error {
+	if pair.oldID == pair.newID {
+		return nil
+	}
 	oldTree, oldErr := d.readTree(ctx, pair.oldID)
 	newTree, newErr := d.readTree(ctx, pair.newID)
 	if err := cmp.Or(oldErr, newErr); err != nil {
@@ -98,12 +146,12 @@ func (d *deniedPathDiffer) compareDirectory(ctx context.Context, pair directoryP
 	}
 	isWithinLimits := true
 	err := object.VisitTreeDifferences(d.format, oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) bool {
-		entry := newEntry
-		if entry.Name == nil {
-			entry = oldEntry
+		name := newEntry.Name
+		if name == nil {
+			name = oldEntry.Name
 		}
-		path := pair.prefix + string(entry.Name)
-		isWithinLimits = d.chargeWork(int64(len(path)*len(d.matcher))) == nil && visit(path, entry.Mode.GetType() == object.TypeTree, oldEntry.ID, newEntry.ID)
+		path := pair.prefix + string(name)
+		isWithinLimits = d.chargeWork(int64(len(path)*len(d.matcher))) == nil && visit(path, oldEntry, newEntry)
 		return isWithinLimits
 	})
 	if !isWithinLimits {
@@ -128,32 +176,14 @@ func (d *deniedPathDiffer) readTree(ctx context.Context, id object.ID) ([]byte, 
 	return object.NormalizeTree(d.format, content)
 }
 
-func (d *deniedPathDiffer) readRootTreeID(ctx context.Context, id object.ID) (object.ID, error) {
+// readCommit returns the zero Commit for the zero ID.
+func (d *deniedPathDiffer) readCommit(ctx context.Context, id object.ID) (object.Commit, error) {
 	if id.IsZero() {
-		return id, nil
+		return object.Commit{}, nil
 	}
 	content, err := d.readContent(ctx, id)
 	if err != nil {
-		return object.ID{}, err
+		return object.Commit{}, err
 	}
-	commit, err := object.ParseCommit(d.format, content)
-	return commit.Tree, err
-}
-
-// ListMergedChanges returns the paths that match patterns, and that the tree merged has as in neither ours nor theirs.
-// A merge that follows a rename can change such a path although theirs does not.
-func ListMergedChanges(
-	ctx context.Context, format object.Format, patterns []string, readObject readObjectFunc, ours, theirs, merged object.ID,
-) ([]string, error) {
-	differ := newDeniedPathDiffer(format, writelimit.Limits{DeniedPaths: patterns}, readObject)
-	paths, err := differ.compareTrees(ctx, ours, merged)
-	if err == nil && len(paths) > 0 {
-		var differing pathSet
-		differing, err = differ.compareTrees(ctx, theirs, merged)
-		maps.DeleteFunc(paths, func(path string, _ bool) bool { return !differing[path] })
-	}
-	if isRejection(err) {
-		return nil, &PackError{err}
-	}
-	return slices.Sorted(maps.Keys(paths)), err
+	return object.ParseCommit(d.format, content)
 }

@@ -1,0 +1,25 @@
+package gitattributes
+
+import "strings"
+
+// MatchGlobIgnoringCase reports whether name matches glob, which is one component of a pattern of .gitattributes or .gitignore.
+func MatchGlobIgnoringCase(glob, name string) bool { return matchesName(glob, name, true) }
+
+// IsValidGlob reports whether every bracket expression and escape of glob is complete. In git, another glob matches nothing.
+func IsValidGlob(glob string) bool {
+	for glob != "" {
+		var isValid bool
+		switch {
+		case isNegatedSet(glob):
+			glob, _, isValid = matchSet(glob[2:], 0)
+		case strings.HasPrefix(glob, "["):
+			glob, _, isValid = matchSet(glob[1:], 0)
+		default:
+			_, glob, isValid = cutLiteral(glob)
+		}
+		if !isValid {
+			return false
+		}
+	}
+	return true
+}
