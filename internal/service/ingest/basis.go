@@ -40,7 +40,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
 	go panicguard.RunPrefetch(func() {
-		if state, err := b.loadRecentState(ctx); err == nil && ctx.Err() == nil && request.Pack != nil {
+		if state, err := b.loadRecentState(ctx, request); err == nil && ctx.Err() == nil && request.Pack != nil {
 			if state != cachedState {
 				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}
@@ -50,8 +50,11 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	return b
 }
 
-func (b *validationBasis) loadRecentState(ctx context.Context) (*repostate.State, error) {
+func (b *validationBasis) loadRecentState(ctx context.Context, request Request) (*repostate.State, error) {
 	defer close(b.recentStateLoaded)
+	if len(request.Policy.DeniedPaths) > 0 { // The read for confirmTrustedBranches then overlaps the validation.
+		go panicguard.RunPrefetch(func() { _, _ = b.repo.Log.ReadState(ctx, repolog.Fresh) })
+	}
 	return b.repo.Log.ReadState(ctx, repolog.Recent)
 }
 
@@ -92,6 +95,21 @@ func (b *validationBasis) runCheck(ctx context.Context, check func() error) erro
 		b.setState(b.cursor.State)
 		return check()
 	}, dependsOnState)
+}
+
+// confirmTrustedBranches makes runCheck start again if a fresh state has other settings than the basis, or has
+// rewound or replaced the default branch. It is for a check that depends on those, and that the log does not repeat.
+func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
+	cursor := *b.cursor // The basis moves only after a rejection.
+	if err := cursor.Advance(ctx, repolog.Fresh); err != nil {
+		return err
+	}
+	fresh := cursor.State
+	hasOtherHead := fresh.Head != b.state.Head || fresh.GetHeadID().IsZero() != b.state.GetHeadID().IsZero()
+	if fresh.Slot <= b.state.Slot || !hasOtherHead && max(fresh.ConfiguredSlot, fresh.HeadHistory.RewindSlot) <= b.state.Slot {
+		return nil
+	}
+	return &rejectionError{repostate.Verdict{Code: repostate.Revalidate, Message: "the default branch or the settings changed during validation"}}
 }
 
 func dependsOnState(err error) bool {

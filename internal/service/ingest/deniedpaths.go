@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/writelimit"
@@ -29,15 +28,7 @@ func (p *pendingPush) checkDeniedPaths(ctx context.Context) error {
 	if err != nil || !dependsOnSettings {
 		return err
 	}
-	// The log does not repeat this check, so an outdated state must not decide which refs are trusted.
-	if err := p.basis.cursor.Advance(ctx, repolog.Fresh); err != nil {
-		return err
-	}
-	checked, fresh := p.basis.state, p.basis.cursor.State
-	if fresh.Slot > checked.Slot && (fresh.Head != checked.Head || fresh.GetHeadID() != checked.GetHeadID() || !slices.Equal(fresh.Protected, checked.Protected)) {
-		return &rejectionError{repostate.Verdict{Code: repostate.Revalidate, Message: "the trusted branches changed during validation"}} // runCheck starts again on fresh.
-	}
-	return nil
+	return p.basis.confirmTrustedBranches(ctx)
 }
 
 func (p *pendingPush) runPathCheck(ctx context.Context) (dependsOnSettings bool, _ error) {

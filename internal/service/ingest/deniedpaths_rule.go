@@ -31,9 +31,9 @@ type pathCheck struct {
 	state *repostate.State
 	// validCommits holds the parents of each commit that has passed checkNewCommit.
 	validCommits map[object.ID][]object.ID
-	// hasUncheckedParent reports whether one of those parents has not. Its first call must follow the last of checkNewCommit.
-	hasUncheckedParent func() bool
-	// dependsOnSettings means that a ref was accepted which another default branch or protection could have rejected.
+	// getUncheckedParents returns those parents that have not. Its first call must follow the last of checkNewCommit.
+	getUncheckedParents func() map[object.ID]bool
+	// dependsOnSettings means that a ref was accepted which a later default branch, rewind or protection could reject.
 	dependsOnSettings bool
 }
 
@@ -42,16 +42,27 @@ func newPathCheck(
 ) *pathCheck {
 	history := &deniedPathHistory{deniedPathDiffer: differ, newCommits: newCommits, openWalker: openWalker}
 	check := &pathCheck{deniedPathHistory: history, repo: repo, state: state, validCommits: map[object.ID][]object.ID{}}
-	check.hasUncheckedParent = sync.OnceValue(func() bool {
-		isUnchecked := func(id object.ID) bool { _, isValid := check.validCommits[id]; return !isValid }
-		for _, parents := range check.validCommits {
-			if slices.ContainsFunc(parents, isUnchecked) {
-				return true
+	check.getUncheckedParents = sync.OnceValue(check.collectUncheckedParents)
+	return check
+}
+
+func (c *pathCheck) collectUncheckedParents() map[object.ID]bool {
+	unchecked := map[object.ID]bool{}
+	for _, parents := range c.validCommits {
+		for _, parent := range parents {
+			if _, isValid := c.validCommits[parent]; !isValid {
+				unchecked[parent] = true
 			}
 		}
-		return false
-	})
-	return check
+	}
+	return unchecked
+}
+
+// mayAddUncheckedCommits is false for the usual update, which adds only validCommits to the history of oldID.
+func (c *pathCheck) mayAddUncheckedCommits(oldID, newID object.ID) bool {
+	_, isValid := c.validCommits[newID]
+	unchecked := c.getUncheckedParents()
+	return !isValid || len(unchecked) > 1 || len(unchecked) == 1 && !unchecked[oldID]
 }
 
 // checkNewCommit checks a key of newCommits.
@@ -113,8 +124,11 @@ func (c *pathCheck) checkRefUpdate(ctx context.Context, refName string, oldID, n
 		changes, err = c.listUntrustedChangesOfNewRef(ctx, refName, newID)
 		maps.DeleteFunc(changes, func(path string, _ entryVersion) bool { return !oldID.IsZero() && !oldChanges[path].differs })
 	}
-	if err = cmp.Or(err, c.rejectChanges(refName, newID, changes)); err != nil || !c.isTrustedBranch(refName) {
+	if err = cmp.Or(err, c.rejectChanges(refName, newID, changes)); err != nil || !c.mayAddUncheckedCommits(oldID, newID) {
 		return err
+	}
+	if c.dependsOnSettings = true; !c.isTrustedBranch(refName) {
+		return nil
 	}
 	return c.checkAddedHistory(ctx, refName, slices.DeleteFunc([]object.ID{oldID, c.state.GetHeadID()}, object.ID.IsZero), newID)
 }
@@ -123,6 +137,7 @@ func (c *pathCheck) checkRefUpdate(ctx context.Context, refName string, oldID, n
 func (c *pathCheck) listUntrustedChangesOfNewRef(ctx context.Context, refName string, newID object.ID) (entryVersions, error) {
 	var bases []object.ID
 	var err error
+	c.dependsOnSettings = true
 	if headID := c.state.GetHeadID(); !headID.IsZero() {
 		if bases, err = c.findMergeBases(ctx, []object.ID{headID}, []object.ID{newID}); err != nil {
 			return nil, err
@@ -206,9 +221,6 @@ func (c *pathCheck) checkAddedHistory(ctx context.Context, refName string, trust
 
 // listUncheckedBoundary returns the first commits in the history of tip that are neither in validCommits nor in trustedTips.
 func (c *pathCheck) listUncheckedBoundary(tip object.ID, trustedTips []object.ID) ([]object.ID, error) {
-	if _, isValid := c.validCommits[tip]; isValid && !c.hasUncheckedParent() { // The first push of many branches needs no walk for each.
-		return nil, nil
-	}
 	remainingVisits := math.MaxInt
 	_, boundary := (&ancestryProver{parents: c.validCommits}).walkPushedCommits(object.ID{}, tip, &remainingVisits)
 	boundary = slices.DeleteFunc(boundary, func(id object.ID) bool { return slices.Contains(trustedTips, id) })

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -46,7 +47,16 @@ func (d updateDescriber) describeUpdates(ctx context.Context) error {
 			}}
 		}
 	}
+	if slices.ContainsFunc(d.request.Updates, isUnprovenBranchUpdate) { // The branch may have become the default, whose forced updates are marked.
+		if err := d.basis.confirmTrustedBranches(ctx); err != nil {
+			return err
+		}
+	}
 	return prover.markForcedTags(ctx)
+}
+
+func isUnprovenBranchUpdate(update repostate.RefUpdate) bool {
+	return update.MayDiscardObjects() && !update.New.IsZero() && update.Ancestry == repostate.AncestryUnknown && strings.HasPrefix(update.Name, "refs/heads/")
 }
 
 func (d updateDescriber) requiresFastForward(refName string) bool {

@@ -91,7 +91,11 @@ type limitsFixture struct {
 
 // newLimitsFixture pushes a root commit with content to defaultBranch, and protects release.
 func newLimitsFixture(t *testing.T, defaultBranch string, content files) (*limitsFixture, *modelCommit) {
-	f := &limitsFixture{t: t, store: objstore.NewMemory(), git: gittest.InitGit(t, object.SHA1), commits: map[object.ID]*modelCommit{}, refs: map[string]*modelCommit{}}
+	return newLimitsFixtureOn(t, objstore.NewMemory(), defaultBranch, content)
+}
+
+func newLimitsFixtureOn(t *testing.T, store objstore.Store, defaultBranch string, content files) (*limitsFixture, *modelCommit) {
+	f := &limitsFixture{t: t, store: store, git: gittest.InitGit(t, object.SHA1), commits: map[object.ID]*modelCommit{}, refs: map[string]*modelCommit{}}
 	f.instance = startNode(t, f.store)
 	f.repo = f.instance.Repositories.Open(testRepository)
 	root := f.createCommit(content)

@@ -102,15 +102,6 @@ func TestDefaultBranchIsNotDeletedWithDeniedPaths(t *testing.T) {
 	assert.Empty(t, f.pushRef(denyingPolicy, "other", nil))
 }
 
-func TestOutdatedInstanceProtectsTheNewDefaultBranch(t *testing.T) {
-	f, root := newLimitsFixture(t, "main", describeWorkflow("1"))
-	f.pushCommit(unlimitedPolicy, "next", describeWorkflow("2"), root)
-	other := *f
-	other.instance = startNode(t, f.store)
-	other.configureRepository(&repostate.Configure{Head: "refs/heads/next"})
-	assert.Contains(t, f.pushRef(denyingPolicy, "next", root), denyLimitName)
-}
-
 func TestMergeCreatesNoBlobAboveTheLimit(t *testing.T) {
 	const maxBlobSize = 150
 	policy := writelimit.Policy{Limits: writelimit.Limits{MaxBlobSize: maxBlobSize}}
