@@ -36,7 +36,7 @@ The comparison reads only directories that differ and can match, and searches fo
 | The same, and the push stores its quota, which the log checks (chosen) | 3 pass | 3 (`TestLimitsAddNoRoundTrip`) |
 
 The quota was first rejected because each slot's writer would load the counted refs. Those of `agent-7/*` lie beside the new ref, whose block it loads anyway.
-It reads at most 1,000, so that a wide pattern delays no other push. Only a push that creates refs stores a quota, of about 30 bytes.
+A bound of 1,000 on that scan [was removed](bugs/max-refs-is-inexact-above-1000.md). Only a push that creates refs stores a quota, of about 30 bytes.
 
 ## The rate
 

@@ -7,7 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/refname"
 )
 
-// maxQuotaScanCount bounds the refs that a slot's writer reads for one RefQuota, because every push of the slot waits for that.
+// maxQuotaScanCount bounds the refs that a slot's writer reads for a RefQuota without IsExact.
 const maxQuotaScanCount = 1000
 
 // RefQuota limits the refs that one credential may update. A nil RefQuota allows any count. See journal/token-limits.md.
@@ -15,6 +15,8 @@ type RefQuota struct {
 	MaxCount int64 `cbor:"1,keyasint"`
 	// Patterns selects the counted refs. Empty selects all.
 	Patterns []string `cbor:"2,keyasint,omitempty"`
+	// IsExact counts every ref. Release 0.4.0 lacks it, and its slots keep their verdicts.
+	IsExact bool `cbor:"3,keyasint,omitempty"`
 }
 
 // CountAddedRefs returns the number of refs that updates create, minus those that they delete.
@@ -39,13 +41,13 @@ func (q *RefQuota) CheckCount(refCount int64) Verdict {
 		"the repository would have more than %d refs that the credential may update; delete some first", q.MaxCount)
 }
 
-// CheckUpdates decides updates of counted refs. It reads at most maxScanCount refs, and does not count the others.
+// CheckUpdates decides updates of counted refs. Unless q.IsExact, it reads at most maxScanCount refs, and does not count the others.
 func (q *RefQuota) CheckUpdates(refs RefView, updates []RefUpdate, maxScanCount int) Verdict {
 	if q == nil {
 		return Verdict{}
 	}
 	count := CountAddedRefs(updates)
-	if count <= 0 {
+	if count <= 0 || count+int64(refs.Refs.Len()) <= q.MaxCount {
 		return Verdict{}
 	}
 	if len(q.Patterns) == 0 {
@@ -53,7 +55,7 @@ func (q *RefQuota) CheckUpdates(refs RefView, updates []RefUpdate, maxScanCount 
 	}
 	for _, prefix := range q.listDisjointPrefixes() {
 		for ref := range refs.WithPrefix(prefix) {
-			if maxScanCount--; maxScanCount < 0 || count > q.MaxCount {
+			if maxScanCount--; maxScanCount < 0 && !q.IsExact || count > q.MaxCount {
 				return q.CheckCount(count)
 			}
 			if slices.ContainsFunc(q.Patterns, func(pattern string) bool { return refname.Match(pattern, ref.Name) }) {

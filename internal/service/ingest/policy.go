@@ -57,7 +57,7 @@ func (p *pendingPush) getRefQuota() *repostate.RefQuota {
 	return p.request.Policy.GetRefQuota()
 }
 
-// checkRefCount counts every ref of a recent state. The log repeats the check with a bounded scan.
+// checkRefCount counts every ref of a recent state. The log repeats the check.
 func (p *pendingPush) checkRefCount(ctx context.Context) error {
 	quota := p.getRefQuota()
 	if quota == nil {

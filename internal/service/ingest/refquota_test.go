@@ -23,7 +23,7 @@ import (
 func TestConcurrentPushesFillTheRefQuotaExactly(t *testing.T) {
 	const name, freeCount, pushCount = "acme/web", 3, 8
 	for _, patterns := range [][]string{nil, {"refs/heads/agent/*"}, {"refs/heads/*/old-*", "refs/heads/*"}} {
-		for _, maxCount := range []int{5, 600, 1000} {
+		for _, maxCount := range []int{5, 600, 1000, 1500} {
 			t.Run(fmt.Sprint(patterns, maxCount), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					store, options := objstore.NewMemory(), node.Options{Logs: repolog.Options{MaxInlineRefCount: 100}}

@@ -108,7 +108,7 @@ func (p Policy) GetRefQuota() *repostate.RefQuota {
 	if p.MaxRefCount == 0 {
 		return nil
 	}
-	return &repostate.RefQuota{MaxCount: p.MaxRefCount, Patterns: p.RefPatterns}
+	return &repostate.RefQuota{MaxCount: p.MaxRefCount, Patterns: p.RefPatterns, IsExact: true}
 }
 
 // CheckCreation checks a write that creates the repository name.
