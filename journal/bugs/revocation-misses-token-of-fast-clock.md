@@ -28,6 +28,7 @@ the same in both runs, and any server answers one of them wrongly. These changes
 |---|---|
 | Refuse a future `iat`, or record such a token as revoked | The holder waits until 12:05. `exp` is late by as much, so the token keeps its whole lifetime. |
 | A margin | It refuses the replacement token for as long, and a clock that is further ahead still escapes. |
-| The list's revision as a claim | Every issuer would need the bucket, and release 0.2.0 refuses unknown claims. Tokens without it are as before. |
+| The list's revision as a claim | Every issuer would need the bucket. Tokens without it are as before. Earlier releases are no obstacle, since `jti` could hold it. |
+| A revocation that ignores `iat` | It refuses the replacement token too, so it cannot be the default. |
 
 `TestRevocationCoversATokenFromAnotherHostWithAFastClock` is expected to fail.

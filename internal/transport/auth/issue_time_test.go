@@ -69,3 +69,18 @@ func TestRefusedTokensCorrectAWrongSampleOfTheStoreClock(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRevocationOnAFastInstanceCoversOnlyEarlierTokens(t *testing.T) {
+	for _, lead := range []time.Duration{0, 20 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			clock, readStoreTime := new(objstore.Clock), func() time.Time { return time.Now().Add(-lead).Truncate(time.Second) }
+			clock.AddSample(readStoreTime(), time.Now())
+			revocations := auth.NewRevocations(objstore.NewMemory(), clock)
+			earlier := &auth.Grant{Subject: "agent", IssuedAt: clock.ReadTime()}
+			_, err := revocations.Revoke(t.Context(), auth.RevocationRequest{Subject: "agent", TTL: time.Minute, IsFromRemoteHost: true})
+			require.NoError(t, err)
+			require.ErrorIs(t, revocations.FinishCheck(t.Context(), earlier), auth.ErrUnauthenticated, lead)
+			require.NoError(t, revocations.FinishCheck(t.Context(), &auth.Grant{Subject: "agent", IssuedAt: readStoreTime()}), lead)
+		})
+	}
+}

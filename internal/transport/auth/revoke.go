@@ -25,6 +25,8 @@ type RevocationRequest struct {
 	TTL time.Duration
 	// ReplacesEarlier is that of the revocation.Entry.
 	ReplacesEarlier bool
+	// IsFromRemoteHost means that the system clock dates no credential, so it counts only while it is near the store's.
+	IsFromRemoteHost bool
 }
 
 // Revocation is an entry of the revocation list, with its target.
@@ -77,14 +79,26 @@ func (r *Revocations) Revoke(ctx context.Context, request RevocationRequest) (Re
 		return result, err
 	}
 	if request.Token == "" {
-		ctxtime.Sleep(ctx, result.RevokedAt.Sub(r.readLaterClock()))
+		ctxtime.Sleep(ctx, result.RevokedAt.Sub(r.readLaterClock(request)))
+		// An issuer may follow the store's clock, although this instance's is slightly ahead.
+		if now := time.Now(); request.IsFromRemoteHost && result.RevokedAt.After(r.clock.GetMaxStoreTime(now)) {
+			ctxtime.Sleep(ctx, result.RevokedAt.Sub(r.clock.GetMinStoreTime(now)))
+		}
 	}
 	return result, nil
 }
 
 // readLaterClock returns the later of the store's time and the system's, by which 'token create' dates a token.
-func (r *Revocations) readLaterClock() time.Time {
-	return time.Now().Round(0).Add(-min(0, r.clock.GetSkew()))
+func (r *Revocations) readLaterClock(request RevocationRequest) time.Time {
+	return r.clock.ReadTime().Add(r.getHostLead(request))
+}
+
+// getHostLead returns how far the issuer of the credentials may be ahead of r.clock.
+func (r *Revocations) getHostLead(request RevocationRequest) time.Duration {
+	if request.IsFromRemoteHost {
+		return 0
+	}
+	return max(0, r.clock.GetSkew())
 }
 
 // completeEntry makes entry cover the credentials that have been issued so far.
@@ -94,12 +108,12 @@ func (r *Revocations) completeEntry(ctx context.Context, request RevocationReque
 		return err
 	}
 	// The skew is 0 for a small difference, which the bound of the store's time includes.
-	coveredTime := slices.MaxFunc([]time.Time{r.readLaterClock(), r.clock.GetMaxStoreTime(startedAt)}, time.Time.Compare)
+	coveredTime := slices.MaxFunc([]time.Time{r.readLaterClock(request), r.clock.GetMaxStoreTime(startedAt)}, time.Time.Compare)
 	// Issue times are whole seconds, so it also covers all of the current second.
 	entry.RevokedAt = coveredTime.Truncate(time.Second).Add(time.Second).UTC()
 	entry.ClockLead, entry.ReplacesEarlier = entry.RevokedAt.Sub(r.clock.ReadTime()), request.ReplacesEarlier
 	if request.TTL > 0 {
-		entry.ExpiresAt = entry.RevokedAt.Add(-max(0, r.clock.GetSkew()).Truncate(time.Second)).Add(request.TTL)
+		entry.ExpiresAt = entry.RevokedAt.Add(-r.getHostLead(request).Truncate(time.Second)).Add(request.TTL)
 	}
 	return nil
 }
