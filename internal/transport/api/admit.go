@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/service/clientio"
+	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -60,8 +61,12 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 }
 
 func (c *call) receiveBody() (err error) {
+	if watcher, found := c.response.(interface{ WatchAccess(func() error) }); found {
+		watcher.WatchAccess(func() error { return c.Revocations.StartCheck(c.grant) })
+	}
 	c.body, err = clientio.Receive(c.ctx, c.SpoolDirectory, io.TeeReader(c.request.Body, &c.bodyElements), c.MaxRequestSize)
-	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) || errors.Is(err, admission.ErrOverloaded) {
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) || errors.Is(err, admission.ErrOverloaded) ||
+		errors.Is(err, auth.ErrUnauthenticated) {
 		return err
 	}
 	return newBadRequest("read request body: %w", err)

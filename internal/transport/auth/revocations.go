@@ -13,6 +13,9 @@ import (
 // Without a limit, a slow request would outlast the revocation entry of its token.
 const MaxTimeAfterExpiry = time.Hour
 
+// AccessCheckInterval separates the calls of StartCheck while a request waits for its client.
+const AccessCheckInterval = time.Second
+
 // Revocations checks grants against the bucket's revocation list. A nil
 // *Revocations revokes nothing. It is safe for concurrent use.
 type Revocations struct {

@@ -50,6 +50,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 		idleTimeout:    s.options.IdleTimeout,
 		operation:      operationOther,
 		arrival:        arrival,
+		access:         accessWatch{hasBody: request.ContentLength != 0},
 	}
 	if request.Header.Get(idempotencyKeyHeader) != "" {
 		current.canceled = ctx.Done()
@@ -61,6 +62,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 
 	// A handler that aborts a broken response does so with a panic.
 	defer func() {
+		current.access.stopWatching()
 		// net/http now flushes the response and discards the rest of the request.
 		current.setWriteDeadline()
 		current.setReadDeadline()

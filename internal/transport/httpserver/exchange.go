@@ -31,6 +31,7 @@ type exchange struct {
 	canceled     <-chan struct{}
 	hasReadError atomic.Bool
 	charge       responseCharge
+	access       accessWatch
 
 	operation  string
 	apiRoute   string
@@ -127,7 +128,7 @@ func (e *exchange) getWriteDeadline() time.Time {
 // A deadline cannot be set on a closed connection, whose next use fails anyway.
 func (e *exchange) setWriteDeadline()   { _ = e.controller.SetWriteDeadline(e.getWriteDeadline()) }
 func (e *exchange) clearWriteDeadline() { _ = e.controller.SetWriteDeadline(time.Time{}) }
-func (e *exchange) setReadDeadline()    { _ = e.controller.SetReadDeadline(e.getDeadline()) }
+func (e *exchange) setReadDeadline()    { _ = e.controller.SetReadDeadline(e.getReadDeadline()) }
 func (e *exchange) clearReadDeadline()  { _ = e.controller.SetReadDeadline(time.Time{}) }
 
 func (e *exchange) getDeadline() time.Time { return time.Now().Add(e.idleTimeout) }
@@ -145,9 +146,17 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		return 0, b.err
 	}
 	b.exchange.setReadDeadline()
+	if b.exchange.access.getError() != nil { // The call above may have replaced the deadline of WatchAccess.
+		b.exchange.setReadDeadline()
+	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.exchange.bytesRead.Add(int64(count))
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if err != nil {
+		b.exchange.access.stopWatching()
+	}
+	if accessErr := b.exchange.access.getError(); accessErr != nil {
+		err = accessErr
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("the client sent nothing for the idle timeout of %s: %w", b.exchange.idleTimeout, os.ErrDeadlineExceeded)
 	} else {
 		b.exchange.clearReadDeadline()

@@ -144,6 +144,7 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 	if err := h.Revocations.StartCheck(grant); err != nil {
 		return err
 	}
+	current.WatchAccess(func() error { return h.Revocations.StartCheck(grant) })
 	return h.serveAuthorized(current, selected, gitRequest{
 		Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint, arrival: current.arrival,
 		confirmAccess: func() error { return h.Revocations.FinishCheck(request.Context(), grant) },

@@ -26,6 +26,9 @@ const (
 	operationLFS   = "lfs"
 )
 
+// waitingPushSize is the memory of a session and its connection, while a push waits for its commands.
+const waitingPushSize = 80 << 10
+
 // A valid repository name needs no escaping, so quotes can only surround it.
 var commandSyntax = regexp.MustCompile(`^git[- ](upload-pack|receive-pack|lfs-authenticate) +['"]?([^'" ]*)['"]?(?: +(download|upload))? *$`)
 
@@ -78,7 +81,9 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	if err := s.options.Revocations.StartCheck(grant); err != nil {
 		return s.reportError(err)
 	}
-	output := &confirmedOutput{session: s, confirmAccess: s.newAccessCheck(ctx, grant, parsed)}
+	access := s.newAccessCheck(grant, parsed)
+	defer access.startWatching(ctx)()
+	output := &confirmedOutput{session: s, access: access, confirmAccess: func() error { return access.confirmAccess(ctx) }}
 	switch parsed.operation {
 	case operationFetch:
 		return s.serveFetch(ctx, output, parsed.repository, grant)
@@ -99,7 +104,7 @@ func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name 
 		if s.options.Authenticator.ConfirmKey(s.clientKey, grant, target, auth.ScopeRead) != nil {
 			return nil
 		}
-		output.confirmAccess = s.newAccessCheck(ctx, grant, command{operationFetch, target, auth.ScopeRead})
+		output.access.running.Store(&command{operationFetch, target, auth.ScopeRead})
 		return s.options.Repositories.Open(target)
 	}
 	source := s.options.Repositories.Open(name)
@@ -122,6 +127,11 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 		return s.reportError(err)
 	}
 	defer release()
+	s.waitMeter = admission.NewRequestMeter(ctx)
+	defer s.waitMeter.Close()
+	if _, err := s.waitMeter.SetSizeOrOverflow(waitingPushSize, waitingPushSize); err != nil {
+		return s.reportError(err)
+	}
 	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
 	if err != nil {

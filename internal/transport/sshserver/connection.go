@@ -56,7 +56,6 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 		return
 	}
 	limited.LimitBacklog()
-	go ssh.DiscardRequests(globalRequests)
 	current := &connection{
 		Server:        s,
 		limited:       limited,
@@ -65,7 +64,20 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 		clientVersion: string(transport.ClientVersion()),
 		disconnect:    disconnect,
 	}
+	current.endRequest() // That of the handshake, so that the client has time to start a command.
+	go func() {
+		for request := range globalRequests {
+			_ = request.Reply(false, nil)
+			limited.MarkIdle() // The keepalives of an idle client must not add up to a large header.
+		}
+	}()
 	current.serveChannels(ctx, channels, draining)
+}
+
+// endRequest follows each StartRequest of c.limited. Without a command, c counts as idle, and a new connection may replace it.
+func (c *connection) endRequest() {
+	c.limited.EndRequest(true)
+	c.limited.MarkIdle()
 }
 
 // serveChannels returns when the connection is closed and its sessions have ended.

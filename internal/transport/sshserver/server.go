@@ -36,7 +36,7 @@ type Options struct {
 	// LFS, if not nil, enables git-lfs-authenticate.
 	LFS *LFSOptions
 
-	// MemoryLimit is that of the process, and bounds the unauthenticated connections. 0 means no limit.
+	// MemoryLimit is that of the process, and bounds the connections without a command. 0 means no limit.
 	MemoryLimit int64
 	// HandshakeTimeout limits key exchange and authentication.
 	HandshakeTimeout time.Duration

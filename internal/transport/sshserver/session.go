@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/ssh"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/trace"
 )
@@ -33,11 +35,18 @@ type session struct {
 	// closeIdle is called after the idle timeout.
 	closeIdle func()
 	hasRead   bool
+	isReading atomic.Bool
+	// accessErr is set once the credential is revoked or removed.
+	accessErr atomic.Pointer[error]
+	// waitMeter, if not nil, charges a push until its commands arrive. The pack then has its own charge.
+	waitMeter *admission.Meter
 
 	// The fields below are for the log.
 	operation  string
 	repository string
 	actor      string
+	// A command may read in another goroutine than it writes in.
+	bytesRead, bytesWritten atomic.Int64
 }
 
 func (s *session) startIdleTimer() *time.Timer {
@@ -69,13 +78,24 @@ func (s *session) trackActivity(cancelCommand context.CancelFunc) (end func()) {
 }
 
 func (s *session) Read(buffer []byte) (int, error) {
+	if accessErr := s.accessErr.Load(); accessErr != nil {
+		return 0, *accessErr
+	}
+	s.isReading.Store(true)
+	defer s.isReading.Store(false)
 	if s.operation == operationPush && !s.hasRead {
 		s.hasRead = true
+		defer s.waitMeter.Close()
 		defer s.startHookTimer()()
 	} else {
 		defer s.startIdleTimer().Stop()
 	}
-	return s.limited.ReadPayload(s.channel, buffer)
+	count, err := s.limited.ReadPayload(s.channel, buffer)
+	s.bytesRead.Add(int64(count))
+	if accessErr := s.accessErr.Load(); accessErr != nil && err != nil {
+		err = *accessErr
+	}
+	return count, err
 }
 
 // startHookTimer starts an idle timer that each answer to a keepalive request resets. Before
@@ -111,6 +131,7 @@ func (s *session) Write(data []byte) (int, error) {
 	for total < len(data) {
 		count, err := s.channel.Write(data[total:min(len(data), total+maxWriteSize)])
 		total += count
+		s.bytesWritten.Add(int64(count))
 		if err != nil {
 			return total, err
 		}
@@ -130,6 +151,10 @@ func (c *connection) serveSession(ctx context.Context, request ssh.NewChannel) {
 	defer current.trackActivity(cancel)()
 	commandLine, isStarted := current.readCommandLine(requests)
 	if !isStarted {
+		return
+	}
+	defer c.endRequest()
+	if c.limited.StartRequest() != nil {
 		return
 	}
 	go func() {
@@ -183,6 +208,8 @@ func (s *session) runAndLog(ctx context.Context, commandLine string) (succeeded 
 	level, attributes := slog.LevelInfo, []slog.Attr{
 		slog.String("request_id", requestID),
 		slog.String("operation", s.operation),
+		slog.Int64("bytes_read", s.bytesRead.Load()),
+		slog.Int64("bytes_written", s.bytesWritten.Load()),
 		slog.String("remote_address", s.remoteAddress),
 		slog.String("repository", s.repository),
 		slog.String("actor", s.actor),
