@@ -2,6 +2,9 @@ package backup_test
 
 import (
 	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"io/fs"
 	"strings"
 	"testing"
@@ -42,5 +45,18 @@ func TestRestoreOfAnEarlierFormatWritesNoLaterFormat(t *testing.T) {
 			assert.LessOrEqual(t, readObject(t, target, key)[versionOffset], byte(2), key)
 		}
 		assert.Empty(t, maintenancetest.ListKeys(t, target, keys.HeadsRoot))
+		assert.JSONEq(t, readNewestRevocations(t, f.source), readNewestRevocations(t, target))
 	})
+}
+
+// readNewestRevocations returns the JSON of the newest revision, without its number.
+func readNewestRevocations(t *testing.T, store objstore.Store) string {
+	reader, err := gzip.NewReader(bytes.NewReader(readObject(t, store, maintenancetest.ListKeys(t, store, keys.RevocationsRoot)[0])))
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.NewDecoder(reader).Decode(&fields))
+	delete(fields, "revision")
+	text, err := json.Marshal(fields)
+	require.NoError(t, err)
+	return string(text)
 }

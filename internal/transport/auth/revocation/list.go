@@ -99,9 +99,19 @@ func (l List) mergeCopies() entrySet {
 
 // encodeList returns JSON in gzip, which supplies the magic number and the checksum.
 func encodeList(list List) ([]byte, error) {
+	var value any = list
+	if list.Version == 2 {
+		entries := make(map[string]Entry)
+		for target, targetEntries := range list.Entries {
+			for index, entry := range targetEntries {
+				entries[string(target)+strings.Repeat("\n", index)] = entry
+			}
+		}
+		value = map[string]any{"version": list.Version, "revision": list.Revision, "entries": entries}
+	}
 	var encoded bytes.Buffer
 	compressor := gzip.NewWriter(&encoded)
-	err := errors.Join(json.NewEncoder(compressor).Encode(list), compressor.Close())
+	err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close())
 	return encoded.Bytes(), err
 }
 

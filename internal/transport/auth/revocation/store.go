@@ -25,18 +25,19 @@ const (
 
 // AddEntry stores a revision in which target has entry.
 func AddEntry(ctx context.Context, store objstore.Store, target Target, entry Entry) error {
-	return storeRevision(ctx, store, func(entries entrySet) entrySet { return entries.withEntry(target, entry) })
+	return storeRevision(ctx, store, formatVersion, func(entries entrySet) entrySet { return entries.withEntry(target, entry) })
 }
 
 // storeRevision stores the result of update. A writer that loses the race for a revision builds on the winner's, so no entry is lost.
-func storeRevision(ctx context.Context, store objstore.Store, update func(entrySet) entrySet) error {
+// Its format version is minVersion, or that of the newest revision if that is later.
+func storeRevision(ctx context.Context, store objstore.Store, minVersion int, update func(entrySet) entrySet) error {
 	for {
 		startedAt := time.Now()
 		newest, err := readList(ctx, store)
 		if err != nil {
 			return err
 		}
-		data, err := encodeList(List{Version: formatVersion, Revision: newest.Revision + 1, Entries: update(newest.mergeCopies())})
+		data, err := encodeList(List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: update(newest.mergeCopies())})
 		if err != nil {
 			return err
 		}

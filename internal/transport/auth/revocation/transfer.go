@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -14,10 +15,11 @@ func ExportList(ctx context.Context, store objstore.Store) ([]byte, error) {
 	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
-	return encodeList(List{Version: formatVersion, Entries: entries})
+	return encodeList(List{Version: cmp.Or(list.Version, formatVersion), Entries: entries})
 }
 
 // ImportList adds to store the entries in a result of ExportList that it neither covers nor has replaced.
+// It does not raise the format version, so the release that wrote a bucket can serve its restore.
 func ImportList(ctx context.Context, store objstore.Store, exported []byte) error {
 	if len(exported) == 0 {
 		return nil
@@ -29,5 +31,5 @@ func ImportList(ctx context.Context, store objstore.Store, exported []byte) erro
 	if stored, err := readList(ctx, store); err != nil || len(stored.Entries.selectUncovered(imported.Entries)) == 0 {
 		return err
 	}
-	return storeRevision(ctx, store, func(entries entrySet) entrySet { return entries.mergeWith(imported.Entries) })
+	return storeRevision(ctx, store, imported.Version, func(entries entrySet) entrySet { return entries.mergeWith(imported.Entries) })
 }
