@@ -18,7 +18,7 @@ type recoverCommand struct {
 	outputFlags
 	progressFlags
 	DryRun      bool          `help:"Print the plan, and change nothing."`
-	MaxLag      time.Duration `default:"24h" help:"Discard no slot that is this much older than the bucket's newest one. Report its repository as damaged instead."`
+	MaxLag      time.Duration `default:"24h" help:"Discard nothing because of a defect that is this much older than the bucket's newest slot. Report its repository as damaged instead."`
 	Concurrency int           `default:"32" help:"Repositories that are read at once."`
 }
 
@@ -28,6 +28,7 @@ It brings each repository to its last complete state, completes forks and rename
 and prints what was lost. If it is interrupted, run it again.
 
 The exit code is 0 if every repository is whole afterwards, and 5 if some are damaged and were left unchanged.
+It hashes the packs and Git LFS objects of the last --max-lag. Of older ones it checks only the size; 'packlog verify' reads them.
 
 Examples:
 

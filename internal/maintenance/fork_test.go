@@ -1,8 +1,8 @@
 package maintenance_test
 
 import (
+	"crypto/sha256"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +27,7 @@ func renameRepository(c *cluster, from, to reponame.Name) {
 }
 
 func addLargeObject(c *cluster, name reponame.Name) (key string) {
-	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, LFSPrefix: keys.GetLFSPrefix(name, c.Sync(name).CreatedSlot)}
+	largeObject := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("data"))), Size: 4, LFSPrefix: keys.GetLFSPrefix(name, c.Sync(name).CreatedSlot)}
 	key = largeObject.LFSPrefix + largeObject.OID
 	require.NoError(c.t, c.store.Put(c.t.Context(), key, objstore.NewBody([]byte("data"))))
 	c.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -22,8 +23,16 @@ type draft struct {
 	*listing
 	// history includes the appended slots.
 	*history
-	clock  *objstore.Clock
-	report Report
+	// head is the stored history up to its first defect, whatever the draft keeps of it.
+	head *history
+	// lastValidSlot is the last stored slot whose changes stay. It precedes Report.KeptSlot only after keepSubstitutes.
+	lastValidSlot uint64
+	// substitutedKeys holds the missing packs that others replace, and unsubstitutedKeys the other missing keys of head.
+	substitutedKeys, unsubstitutedKeys []string
+	// undoneArrivals holds the creations by a rename among the undone slots.
+	undoneArrivals []arrival
+	clock          *objstore.Clock
+	report         Report
 	// appended holds the new slots. Those from releaseIndex on are written after the earlier ones of every name.
 	appended     []*repostate.Record
 	releaseIndex int
@@ -76,9 +85,38 @@ func (d *draft) extendTo(slot uint64) error {
 	return nil
 }
 
-func (d *draft) listDiscardedSlots() []uint64 {
-	index, _ := slices.BinarySearch(d.slots, d.report.KeptSlot+1)
-	return d.slots[index:]
+// keepSubstitutes handles a rollback to a repaired slot. Only the last reset has that slot's substitute, so no slot through
+// that reset is deleted, even for the duration of a crash. A new reset supersedes the undone ones with empty slots.
+func (d *draft) keepSubstitutes() {
+	if d.reset == nil || d.lastValidSlot >= d.resetSummary.Slot {
+		return
+	}
+	count, _ := slices.BinarySearch(d.resetSummary.SupersededSlots, d.lastValidSlot+1)
+	if count == 0 {
+		return
+	}
+	reset := &repostate.Reset{Substitutes: slices.Clone(d.reset.Substitutes[:count]), LastErasureSlot: d.state.LastReset.LastErasureSlot}
+	for stamp := (repostate.Stamp{Time: d.state.Time}); d.state.Slot < d.resetSummary.Slot; {
+		empty := d.state.Decide(nil, stamp)
+		reset.Substitutes = append(reset.Substitutes, repostate.Substitute{Slot: empty.Slot, Frame: empty.Seal()})
+		d.applyRecord(d.name, empty)
+	}
+	reset.State = d.state.NewCheckpoint(0)
+	record := reset.NewRecord(actor, repostate.Stamp{Time: repostate.NewTimestamp(d.clock.ReadTime()), WriterID: mathrand.Uint64()})
+	record.Seal()
+	d.applyRecord(d.name, record)
+	d.appended, d.report.KeptSlot = append(d.appended, record), d.resetSummary.Slot
+	d.report.addAction("undo the slots after %d with a reset, since the log was repaired", d.lastValidSlot)
+}
+
+// listDiscardedSlots returns the stored slots to delete, and listUndoneSlots those whose changes are lost.
+func (d *draft) listDiscardedSlots() []uint64 { return d.listSlotsAfter(d.report.KeptSlot) }
+
+func (d *draft) listUndoneSlots() []uint64 { return d.listSlotsAfter(d.lastValidSlot) }
+
+func (l *listing) listSlotsAfter(slot uint64) []uint64 {
+	index, _ := slices.BinarySearch(l.slots, slot+1)
+	return l.slots[index:]
 }
 
 // listUndecidedKeys returns, sorted, the uploads and packs without a verdict, and the Git LFS objects of other

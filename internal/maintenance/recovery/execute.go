@@ -51,7 +51,7 @@ func (p *planner) checkLogIsUnchanged(ctx context.Context, d *draft) error {
 	}
 	nextSlotKey := keys.GetSlotKey(d.name, d.getLastSlot()+1)
 	for _, key := range append([]string{nextSlotKey}, d.report.MissingKeys...) {
-		if slot, isSlot := keys.ParseSlotKey(key); isSlot && slices.Contains(d.slots, slot) { // It is damaged.
+		if slot, isSlot := keys.ParseSlotKey(key); isSlot && slices.Contains(d.slots, slot) || p.inventory.isDamaged(key) { // It is listed.
 			continue
 		}
 		if _, err := p.Store.Get(ctx, key, objstore.Range{Length: 1}); err == nil {
@@ -94,7 +94,7 @@ func (p *planner) truncateLog(ctx context.Context, d *draft) error {
 	}
 	staleKeys := slices.DeleteFunc(d.derivedKeys, func(key string) bool {
 		slot := parseDerivedSlot(key)
-		return slot > 0 && slot <= d.report.KeptSlot
+		return slot > 0 && slot <= d.lastValidSlot
 	})
 	var slotKeys []string
 	for _, slot := range d.listDiscardedSlots() {

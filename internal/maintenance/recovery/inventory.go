@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -28,6 +27,8 @@ type inventory struct {
 	// ownerListings caches the *listing of each name whose packs others have inherited.
 	ownerListings sync.Map
 	ownerReads    singleflight.Group
+	// damagedKeys holds the listed files that are truncated or corrupt, which count as missing.
+	damagedKeys sync.Map
 }
 
 // listing holds the keys of one name.
@@ -39,6 +40,9 @@ type listing struct {
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
 	derivedKeys []string
+	// reset is the last one that the copy has, or nil. Only planner.listLog sets it.
+	reset        *repostate.Reset
+	resetSummary repostate.ResetSummary
 }
 
 func listInventory(ctx context.Context, store objstore.Store) (*inventory, error) {
@@ -128,28 +132,49 @@ func parseBaseSlot(key string) uint64 {
 
 // listMissingKeys returns the live packs and Git LFS objects of state, a state of own.name, that the copy lacks.
 func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *repostate.State) (missingKeys []string, _ error) {
-	neededKeys := slices.Sorted(maps.Keys(repostate.NewKeySet(state.Packs)))
-	for largeObject := range state.LargeObjects.All() {
-		neededKeys = append(neededKeys, largeObject.LFSPrefix+largeObject.OID)
-	}
-	for _, key := range neededKeys {
-		if isStored, err := i.hasContent(ctx, own, key); err != nil {
-			return nil, err
-		} else if !isStored {
+	addIfMissing := func(key string, size int64) error {
+		isStored, err := i.hasContent(ctx, own, key, size)
+		if !isStored {
 			missingKeys = append(missingKeys, key)
 		}
+		return err
 	}
-	return missingKeys, nil
-}
-
-func (i *inventory) hasContent(ctx context.Context, own *listing, key string) (isStored bool, err error) {
-	if owner, _ := keys.ParseRepository(key); owner != own.name {
-		if own, err = i.loadOwnerListing(ctx, owner); err != nil {
-			return false, err
+	for _, pack := range state.Packs {
+		if err := addIfMissing(pack.Key, pack.Size); err != nil {
+			return nil, err
 		}
 	}
-	_, isStored = own.content[key]
-	return isStored, nil
+	for largeObject := range state.LargeObjects.All() {
+		if err := addIfMissing(largeObject.LFSPrefix+largeObject.OID, largeObject.Size); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(missingKeys)
+	return slices.Compact(missingKeys), nil
+}
+
+func (i *inventory) findContent(ctx context.Context, own *listing, key string) (info objstore.ObjectInfo, isListed bool, err error) {
+	if owner, _ := keys.ParseRepository(key); owner != own.name {
+		if own, err = i.loadOwnerListing(ctx, owner); err != nil {
+			return info, false, err
+		}
+	}
+	info, isListed = own.content[key]
+	return info, isListed, nil
+}
+
+// hasContent reports whether key is listed with at least minSize bytes, and is not known to be corrupt.
+func (i *inventory) hasContent(ctx context.Context, own *listing, key string, minSize int64) (bool, error) {
+	info, isListed, err := i.findContent(ctx, own, key)
+	if isListed && info.Size < minSize {
+		i.damagedKeys.Store(key, true)
+	}
+	return isListed && !i.isDamaged(key), err
+}
+
+func (i *inventory) isDamaged(key string) bool {
+	_, isDamaged := i.damagedKeys.Load(key)
+	return isDamaged
 }
 
 func (i *inventory) loadOwnerListing(ctx context.Context, owner reponame.Name) (*listing, error) {

@@ -51,7 +51,7 @@ func (p *planner) fenceUnlessHeld(ctx context.Context, owner *draft, pin reposta
 func (p *planner) releaseIncompletePins(ctx context.Context, d *draft) error {
 	var missing []repostate.RetainedPack
 	for _, retained := range d.state.Retained {
-		if isStored, err := p.inventory.hasContent(ctx, d.listing, retained.Pack.Key); err != nil {
+		if isStored, err := p.inventory.hasContent(ctx, d.listing, retained.Pack.Key, retained.Pack.Size); err != nil {
 			return err
 		} else if !isStored && !retained.Pack.IsLFSPrefix() {
 			missing = append(missing, retained)
@@ -66,7 +66,7 @@ func (p *planner) releaseIncompletePins(ctx context.Context, d *draft) error {
 				d.report.addAction("lose the repository that was deleted in slot %d: %s is missing", pin.Slot, missingKeys[0])
 				deletionIDs = append(deletionIDs, pin.ID)
 			}
-		} else if slices.ContainsFunc(missing, pin.Covers) {
+		} else if slices.ContainsFunc(missing, pin.Covers) && (pin.Holder == "" || !p.drafts[pin.Holder].isDamaged()) {
 			d.report.addAction("release the packs of the pin of %s, since some are missing", pin.Holder)
 			forkIDs = append(forkIDs, pin.ID)
 		}

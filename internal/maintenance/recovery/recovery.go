@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -34,7 +35,7 @@ type Options struct {
 	Objects *odb.Cache
 	// Location is maintenance.Options.Location. Run records it last, which permits collection again.
 	Location string
-	// MaxLag bounds how much older than the bucket's newest slot a discarded slot may be.
+	// MaxLag bounds how much older than the bucket's newest slot a discarded change, or the missing key that causes that, may be.
 	// An older defect is damage rather than lag, so its repository is reported and left unchanged.
 	MaxLag time.Duration
 	// Concurrency is the number of names that are read or written at once.
@@ -57,20 +58,22 @@ type planner struct {
 	logs *repolog.Client
 	// drafts omits the names that need nothing and are connected to no other name.
 	drafts map[reponame.Name]*draft
-	// newestSlotTime approximates the time of the copy.
+	// slotTimes holds the time of the newest slot of each name, and newestSlotTime approximates the time of the copy.
+	slotTimes      map[reponame.Name]time.Time
 	newestSlotTime time.Time
 }
 
 // Run recovers the whole bucket, and returns the count of its names. After a crash, a second call finishes the work.
 func Run(ctx context.Context, options Options) (nameCount int, _ error) {
-	options.Store, options.Clock = objstore.ConfirmListings(options.Store), cmp.Or(options.Clock, new(objstore.Clock))
+	options.Store, options.Clock = objstore.ConfirmListings(transfer.DetectCorruption(options.Store)), cmp.Or(options.Clock, new(objstore.Clock))
 	options.MaxLag, options.Concurrency = cmp.Or(options.MaxLag, DefaultMaxLag), cmp.Or(options.Concurrency, defaultConcurrency)
-	p := &planner{Options: options, drafts: make(map[reponame.Name]*draft)}
+	p := &planner{Options: options, drafts: make(map[reponame.Name]*draft), slotTimes: make(map[reponame.Name]time.Time)}
 	p.logs = repolog.NewClient(objstore.WithoutWrites(options.Store), repolog.Options{})
 	defer p.logs.Close()
 
 	steps := []func(context.Context) error{
-		p.scanNames, p.enforceMaxLag, p.recreateRenameTargets, p.releasePins, p.linkUnpinnedHolders, p.planGarbage, p.reportPlan,
+		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.recreateRenameTargets,
+		p.releasePins, p.linkUnpinnedHolders, p.planGarbage, p.reportPlan,
 	}
 	if !options.DryRun {
 		steps = append(steps, p.executePlan)
@@ -85,12 +88,16 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 
 // scanNames drafts each name at its last complete state.
 func (p *planner) scanNames(ctx context.Context) (err error) {
-	const progressInterval = 10_000
 	if p.inventory, err = listInventory(ctx, p.Store); err != nil {
 		return err
 	}
+	return p.draftNames(ctx, slices.Sorted(maps.Keys(p.inventory.prefixes)))
+}
+
+func (p *planner) draftNames(ctx context.Context, names []reponame.Name) error {
+	const progressInterval = 10_000
 	var mutex sync.Mutex
-	names, scannedCount := slices.Sorted(maps.Keys(p.inventory.prefixes)), 0
+	scannedCount := 0
 	p.reportProgress("reading the logs of %d names", len(names))
 	return runConcurrently(ctx, p.Concurrency, names, func(ctx context.Context, name reponame.Name) error {
 		scanned, err := p.scanName(ctx, name)
@@ -103,7 +110,7 @@ func (p *planner) scanNames(ctx context.Context) (err error) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if slotTime.After(p.newestSlotTime) {
+		if p.slotTimes[name] = slotTime; slotTime.After(p.newestSlotTime) {
 			p.newestSlotTime = slotTime
 		}
 		if !scanned.isSettled() {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -13,6 +14,9 @@ import (
 
 // recreateRenameTargets creates each renamed repository whose old name has the redirect and whose new name lacks the creation.
 func (p *planner) recreateRenameTargets(ctx context.Context) error {
+	if err := p.findUndoneArrivals(ctx); err != nil {
+		return err
+	}
 	for _, source := range p.listUndamagedDrafts() {
 		for _, rename := range source.departures {
 			if err := p.recreateTarget(ctx, source, rename); err != nil {
@@ -34,41 +38,86 @@ func (p *planner) recreateRenameTargets(ctx context.Context) error {
 	return nil
 }
 
-func (p *planner) recreateTarget(ctx context.Context, source *draft, rename departure) error {
-	pin, isPinned := rename.FindPin(source.state)
-	if !isPinned || pin.IsLFSOnly || pin.Slot > rename.redirectSlot {
-		return nil
+// findUndoneArrivals sets undoneArrivals, and drafts the old names, which may have released their pins and be settled.
+func (p *planner) findUndoneArrivals(ctx context.Context) error {
+	for _, target := range p.listUndamagedDrafts() {
+		for _, slot := range target.listUndoneSlots() {
+			record, err := p.readIntactRecord(ctx, target.listing, slot)
+			if err != nil {
+				return err
+			} else if record == nil {
+				continue
+			}
+			for _, created := range listArrivals(record) {
+				target.undoneArrivals = append(target.undoneArrivals, created)
+				source, err := p.loadDraft(ctx, created.Settings.RenamedFrom)
+				if err == nil && source.isDamaged() && !target.isDamaged() {
+					err = p.markDamaged(ctx, target, fmt.Sprintf("a rollback would discard its rename from %s, which is damaged", source.name))
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
 	}
-	if holder, err := p.loadDraft(ctx, rename.Target); err != nil || repository.IsPinHeld(source.name, pin, holder.state) {
+	return nil
+}
+
+// loadRenamedState returns the state that rename has moved, or nil if the new name has it, or had it long ago.
+// holderSlot is the last slot of the new name that the rename has observed.
+func (p *planner) loadRenamedState(ctx context.Context, source *draft, rename departure) (_ *repostate.State, holderSlot uint64, _ error) {
+	pin, isPinned := rename.FindPin(source.state)
+	if isPinned && !pin.IsLFSOnly && pin.Slot <= rename.redirectSlot {
+		if holder, err := p.loadDraft(ctx, rename.Target); err != nil || repository.IsPinHeld(source.name, pin, holder.state) {
+			return nil, 0, err
+		}
+		pinned, err := p.loadPinnedState(ctx, source, pin)
+		return pinned, max(rename.TargetSlot, pin.HolderSlot), err
+	}
+	if holder := p.drafts[rename.Target]; holder == nil || !hasArrival(holder.undoneArrivals, rename.Rename) {
+		return nil, 0, nil
+	}
+	frozen, err := p.replayLog(ctx, source.listing, rename.redirectSlot-1, nil)
+	if err != nil || !frozen.state.Exists() {
+		return nil, 0, err
+	}
+	return frozen.state, rename.TargetSlot, nil
+}
+
+func (p *planner) recreateTarget(ctx context.Context, source *draft, rename departure) error {
+	renamed, holderSlot, err := p.loadRenamedState(ctx, source, rename)
+	if err != nil || renamed == nil || source.hasReturned(renamed) {
 		return err
 	}
 	target, err := p.findFreeName(ctx, rename.Rename)
-	if err != nil || target.isDamaged() || target.hasArrival(rename.Rename) {
+	if err != nil || target.isDamaged() || hasArrival(target.arrivals, rename.Rename) {
 		return err
 	}
-	pinned, err := p.loadPinnedState(ctx, source, pin)
-	if err != nil || source.hasReturned(pinned) {
+	complete, undone, err := p.findCompleteVersion(ctx, version{source, renamed})
+	if err != nil {
 		return err
 	}
-	if missingKeys, err := p.inventory.listMissingKeys(ctx, source.listing, pinned); err != nil {
-		return err
-	} else if createdSlot := pinned.CreatedSlot; len(missingKeys) > 0 {
-		if pinned, _, err = p.findCompleteState(ctx, source.listing, pin.Slot-1); err != nil {
+	if len(undone) > 0 {
+		oldest := undone[len(undone)-1]
+		first, err := p.findIntactRecord(ctx, oldest.draft.listing, slices.All(oldest.draft.listSlotsAfter(oldest.afterSlot)))
+		if err != nil {
 			return err
+		} else if p.exceedsMaxLag(first.Time.ToTime()) {
+			description := fmt.Sprintf("the slots from %d on of its former name %s", first.Slot, oldest.draft.name)
+			return p.markOldDefect(ctx, p.drafts[rename.Target], defect{description, first.Time.ToTime()})
 		}
-		source.report.addAction("lose the changes after slot %d of the repository that was renamed to %s: %s is missing", pinned.Slot, rename.Target, missingKeys[0])
-		if pinned.Slot < createdSlot {
-			return nil
-		}
+	}
+	if err := p.reportUndoneChanges(ctx, undone, rename); err != nil || complete.state == nil {
+		return err
 	}
 	// The creation counts only after the slots that the freeze and the pin have observed.
 	if target.name == rename.Target {
-		if err := target.extendTo(max(rename.TargetSlot, pin.HolderSlot)); err != nil {
+		if err := target.extendTo(holderSlot); err != nil {
 			return err
 		}
 	}
-	create := pinned.MustViewRefs().NewCopy(source.name)
-	create.Settings = pinned.Settings
+	create := complete.state.MustViewRefs().NewCopy(complete.draft.name)
+	create.Settings = complete.state.Settings
 	create.Settings.RenamedFrom, create.Settings.OriginSlot = source.name, rename.FrozenSlot
 	target.report.addAction("create it from %s, which was renamed to %s in slot %d", source.name, rename.Target, rename.redirectSlot)
 	return target.appendOperation(repostate.Operation{Create: create})
@@ -81,7 +130,7 @@ func (p *planner) findFreeName(ctx context.Context, rename repository.Rename) (*
 	namespace, stem := path.Split(string(rename.Target))
 	for name, index := rename.Target, 1; ; index++ {
 		candidate, err := p.loadDraft(ctx, name)
-		if err != nil || candidate.isDamaged() || candidate.hasArrival(rename) || !candidate.state.Exists() {
+		if err != nil || candidate.isDamaged() || hasArrival(candidate.arrivals, rename) || !candidate.state.Exists() {
 			return candidate, err
 		}
 		name = reponame.Name(fmt.Sprintf("%s%.*s-recovered-%d", namespace, maxStemLength, stem, index))
@@ -89,13 +138,13 @@ func (p *planner) findFreeName(ctx context.Context, rename repository.Rename) (*
 }
 
 func (p *planner) loadPinnedState(ctx context.Context, source *draft, pin repostate.Pin) (*repostate.State, error) {
-	before, err := p.replayLog(ctx, source.name, pin.Slot-1, nil)
+	before, err := p.replayLog(ctx, source.listing, pin.Slot-1, nil)
 	if err != nil {
 		return nil, err
 	}
-	record, err := p.logs.Open(source.name).History.ReadRecord(ctx, pin.Slot)
-	if err != nil {
-		return nil, err
+	record, err := p.readIntactRecord(ctx, source.listing, pin.Slot)
+	if record == nil {
+		return nil, cmp.Or(err, fmt.Errorf("slot %d has vanished: %w", pin.Slot, ErrBucketInUse))
 	}
 	return before.state.ApplyThrough(record, pin.ID), nil
 }

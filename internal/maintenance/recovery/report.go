@@ -57,14 +57,16 @@ func (p *planner) reportPlan(ctx context.Context) error {
 
 func (p *planner) describeLosses(ctx context.Context, d *draft) error {
 	isDiscarded := make(map[repostate.UploadID]bool)
-	for _, slot := range d.listDiscardedSlots() {
-		record, err := p.readIntactRecord(ctx, d.name, slot)
+	for _, slot := range d.listUndoneSlots() {
+		record, err := p.readIntactRecord(ctx, d.listing, slot)
 		if err != nil {
 			return err
 		} else if record == nil {
 			continue
 		}
-		d.report.Lost = append(d.report.Lost, listUserChanges(record)...)
+		if record.GetReset() == nil {
+			d.report.Lost = append(d.report.Lost, listUserChanges(record)...)
+		}
 		for _, decision := range record.Decisions {
 			isDiscarded[decision.ID] = true
 		}
@@ -72,11 +74,11 @@ func (p *planner) describeLosses(ctx context.Context, d *draft) error {
 	log := p.logs.Open(d.name)
 	for _, key := range d.listUndecidedKeys() {
 		upload, isUpload := keys.ParseUploadKey(key)
-		if !isUpload || isDiscarded[repostate.UploadID(upload.Hash[:])] {
+		if !isUpload || isDiscarded[repostate.UploadID(upload.Hash[:])] || p.inventory.isDamaged(key) {
 			continue
 		}
 		operation, err := log.Writer.ReadAnnouncement(ctx, key)
-		if err != nil {
+		if err != nil && !isUnreadable(err) {
 			return err
 		} else if operation == nil {
 			continue

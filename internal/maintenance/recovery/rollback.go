@@ -3,12 +3,10 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"iter"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -16,26 +14,46 @@ import (
 // maxSubstitutedStates bounds the incomplete states for which substitutes are tried, since each try reads every pack.
 const maxSubstitutedStates = 4
 
-// scanName returns the draft of name at its last state that is complete, or that the copy's other packs complete.
+// scanName returns the draft of name. If the store fails the reads of one of its keys, that may be intact, so nothing is discarded.
 func (p *planner) scanName(ctx context.Context, name reponame.Name) (*draft, error) {
+	result, readErr := p.draftCompleteState(ctx, name)
+	if !isUnreadable(readErr) {
+		return result, readErr
+	}
 	listed, err := p.inventory.listName(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	head, err := p.newDraft(ctx, listed, listed.getLastSlot())
+	result = &draft{listing: listed, head: newHistory(new(repostate.State)), report: Report{Repository: name, LastKnownSlot: listed.findLastKnownSlot()}}
+	return result, p.markDamaged(ctx, result, fmt.Sprintf("%v; run 'packlog repair %s'", readErr, name))
+}
+
+// draftCompleteState returns the draft of name at its last state that is complete, or that the copy's other packs complete.
+func (p *planner) draftCompleteState(ctx context.Context, name reponame.Name) (*draft, error) {
+	listed, err := p.listLog(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	missingKeys, err := p.inventory.listMissingKeys(ctx, listed, head.state)
+	result, err := p.newDraft(ctx, listed, listed.getLastSlot())
 	if err != nil {
 		return nil, err
 	}
-	result := head
-	if len(missingKeys) > 0 {
-		if result, err = p.findCompleteDraft(ctx, listed, head.state.Slot); err != nil {
+	head := *result.history
+	isRestored, err := p.listRestoredPins(ctx, listed, &head)
+	if err != nil {
+		return nil, err
+	}
+	missingKeys, err := p.listNeededMissingKeys(ctx, listed, &head, isRestored)
+	if err != nil {
+		return nil, err
+	}
+	if len(missingKeys) > 0 || head.state.IsIncomplete {
+		if result, err = p.findCompleteDraft(ctx, listed, head.state.Slot, isRestored); err != nil {
 			return nil, err
 		}
 	}
+	result.head = &head
+	result.unsubstitutedKeys = slices.DeleteFunc(slices.Clone(missingKeys), func(key string) bool { return slices.Contains(result.substitutedKeys, key) })
 	latestSlot, err := p.readLatestSlot(ctx, listed)
 	if result.report.LastKnownSlot = max(listed.findLastKnownSlot(), latestSlot); result.report.LastKnownSlot > head.state.Slot {
 		missingKeys = append(missingKeys, keys.GetSlotKey(name, head.state.Slot+1))
@@ -45,11 +63,48 @@ func (p *planner) scanName(ctx context.Context, name reponame.Name) (*draft, err
 }
 
 func (p *planner) newDraft(ctx context.Context, listed *listing, lastSlot uint64) (*draft, error) {
-	replayed, err := p.replayLog(ctx, listed.name, lastSlot, nil)
+	replayed, err := p.replayLog(ctx, listed, lastSlot, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &draft{listing: listed, history: replayed, clock: p.Clock, report: Report{Repository: listed.name, KeptSlot: replayed.state.Slot}}, nil
+	slot := replayed.state.Slot
+	d := &draft{listing: listed, history: replayed, clock: p.Clock, lastValidSlot: slot, report: Report{Repository: listed.name, KeptSlot: slot}}
+	d.keepSubstitutes()
+	return d, nil
+}
+
+// listRestoredPins returns the set of the deletions that a slot has undone, also one after a gap.
+func (p *planner) listRestoredPins(ctx context.Context, listed *listing, head *history) (map[uint64]bool, error) {
+	later := &history{restoredPinIDs: maps.Clone(head.restoredPinIDs)}
+	hasDeletion := slices.ContainsFunc(head.state.Pins, func(pin repostate.Pin) bool { return pin.Holder == "" })
+	for _, slot := range listed.listSlotsAfter(head.state.Slot) {
+		if !hasDeletion {
+			break
+		} else if record, err := p.readIntactRecord(ctx, listed, slot); err != nil {
+			return nil, err
+		} else if record != nil {
+			later.addRestores(record)
+		}
+	}
+	isRestored := make(map[uint64]bool)
+	for _, pinID := range later.restoredPinIDs {
+		isRestored[pinID] = true
+	}
+	return isRestored, nil
+}
+
+// listNeededMissingKeys returns the missing keys of the live repository of h, and of each deleted one that is restored later.
+// A rollback to the deletion would leave such a repository to releaseIncompletePins, although an earlier state of it is complete.
+func (p *planner) listNeededMissingKeys(ctx context.Context, listed *listing, h *history, isRestored map[uint64]bool) ([]string, error) {
+	missingKeys, err := p.inventory.listMissingKeys(ctx, listed, h.state)
+	for pinID := range isRestored {
+		if _, isPinned := h.state.GetPin(pinID); err == nil && isPinned && h.deletedStates[pinID] != nil {
+			var deletedKeys []string
+			deletedKeys, err = p.inventory.listMissingKeys(ctx, listed, h.deletedStates[pinID])
+			missingKeys = append(missingKeys, deletedKeys...)
+		}
+	}
+	return missingKeys, err
 }
 
 // readLatestSlot returns the slot of the checkpoint under the fixed key, or 0.
@@ -66,12 +121,11 @@ func (p *planner) readLatestSlot(ctx context.Context, listed *listing) (uint64, 
 	return latest.Metadata.Slot, nil
 }
 
-func (p *planner) findCompleteDraft(ctx context.Context, listed *listing, headSlot uint64) (*draft, error) {
-	complete, laterSlots, err := p.findCompleteState(ctx, listed, headSlot)
+func (p *planner) findCompleteDraft(ctx context.Context, listed *listing, headSlot uint64, isRestored map[uint64]bool) (*draft, error) {
+	complete, laterSlots, err := p.findCompleteState(ctx, listed, headSlot, isRestored)
 	if err != nil {
 		return nil, err
 	}
-	laterSlots = append(laterSlots, headSlot)
 	for _, slot := range slices.Backward(laterSlots[max(len(laterSlots)-maxSubstitutedStates, 0):]) {
 		candidate, err := p.newDraft(ctx, listed, slot)
 		if err != nil {
@@ -84,17 +138,26 @@ func (p *planner) findCompleteDraft(ctx context.Context, listed *listing, headSl
 	return p.newDraft(ctx, listed, complete.Slot)
 }
 
-// findCompleteState returns the last state through lastSlot whose live keys the copy has,
-// and each later slot whose successor needs a further missing key.
-func (p *planner) findCompleteState(ctx context.Context, listed *listing, lastSlot uint64) (complete *repostate.State, laterSlots []uint64, _ error) {
+// findCompleteState returns the last state through lastSlot whose needed keys the copy has. laterSlots
+// holds each later slot with a repository that is the last one, or whose successor needs a further missing key.
+func (p *planner) findCompleteState(
+	ctx context.Context, listed *listing, lastSlot uint64, isRestored map[uint64]bool,
+) (complete *repostate.State, laterSlots []uint64, _ error) {
 	var wasMissing map[string]bool
 	complete = &repostate.State{}
-	_, err := p.replayLog(ctx, listed.name, lastSlot, func(state *repostate.State) error {
-		missingKeys, err := p.inventory.listMissingKeys(ctx, listed, state)
-		if len(missingKeys) == 0 {
-			complete, laterSlots = state, nil
-		} else if len(wasMissing) > 0 && slices.ContainsFunc(missingKeys, func(key string) bool { return !wasMissing[key] }) {
-			laterSlots = append(laterSlots, state.Slot-1)
+	_, err := p.replayLog(ctx, listed, lastSlot, func(h *history) error {
+		if h.state.IsIncomplete {
+			return nil
+		}
+		missingKeys, err := p.listNeededMissingKeys(ctx, listed, h, isRestored)
+		switch isWorse := slices.ContainsFunc(missingKeys, func(key string) bool { return !wasMissing[key] }); {
+		case len(missingKeys) == 0:
+			complete, laterSlots = h.state, nil
+		case !h.state.Exists():
+		case isWorse || len(laterSlots) == 0:
+			laterSlots = append(laterSlots, h.state.Slot)
+		default:
+			laterSlots[len(laterSlots)-1] = h.state.Slot
 		}
 		wasMissing = make(map[string]bool, len(missingKeys))
 		for _, key := range missingKeys {
@@ -103,45 +166,4 @@ func (p *planner) findCompleteState(ctx context.Context, listed *listing, lastSl
 		return err
 	})
 	return complete, laterSlots, err
-}
-
-// enforceMaxLag marks as damaged each name whose rollback reaches further back than lag explains.
-func (p *planner) enforceMaxLag(ctx context.Context) error {
-	for _, d := range p.listDrafts() {
-		first, err := p.findIntactRecord(ctx, d.name, slices.All(d.listDiscardedSlots()))
-		if err != nil {
-			return err
-		}
-		if first == nil || p.newestSlotTime.Sub(first.Time.ToTime()) <= p.MaxLag {
-			continue
-		}
-		d.appended, d.report.Actions = nil, nil
-		d.report.Damage = fmt.Sprintf("a rollback would discard the slots from %d on, which is %s older than the newest slot of the bucket",
-			first.Slot, p.newestSlotTime.Sub(first.Time.ToTime()).Round(time.Second))
-		// A checkpoint may hide the defect, and the packs of that state must stay protected.
-		if served, err := p.logs.Open(d.name).ReadState(ctx, repolog.Fresh); err == nil {
-			d.state = served
-		} else if !isMissingOrDamaged(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-// readNewestSlotTime returns the time of the last intact slot of d, kept or not, that recovery did not write.
-func (p *planner) readNewestSlotTime(ctx context.Context, d *draft) (time.Time, error) {
-	last, err := p.findIntactRecord(ctx, d.name, slices.Backward(d.listDiscardedSlots()))
-	if last == nil {
-		return d.lastServedAt, err
-	}
-	return last.Time.ToTime(), nil
-}
-
-func (p *planner) findIntactRecord(ctx context.Context, name reponame.Name, slots iter.Seq2[int, uint64]) (record *repostate.Record, err error) {
-	for _, slot := range slots {
-		if record, err = p.readIntactRecord(ctx, name, slot); record != nil || err != nil {
-			break
-		}
-	}
-	return record, err
 }

@@ -21,7 +21,7 @@ import (
 // substitutePacks replaces the missing live packs of d with such packs, if that makes every ref fetchable.
 func (p *planner) substitutePacks(ctx context.Context, d *draft) (isComplete bool, _ error) {
 	missingKeys, err := p.inventory.listMissingKeys(ctx, d.listing, d.state)
-	if err != nil || slices.ContainsFunc(missingKeys, func(key string) bool { return strings.HasPrefix(key, keys.LFSRoot) }) {
+	if err != nil || len(missingKeys) == 0 || slices.ContainsFunc(missingKeys, func(key string) bool { return strings.HasPrefix(key, keys.LFSRoot) }) {
 		return false, err
 	}
 	candidateSets, err := p.listCandidateSets(ctx, d)
@@ -40,6 +40,7 @@ func (p *planner) substitutePacks(ctx context.Context, d *draft) (isComplete boo
 		if err != nil {
 			return false, err
 		} else if len(problems) == 0 {
+			d.substitutedKeys = missingKeys
 			d.report.addAction("replace %d missing packs with %d stored ones that hold their objects", len(missingKeys), len(substitutes))
 			return true, d.appendOperations(operations)
 		}
@@ -52,11 +53,11 @@ func (p *planner) listCandidateSets(ctx context.Context, d *draft) (sets [][]*re
 	isLive := repostate.NewKeySet(d.state.Packs)
 	var all, outputs, retired []*repostate.Pack
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		if !strings.HasSuffix(key, ".pack") || isLive[key] || parseBaseSlot(key) < d.state.Floor {
+		if !strings.HasSuffix(key, ".pack") || isLive[key] || p.inventory.isDamaged(key) || parseBaseSlot(key) < d.state.Floor {
 			continue
 		}
 		pack, err := p.describePack(ctx, d.content[key])
-		if errors.Is(err, errNoStoredPack) {
+		if errors.Is(err, errNoStoredPack) || isUnreadable(err) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -3,12 +3,9 @@ package capture
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -105,7 +102,7 @@ func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.Stat
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(sizes)) {
-		objects = append(objects, transfer.Object{Key: key, Hash: parseContentHash(key), MinSize: sizes[key]})
+		objects = append(objects, transfer.NewObject(key, sizes[key]))
 	}
 	return objects, nil
 }
@@ -117,14 +114,6 @@ func (s *fileSet) isCapturedBySource(state *repostate.State, protected *repostat
 			return pin.source == source.Name && pin.pinID == source.PinID && (!pin.keepsLFSPrefixes || !protected.IsLFSPrefix())
 		})
 	})
-}
-
-// parseContentHash returns the SHA-256 in the key of a pack, a Git LFS object or a purge record.
-func parseContentHash(key string) (hash [sha256.Size]byte) {
-	name := path.Base(keys.GetIdentity(key))
-	decoded, _ := hex.DecodeString(name[strings.LastIndexByte(name, '-')+1:])
-	copy(hash[:], decoded)
-	return hash
 }
 
 // listPurgeRecords returns their sizes by key. Only a repository that has discarded objects has any.

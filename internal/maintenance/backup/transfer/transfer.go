@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // DefaultConcurrency is the default of Options.Concurrency.
@@ -56,6 +60,14 @@ type Object struct {
 	Hash [sha256.Size]byte
 	// MinSize is at most the size of the object. One request reads all bytes after it.
 	MinSize int64
+}
+
+// NewObject describes a pack, a Git LFS object or a purge record, whose key holds its SHA-256.
+func NewObject(key string, minSize int64) Object {
+	object, name := Object{Key: key, MinSize: minSize}, path.Base(keys.GetIdentity(key))
+	decoded, _ := hex.DecodeString(name[strings.LastIndexByte(name, '-')+1:])
+	copy(object.Hash[:], decoded)
+	return object
 }
 
 // Engine holds the resources of one command. It is safe for concurrent use.
