@@ -54,7 +54,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if action := c.lister.chooseListing(s, c.isAtOnset(s) && s.Log.IsOwn); action != nil {
 		return action
 	}
-	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()
+	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()+s.ReadBackDuration
 	isRacing := !s.Log.IsOwn && s.Backlog.StoredCount > 0
 	if s.Log.isBehind() || isStalled || isRacing {
 		return s.prober.chooseProbe(s)
@@ -160,7 +160,7 @@ func (s *step) getLastShardedSlot() uint64 {
 // getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it. Followers
 // rarely list, so their SlotTimeout is assumed not to include Latency.List.
 func (c *combiner) getTimeoutExtension(s *step) time.Duration {
-	delay := max(c.lister.getDuration(s), s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
+	delay := max(c.lister.getDuration(s), s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval-s.ReadBackDuration)
 	if len(s.Queue.Unread) > 0 {
 		delay = max(delay, s.Queue.ReadDuration)
 	}

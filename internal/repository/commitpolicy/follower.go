@@ -26,7 +26,7 @@ func (s *step) getIdleExtension() RoundTrips {
 // getTimeoutAllowance returns what the last slot adds to the timeouts. The follower's own
 // latency limits the stated interval, or a slow combiner would be given more time.
 func (s *step) getTimeoutAllowance() time.Duration {
-	return min(s.Log.Mark.SlotInterval*3/2, s.Latency.toTimeout(s.tuning.MaxSlotInterval)) + s.Log.Mark.TimeoutExtension
+	return min(s.Log.Mark.SlotInterval*3/2, s.Latency.toTimeout(s.tuning.MaxSlotInterval)) + s.Log.Mark.TimeoutExtension + s.ReadBackDuration
 }
 
 func (f *follower) chooseSuccessor(s *step) role {
@@ -58,7 +58,7 @@ func (f *follower) getSlotTimeoutStart(s *step) time.Time {
 	if previous.Slot == 0 {
 		return s.Log.WrittenAt
 	}
-	period := max(s.Latency.toTimeout(1), previous.Mark.SlotInterval) + previous.Mark.TimeoutExtension
+	period := max(s.Latency.toTimeout(1), previous.Mark.SlotInterval) + s.ReadBackDuration + previous.Mark.TimeoutExtension
 	busySince := previous.WrittenAt
 	if previous.Mark.SlotInterval == 0 { // The combiner may have been idle until the upload.
 		busySince = getLater(busySince, s.Backlog.Since)

@@ -13,6 +13,8 @@ type Observation struct {
 	ProbesDelayWrites bool
 	// ListingsAreSerial is true on a store that reads one listed key at a time, over all listings.
 	ListingsAreSerial bool
+	// ReadBackDuration is how long a Write waits after the slot before it was applied, on a store that may overwrite that slot.
+	ReadBackDuration time.Duration
 	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.
 	// It is 0 on a store where the losers of a race delay nobody.
 	Jitter float64

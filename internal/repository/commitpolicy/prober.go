@@ -65,7 +65,7 @@ func (s *step) estimateSlotTime(slot uint64) time.Time {
 
 // getProbeDelay returns the time from the write of a slot to the first probe of the next.
 func (s *step) getProbeDelay() time.Duration {
-	return s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead)
+	return s.ReadBackDuration + s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead)
 }
 
 func (s *step) isCrowded() bool {
@@ -94,7 +94,7 @@ func (s *step) getProbeInterval() time.Duration {
 		interval = s.Latency.ToDuration(s.tuning.MaxProbeInterval)
 	}
 	if s.ProbesDelayWrites {
-		silence := s.Now.Sub(getLater(s.Log.WrittenAt, s.Backlog.Since))
+		silence := s.Now.Sub(getLater(s.Log.WrittenAt.Add(s.ReadBackDuration), s.Backlog.Since))
 		interval = min(max(silence/2, s.Latency.ToDuration(s.tuning.MinLockingProbeInterval)), s.Latency.ToDuration(s.tuning.MaxLockingProbeInterval))
 	}
 	return max(interval, (s.tuning.MinProbeInterval / s.tuning.getMaxPickupTime()).multiply(s.Log.Mark.TimeoutExtension))
@@ -102,16 +102,16 @@ func (s *step) getProbeInterval() time.Duration {
 
 // getSlotPeriod returns the expected time between two slots of a busy combiner.
 func (s *step) getSlotPeriod() time.Duration {
-	return max(s.Log.Mark.SlotInterval, s.Log.Mark.ListingInterval, s.tuning.DuplicatedWriteTime.multiply(s.Latency.Write), s.Latency.ToDuration(s.tuning.MinListingInterval))
+	return max(s.Log.Mark.SlotInterval, s.Log.Mark.ListingInterval, s.tuning.DuplicatedWriteTime.multiply(s.Latency.Write)+s.ReadBackDuration, s.Latency.ToDuration(s.tuning.MinListingInterval))
 }
 
 // estimateNextSlotTime returns the time from which a probe may find the slot after the applied one.
 func (s *step) estimateNextSlotTime() time.Time {
 	dueAt := s.Log.WrittenAt.Add(s.getProbeDelay())
 	if interval := s.Log.Mark.SlotInterval; interval > 0 {
-		dueAt = s.Log.WrittenAt.Add(min(interval, s.getTimeoutAllowance()) + s.Latency.Write/2)
+		dueAt = s.Log.WrittenAt.Add(max(min(interval, s.getTimeoutAllowance()), s.ReadBackDuration) + s.Latency.Write/2)
 	} else if s.isCrowded() {
-		dueAt = s.Log.WrittenAt.Add(s.Latency.Write)
+		dueAt = s.Log.WrittenAt.Add(s.ReadBackDuration + s.Latency.Write)
 	}
 	if s.Log.isBehind() && dueAt.After(s.Now) {
 		return s.Now

@@ -51,7 +51,7 @@ func (r *racing) getYieldEndTime(o *Observation) time.Time {
 	if !o.Log.IsOwn || o.Log.isBehind() || o.Log.Slot%r.tuning.YieldPeriod != 0 {
 		return time.Time{}
 	}
-	return o.Log.WrittenAt.Add(o.Latency.toTimeoutWithoutListings(r.tuning.YieldDuration))
+	return o.Log.WrittenAt.Add(o.Latency.toTimeoutWithoutListings(r.tuning.YieldDuration) + 2*o.ReadBackDuration)
 }
 
 func (r *racing) HandleResult(action *Action, result Result) {

@@ -22,9 +22,9 @@ type slotEvidence struct {
 	appliedSlot
 	isFromCheckpoint bool
 	// epoch is 0 if the slot came from a copy.
-	epoch      Epoch
-	receivedAt time.Time
-	// successorEpoch starts when the next slot is applied, suspectEpoch when the slot becomes suspect, and readBackEpoch with its read-back.
+	epoch                 Epoch
+	appliedAt, receivedAt time.Time
+	// successorEpoch starts when the next slot is applied, suspectEpoch when the slot becomes suspect, and readBackEpoch once the racing writes have ended.
 	successorEpoch, suspectEpoch, readBackEpoch Epoch
 	// listedETag is empty until a listing shows the slot.
 	listedETag string

@@ -12,13 +12,17 @@ import (
 )
 
 // Some stores ignore the condition of a write if they fail to read the existing object. On those, a writer needs a recent
-// proof that its slot is absent, and a verdict is read again after the writes that raced with its slot. That
-// narrows the defect to a write that is delayed for longer. See journal/bugs/minio-slot-overwritten.md.
+// proof that its slot is absent, and a slot is read back after the writes that raced with it. No verdict, next slot or
+// checkpoint relies on it before. That narrows the defect to a write that is delayed for longer. See journal/bugs/minio-slot-overwritten.md.
 
 const (
 	maxAbsenceProofAge logruntime.RoundTrips = 1.5
 	// readBackLatencyCount is the delay of the second read, in mean latencies of a read or write.
 	readBackLatencyCount = 2
+	// readBackMargin adds to that delay what a race adds to a write: MinIO polls for the key's lock at intervals of up to 50 ms.
+	readBackMargin = 100 * time.Millisecond
+	// A slot with a listed age of minUncontestedAge has no racing write. It exceeds the skew that objstore.Clock leaves uncorrected.
+	minUncontestedAge = time.Minute
 )
 
 // absenceProof records a read that has found no slot.
@@ -48,11 +52,13 @@ func (p *absenceProver) renewProof(slot uint64) {
 	if !p.log.getProfile().MayOverwrite {
 		return
 	}
-	p.log.runtime.StartTask(func(ctx context.Context) {
-		if proof := (&absenceProof{slot, time.Now()}); errors.Is(p.reader.RequestSlot(ctx, slot), objstore.ErrNotFound) {
-			p.proof.Store(proof)
-		}
-	})
+	p.log.runtime.StartTask(func(ctx context.Context) { p.requestProof(ctx, slot) })
+}
+
+func (p *absenceProver) requestProof(ctx context.Context, slot uint64) {
+	if proof := (&absenceProof{slot, time.Now()}); errors.Is(p.reader.RequestSlot(ctx, slot), objstore.ErrNotFound) {
+		p.proof.Store(proof)
+	}
 }
 
 // checkAbsence applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
@@ -74,20 +80,89 @@ func (p *absenceProver) checkAbsence(ctx context.Context, slot uint64) error {
 	}
 }
 
-// readBack reads the slot of evidence again after the writes that raced with it, on a store that may overwrite it.
-func (t *evidenceTracker) readBack(ctx context.Context, evidence *slotEvidence) error {
-	if !t.log.getProfile().MayOverwrite {
-		return nil
-	}
-	latency := t.log.runtime.GetLatency() // Listings may be much slower, and no racing write waits for one.
-	if !ctxtime.Sleep(ctx, readBackLatencyCount*max(latency.Read, latency.Write)) {
-		return context.Cause(ctx)
-	}
+// getReadBackDelay returns the time after which the writes that raced with a slot have ended.
+func (l *guardedLog) getReadBackDelay() time.Duration {
+	latency := l.runtime.GetLatency() // Listings may be much slower, and no racing write waits for one.
+	return readBackLatencyCount*max(latency.Read, latency.Write) + readBackMargin
+}
+
+// beginReadBack returns the epoch from which a request reads the slot of evidence back, or 0 and the rest of the delay.
+func (t *evidenceTracker) beginReadBack(evidence *slotEvidence) (_ Epoch, remainingDelay time.Duration) {
 	t.mutex.Lock()
-	if evidence.readBackEpoch == 0 { // All verdicts of one slot share a read.
+	defer t.mutex.Unlock()
+	if evidence.readBackEpoch == 0 {
+		remainingDelay = t.log.getReadBackDelay() - time.Since(evidence.appliedAt)
+		if remainingDelay > 0 && !t.log.isListedAsUncontested(evidence.slot) {
+			return 0, remainingDelay
+		}
 		evidence.readBackEpoch = t.log.startEpoch()
 	}
-	epoch := evidence.readBackEpoch
-	t.mutex.Unlock()
+	return evidence.readBackEpoch, 0
+}
+
+func (l *guardedLog) isListedAsUncontested(slot uint64) bool {
+	listed := l.listedSlots.Load()
+	if listed == nil {
+		return false
+	}
+	info, isListed := listed.slots[slot]
+	return isListed && l.runtime.ReadWallClock().Sub(info.ModifiedAt) >= minUncontestedAge
+}
+
+// awaitReadBackEpoch is beginReadBack, but waits for the delay.
+func (t *evidenceTracker) awaitReadBackEpoch(ctx context.Context, evidence *slotEvidence) (Epoch, error) {
+	for {
+		epoch, remainingDelay := t.beginReadBack(evidence)
+		if epoch > 0 {
+			return epoch, nil
+		}
+		if !ctxtime.Sleep(ctx, remainingDelay) {
+			return 0, context.Cause(ctx)
+		}
+	}
+}
+
+// readBack reads the slot of evidence, which may be nil, again after the writes that raced with it, on a store that may overwrite it.
+func (t *evidenceTracker) readBack(ctx context.Context, evidence *slotEvidence) error {
+	if evidence == nil || !t.log.getProfile().MayOverwrite {
+		return nil
+	}
+	epoch, err := t.awaitReadBackEpoch(ctx, evidence)
+	if err != nil {
+		return err
+	}
 	return t.startConfirmation(epoch, evidence)(ctx)
+}
+
+// findSlotToReadBack returns the evidence of slot if that is the last applied one, on a store that may overwrite it. The writer of a later slot has read it back.
+func (t *evidenceTracker) findSlotToReadBack(slot uint64) *slotEvidence {
+	if last := t.getWindow()[0]; last != nil && last.slot == slot && t.log.getProfile().MayOverwrite {
+		return last
+	}
+	return nil
+}
+
+// GetReadBackDuration returns the usual time from applying a slot to the end of its read-back, or 0 if the store needs none.
+func (c *WriteChecks) GetReadBackDuration() time.Duration {
+	if !c.log.getProfile().MayOverwrite {
+		return 0
+	}
+	return c.log.getReadBackDelay() + c.log.runtime.GetLatency().Read
+}
+
+// AwaitReadBack returns once slot has been read back or has an applied successor. It proves the absence of that successor meanwhile.
+func (c *WriteChecks) AwaitReadBack(ctx context.Context, slot uint64) error {
+	last := c.evidence.findSlotToReadBack(slot)
+	if last == nil {
+		return nil
+	}
+	epoch, err := c.evidence.awaitReadBackEpoch(ctx, last)
+	if err != nil || c.evidence.findSlotToReadBack(slot) == nil {
+		return err
+	}
+	reads := c.evidence.startReads([]*slotEvidence{last}, func(*slotEvidence) Epoch { return epoch })
+	if len(reads) > 0 {
+		c.absence.requestProof(ctx, slot+1)
+	}
+	return reads.awaitAll(ctx)
 }

@@ -57,7 +57,7 @@ func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromChec
 	if !isFromCheckpoint {
 		c.damage.addSlot(state.Slot)
 	}
-	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, receivedAt: time.Now()}, state.LastReset.Slot == state.Slot)
+	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, appliedAt: time.Now(), receivedAt: time.Now()}, state.LastReset.Slot == state.Slot)
 }
 
 // HandleHead takes a slot that no later one followed at freshAt.

@@ -47,11 +47,14 @@ func (c *VerdictChecks) ConfirmRecord(ctx context.Context, record *repostate.Rec
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}
-	return c.evidence.readBack(ctx, &slotEvidence{appliedSlot: appliedSlot{slot: record.Slot, stamp: record.Stamp}})
+	return c.evidence.readBack(ctx, &slotEvidence{appliedSlot: appliedSlot{slot: record.Slot, stamp: record.Stamp}, appliedAt: time.Now()})
 }
 
 // StartVerdictCheck implements logwriter.Guard.
 func (c *VerdictChecks) StartVerdictCheck(isPush bool) logwriter.VerdictCheck {
+	if last := c.evidence.findSlotToReadBack(c.log.state.Load().Slot); last != nil {
+		c.evidence.beginReadBack(last) // The reads that accompany the upload then count as its read-back.
+	}
 	check := &uploadCheck{checks: c, epoch: c.log.startEpoch()}
 	if isPush {
 		check.comparison = c.damage.startSlotComparison(c.owner.HasActiveCombiner())

@@ -118,8 +118,11 @@ func (c *WriteChecks) ListConfirmedLog(ctx context.Context, lastSlot uint64) (lo
 	return listing, c.evidence.verifier.confirmListedSlots(ctx, listing, lastSlot)
 }
 
-// PutDerivedObject stores body, unless it may derive from a slot that the store has lost.
-func (c *WriteChecks) PutDerivedObject(ctx context.Context, key string, body *io.SectionReader) error {
+// PutDerivedObject stores body, which derives from the slots up to lastSlot, unless the store may have lost or overwritten one of them.
+func (c *WriteChecks) PutDerivedObject(ctx context.Context, lastSlot uint64, key string, body *io.SectionReader) error {
+	if err := c.evidence.readBack(ctx, c.evidence.findSlotToReadBack(lastSlot)); err != nil {
+		return err
+	}
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ func (d *driver) runPolicy(ctx context.Context) error {
 			d.events.waitUntil(ctx, action.Until, changed)
 		case commitpolicy.ReadManifests:
 			d.startManifestReads(ctx)
+		case commitpolicy.Write:
+			d.startWrite(ctx, action, current.State)
 		default:
 			d.startAction(ctx, action, current.State)
 		}
@@ -60,6 +62,7 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue,
 		ProbesDelayWrites: d.store.GetProfile().LocksKeys, ListingsAreSerial: d.store.GetProfile().SerializesListings, Jitter: d.getJitter(state.Slot),
+		ReadBackDuration: d.log.GetReadBackDuration(),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(),
@@ -73,6 +76,35 @@ func (d *driver) getJitter(slot uint64) float64 {
 		return 0
 	}
 	return rand.New(rand.NewPCG(d.writerID, slot)).Float64()
+}
+
+// startWrite plans the batch of action after the read-back of the slot of state, so that it includes the uploads that are found meanwhile.
+func (d *driver) startWrite(ctx context.Context, action *commitpolicy.Action, state *repostate.State) {
+	if d.log.GetReadBackDuration() == 0 {
+		d.startAction(ctx, action, state)
+		return
+	}
+	policy := d.policy
+	d.client.process.StartTask(func(context.Context) {
+		err := d.log.AwaitReadBack(ctx, state.Slot)
+		d.events.post(func() {
+			switch {
+			case policy != d.policy || ctx.Err() != nil:
+			case err == nil && d.getState().Slot == state.Slot:
+				d.startAction(ctx, action, state)
+			default:
+				d.handleResult(policy, action, commitpolicy.Result{}, err)
+			}
+		})
+	})
+}
+
+// handleResult ignores the action of an earlier policy.
+func (d *driver) handleResult(policy commitpolicy.Policy, action *commitpolicy.Action, result commitpolicy.Result, err error) {
+	if policy == d.policy {
+		result.EndedAt, d.failure = time.Now(), cmp.Or(d.failure, err)
+		policy.HandleResult(action, result)
+	}
 }
 
 func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, state *repostate.State) {
@@ -102,10 +134,7 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 		}
 		d.events.post(func() {
 			d.handleBatchResult(planned, result.IsWon, time.Since(startedAt))
-			if policy == d.policy {
-				result.EndedAt, d.failure = time.Now(), cmp.Or(d.failure, err)
-				policy.HandleResult(action, result)
-			}
+			d.handleResult(policy, action, result, err)
 		})
 	})
 }

@@ -34,6 +34,12 @@ type appender struct {
 
 func (a *appender) PrepareAppend(slot uint64) { a.checks.PrepareSlot(slot) }
 
+func (a *appender) GetReadBackDuration() time.Duration { return a.checks.GetReadBackDuration() }
+
+func (a *appender) AwaitReadBack(ctx context.Context, slot uint64) error {
+	return a.checks.AwaitReadBack(ctx, slot)
+}
+
 func (a *appender) AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error {
 	if err := a.waitForReservedSlot(ctx, state); err != nil || a.reader.GetState().Slot > state.Slot {
 		return err
@@ -73,6 +79,9 @@ func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, rec
 		copyCount = lockingCopyCount
 	case isDuplicated:
 		copyCount = 2
+	}
+	if a.store.Bucket.GetProfile().MayOverwrite { // A hedge would follow the proof of absence by more than the read-back covers.
+		ctx = objstore.DisableHedging(ctx)
 	}
 	if isDuplicated && isOwnPredecessor {
 		a.checks.DuplicateAttachmentCheck()

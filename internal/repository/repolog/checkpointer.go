@@ -111,7 +111,7 @@ var errErased = errors.New("the log was erased after the slot of the checkpoint"
 func (c *checkpointer) putUnlessErased(ctx context.Context, slot uint64, key string, data []byte) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	return c.checks.PutDerivedObject(ctx, key, objstore.NewCheckedBody(objstore.NewBody(data), func() error {
+	return c.checks.PutDerivedObject(ctx, slot, key, objstore.NewCheckedBody(objstore.NewBody(data), func() error {
 		current, err := c.reader.ReadState(ctx, Bounded)
 		if err == nil && current.LastReset.ErasesSlot(slot) {
 			cancel(errErased)
