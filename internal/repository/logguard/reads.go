@@ -165,10 +165,10 @@ func (c ListingCheck) StartSkipCheck() (awaitRead func(context.Context) error) {
 	return t.startSkipCheck(c.known, c.epoch)
 }
 
-// startSkipCheck confirms known by a request of minEpoch or later, and then any slot that a delayed reply has added.
+// startSkipCheck confirms known and the last applied slot by a request of minEpoch or later, and then any slot that a delayed reply has added.
 func (t *evidenceTracker) startSkipCheck(known *slotEvidence, minEpoch Epoch) (awaitRead func(context.Context) error) {
 	getMinEpoch := func(*slotEvidence) Epoch { return minEpoch }
-	reads := t.startReads([]*slotEvidence{known}, getMinEpoch)
+	reads := t.startReads([]*slotEvidence{known, t.findLastSlotShownBefore(minEpoch)}, getMinEpoch)
 	return func(ctx context.Context) error {
 		if err := reads.awaitAll(ctx); err != nil {
 			return err

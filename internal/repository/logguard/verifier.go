@@ -66,6 +66,9 @@ func (v *slotVerifier) verifySlot(ctx context.Context, applied appliedSlot, isFr
 // confirmSlot reads an applied slot again, and compares its stamp.
 func (v *slotVerifier) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	isStored, err := v.hasStoredStamp(ctx, applied)
+	if err == nil && !isStored {
+		v.discardLatestCheckpoint(ctx, applied)
+	}
 	if errors.Is(err, objstore.ErrNotFound) {
 		unlock, lockErr := v.log.slotWrites.lockExclusive(ctx)
 		if lockErr != nil {
@@ -81,6 +84,14 @@ func (v *slotVerifier) confirmSlot(ctx context.Context, applied appliedSlot) err
 		return err
 	}
 	return v.log.reportLostSlot(ctx, applied.slot)
+}
+
+// discardLatestCheckpoint deletes the latest checkpoint if it is that of replaced, whose slot holds another record. It would fail every cold reader.
+func (v *slotVerifier) discardLatestCheckpoint(ctx context.Context, replaced appliedSlot) {
+	checkpoints := v.log.history.Checkpoints
+	if latest, err := checkpoints.TryReadLatestCheckpoint(ctx); err == nil && latest.Metadata.Slot == replaced.slot && latest.Metadata.Stamp == replaced.stamp {
+		checkpoints.DiscardDamagedCheckpoint(ctx, keys.GetLatestKey(v.log.store.Name), fmt.Errorf("it is of a lost slot %d", replaced.slot))
+	}
 }
 
 // hasStoredStamp reads only the start of a slot that matches, because that of a fork holds all its refs.

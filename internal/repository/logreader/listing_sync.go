@@ -191,9 +191,6 @@ func (s *listingSync) readListedObjects(ctx context.Context, listing logstore.Li
 	if names := listing.ChooseCheckpoints(replayStart, listing.Head); len(names) > 0 && !prefersReplay {
 		replayStart = names[len(names)-1].Slot
 		awaitCheck := s.check.StartSkipCheck()
-		if s.known.State.Slot == 0 && names[0].BaseSlot != 0 { // A delta keeps the refs of the latest checkpoint.
-			awaitCheck = s.checks.StartLastSlotCheck()
-		}
 		group.Go(func() error { return s.fetcher.fetchCheckpoints(ctx, names, awaitCheck) })
 	}
 	group.Go(func() error { return s.fetcher.fetchExistingSlots(ctx, replayStart+1, listing.Head) })
