@@ -60,7 +60,7 @@ func (s *listingSync) startListedSlotReads(listing logstore.Listing) {
 	})
 }
 
-// headProof records that no slot followed head at sentAt.
+// headProof records that no slot followed head at sentAt. head itself may be absent: the last slot of the tail is only a proposal.
 type headProof struct {
 	head   uint64
 	sentAt time.Time
@@ -77,25 +77,28 @@ func (s *listingSync) probeAfter(ctx context.Context, lastSlot uint64, count int
 // startListedHeadProbes looks for the head beside the second round, if listing shows new slots on a store that omits keys.
 // The returned function waits, and reports whether a probe of this sync has found the head. It then records that.
 func (s *listingSync) startListedHeadProbes(listing logstore.Listing) (awaitProof func() (isProven bool)) {
-	hasProof := func() bool {
-		proof := s.proof.Load()
-		return proof != nil && proof.head >= listing.Head
+	findProof := func() *headProof {
+		if proof := s.proof.Load(); proof != nil && (proof.head == listing.Head || proof.head > listing.Head && s.applied.hasRecord(proof.head)) {
+			return proof
+		}
+		return nil
 	}
-	awaitProbes := logruntime.StartOptionalTask(s.runtime, s.store.Bucket.GetProfile().MayOmitKeys && listing.Head > s.known.Head, func(ctx context.Context) bool {
+	awaitProbes := logruntime.StartOptionalTask(s.runtime, s.store.Bucket.GetProfile().MayOmitKeys && listing.Head > s.known.Head, func(ctx context.Context) *headProof {
 		count := 1
 		if s.isUrgent || s.copies.tailSlot.Load() > 0 {
 			count = busyProbeCount
 		}
-		if !hasProof() {
-			s.probeAfter(ctx, listing.Head, count)
+		if proof := findProof(); proof != nil {
+			return proof
 		}
-		return hasProof()
+		s.probeAfter(ctx, listing.Head, count)
+		return findProof()
 	})
 	return func() bool {
-		if !awaitProbes() {
+		proof := awaitProbes()
+		if proof == nil || proof.head > s.applied.getState().Slot {
 			return false
 		}
-		proof := s.proof.Load()
 		s.applied.observeHead(proof.head, proof.sentAt)
 		return true
 	}
