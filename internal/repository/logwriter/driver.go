@@ -19,6 +19,8 @@ import (
 // requests run in tasks, which pass their results to that goroutine as events.
 type driver struct {
 	*Writer
+	// events ends with the driver, so a task that outlives it changes nothing.
+	events *eventQueue
 	// queue outlives policy, so that a failed request discards no manifest.
 	queue  uploadQueue
 	policy commitpolicy.Policy
@@ -28,6 +30,10 @@ type driver struct {
 	extendingSlot uint64
 	// lostSlowSlotDuration is how long the last slow slot took if it lost its race, and otherwise 0.
 	lostSlowSlotDuration time.Duration
+}
+
+func (w *Writer) newDriver() *driver {
+	return &driver{Writer: w, queue: newUploadQueue(w), events: newEventQueue()}
 }
 
 // runPolicy runs a new policy until it stops or one of its actions fails.
@@ -89,7 +95,7 @@ func (d *driver) startWrite(ctx context.Context, action *commitpolicy.Action, st
 		err := d.log.AwaitReadBack(ctx, state.Slot)
 		d.events.post(func() {
 			switch {
-			case policy != d.policy || ctx.Err() != nil:
+			case policy != d.policy:
 			case err == nil && d.getState().Slot == state.Slot:
 				d.startAction(ctx, action, state)
 			default:

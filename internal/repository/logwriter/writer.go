@@ -33,21 +33,21 @@ type Writer struct {
 	proposedSlot atomic.Uint64
 	// lastBatchSize is the number of decisions in the last applied record.
 	lastBatchSize atomic.Int64
-	events        *eventQueue
 	// uploadPermits admits maxConcurrentUploads small uploads.
 	uploadPermits *semaphore.Weighted
 
 	// mutex is acquired after the Log's.
 	mutex         sync.Mutex
 	announcements map[repostate.UploadID]*announcement
-	isCommitting  bool
+	// committer is nil unless a goroutine works for the stored announcements.
+	committer *driver
 }
 
 // NewWriter returns the Writer of log. The caller passes each applied record to DeliverVerdicts, and skips none up to FindLastRequiredSlot.
 func (c *Client) NewWriter(name reponame.Name, store objstore.Store, log Log, guard Guard) *Writer {
 	return &Writer{
 		client: c, name: name, store: store, log: log, guard: guard, writerID: c.process.DrawRandom(),
-		events: newEventQueue(), announcements: map[repostate.UploadID]*announcement{},
+		announcements: map[repostate.UploadID]*announcement{},
 		uploadPermits: semaphore.NewWeighted(maxConcurrentUploads),
 	}
 }
@@ -65,18 +65,19 @@ func (w *Writer) getState() *repostate.State {
 
 // startCommitterLocked ensures that one goroutine works for the stored announcements.
 func (w *Writer) startCommitterLocked() {
-	w.events.endWait()
-	if !w.isCommitting {
-		w.isCommitting = true
-		w.client.process.StartTask(w.runCommitter)
+	if w.committer != nil {
+		w.committer.events.endWait()
+		return
 	}
+	driver := w.newDriver()
+	w.committer = driver
+	w.client.process.StartTask(func(ctx context.Context) { w.runCommitter(ctx, driver) })
 }
 
 // runCommitter runs the strategy's policy until no announcement waits.
-func (w *Writer) runCommitter(ctx context.Context) {
+func (w *Writer) runCommitter(ctx context.Context, driver *driver) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	driver := &driver{Writer: w, queue: newUploadQueue(w)}
 	defer driver.queue.setCharge(0)
 	failureCount, failedSlot := 0, uint64(0)
 	for w.continueCommitting() {
@@ -100,8 +101,10 @@ func (w *Writer) runCommitter(ctx context.Context) {
 func (w *Writer) continueCommitting() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isCommitting = len(w.listStoredLocked()) > 0
-	return w.isCommitting
+	if len(w.listStoredLocked()) == 0 {
+		w.committer = nil
+	}
+	return w.committer != nil
 }
 
 func (w *Writer) failAnnouncements(cause error) {
