@@ -57,6 +57,27 @@ func (c *challenger) chooseAction(s *step) *Action {
 
 func (*challenger) handleResult(*Action, Result) {}
 
+// dropFutileExtension ignores the TimeoutExtension of a takeover once takeovers have led to no batch for MaxBatchWait of the
+// backlog. Their winners probably cannot list, so each instance must win a slot itself. See journal/bugs/takeovers-delay-pushes.md.
+func (s *step) dropFutileExtension() {
+	switch {
+	case s.Log.isBatch():
+		s.firstTakeoverAt = time.Time{}
+	case !s.Log.Mark.IsTakeover:
+	case s.firstTakeoverAt.IsZero():
+		s.firstTakeoverAt = s.Now
+	case s.hasWaitedTooLongSince(s.firstTakeoverAt):
+		observation := *s.Observation
+		observation.Log.Mark.TimeoutExtension = 0
+		s.Observation = &observation
+	}
+}
+
+// hasWaitedTooLongSince reports whether a probe has shown the backlog to be undecided for MaxBatchWait after start.
+func (s *step) hasWaitedTooLongSince(start time.Time) bool {
+	return s.Backlog.StoredCount > 0 && s.Log.FreshAt.Sub(getLater(start, s.Backlog.Since)) > s.tuning.MaxBatchWait
+}
+
 // getTakeoverDelay staggers the challengers. Their number grows exponentially with the delay, so few write before the first one's slot is visible.
 func (s *step) getTakeoverDelay() time.Duration {
 	const crowdSize = 64

@@ -32,6 +32,9 @@ func (c *combiner) chooseSuccessor(s *step) role {
 	if s.Log.Slot > c.startSlot && s.Log.isBatch() && !s.Log.IsOwn {
 		return &follower{}
 	}
+	if s.inFlight.countKind(List) > 0 && s.hasWaitedTooLongSince(getLater(c.lister.lastEndAt, c.lastWriteAt)) { // A takeover needs no listing.
+		return &challenger{slot: s.Log.Slot + 1}
+	}
 	return nil
 }
 
@@ -58,6 +61,9 @@ func (c *combiner) chooseAction(s *step) *Action {
 	isRacing := !s.Log.IsOwn && s.Backlog.StoredCount > 0
 	if s.Log.isBehind() || isStalled || isRacing {
 		return s.prober.chooseProbe(s)
+	}
+	if s.Backlog.StoredCount > 0 && s.canWrite() { // It then probes, which shows whether the store answers anything but listings.
+		s.wakeBy(s.Now.Add(s.tuning.MaxBatchWait))
 	}
 	return nil
 }

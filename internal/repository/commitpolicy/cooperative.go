@@ -14,6 +14,8 @@ type Cooperative struct {
 	prober   prober
 	// pacedWrites has one bit for each batch that the instance has proposed, the newest lowest. It is set if that was paced.
 	pacedWrites uint64
+	// firstTakeoverAt is when the instance first saw a takeover after the last batch, or zero.
+	firstTakeoverAt time.Time
 }
 
 // role is the state of a Cooperative that is valid only while it has that role.
@@ -42,6 +44,7 @@ func NewCooperative(tuning *Tuning) *Cooperative {
 // ChooseAction implements Policy.
 func (c *Cooperative) ChooseAction(observation *Observation) *Action {
 	s := &step{Observation: observation, Cooperative: c}
+	s.dropFutileExtension()
 	for successor := c.role.chooseSuccessor(s); successor != nil; successor = c.role.chooseSuccessor(s) {
 		c.role = successor
 	}

@@ -50,6 +50,8 @@ type Tuning struct {
 	TimeoutExtensionFactor int
 	MinTimeoutExtension    RoundTrips
 	MaxTimeoutExtension    time.Duration
+	// An instance whose upload has waited for MaxBatchWait for any combiner's listing ignores that extension.
+	MaxBatchWait time.Duration
 	// ThrottledTimeoutExtension is the least that a combiner states while its reads are throttled.
 	ThrottledTimeoutExtension RoundTrips
 
@@ -109,7 +111,7 @@ func NewDefaultTuning() *Tuning {
 		MinLockingProbeInterval: 1, MaxLockingProbeInterval: 8,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
 		SlotTimeout: 3, PickupTimeout: 2.25, MaxTakeoverDelay: 1.5,
-		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
+		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, MaxBatchWait: 5 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7, EstablishedSlotCount: 8, EstablishedExtension: 8, MinCombinerIdleTimeout: 100 * time.Millisecond,
 		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
