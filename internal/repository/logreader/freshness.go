@@ -96,7 +96,8 @@ func (c *Cursor) Confirm(ctx context.Context, check func() error, isRefusal func
 	if err := c.Advance(ctx, Loaded); err != nil {
 		return err
 	}
-	checkedSlot, checkErr := c.State.Slot, check()
+	checkedSlot := c.State.Slot // check may advance c.
+	checkErr := check()
 	if !isRefusal(checkErr) {
 		return checkErr
 	}
