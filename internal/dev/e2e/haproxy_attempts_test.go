@@ -28,8 +28,12 @@ type mockInstances struct {
 // mockAttempt handles one copy. failCheck fails one health check of its instance, and waits for the abort.
 type mockAttempt func(response http.ResponseWriter, request *http.Request, failCheck func())
 
+func getLocalAddress(request *http.Request) string {
+	return request.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+}
+
 func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	address := request.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+	address := getLocalAddress(request)
 	if request.URL.Path == "/storez" && m.failingAddress.Load() == address {
 		m.failingAddress.Store("")
 		response.WriteHeader(http.StatusServiceUnavailable)

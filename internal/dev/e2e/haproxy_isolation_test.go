@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+)
+
+func TestHAProxyServesOtherRepositoriesWhileSomeHoldTheirRequests(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, heldRepositoryCount = 40, 3
+	var heldCount atomic.Int64
+	released := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/acme/held-") {
+			heldCount.Add(1)
+			<-released
+		}
+		writeOK(response, request)
+	}), "1400", fmt.Sprint(connectionLimit), "maxconn 600", "maxconn 2")
+	defer close(released)
+	for index := range heldRepositoryCount {
+		previousCount := heldCount.Load()
+		for range connectionLimit {
+			_, err := fmt.Fprintf(dialServer(t, strings.TrimPrefix(url, "http://")), "GET /acme/held-%d.git/info/refs HTTP/1.1\r\nHost: git\r\n\r\n", index)
+			require.NoError(t, err)
+		}
+		waitUntil(t, "an instance has a request of the next repository", func() bool { return heldCount.Load() > previousCount })
+	}
+	assert.Equal(t, "ok", sendHTTPRequest(t, "GET", url+"/acme/app.git/info/refs", "", "").body)
+	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", "push").body)
+}
+
+// A slow store fails a check of every idle instance that gets a request.
+func TestHAProxyDoesNotAbortTheLastAttempt(t *testing.T) {
+	t.Parallel()
+	const retryCount = 10
+	var instances mockInstances
+	for range retryCount {
+		instances.attempts = append(instances.attempts, func(http.ResponseWriter, *http.Request, func()) { panic(http.ErrAbortHandler) })
+	}
+	instances.attempts = append(instances.attempts, func(response http.ResponseWriter, request *http.Request, _ func()) {
+		instances.failingAddress.Store(getLocalAddress(request))
+		assert.Eventually(t, func() bool { return instances.failingAddress.Load() == "" }, time.Minute, 10*time.Millisecond)
+		ctxtime.Sleep(request.Context(), time.Second)
+		_, _ = io.WriteString(response, "ok")
+	})
+	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", instances.startHAProxy(t)+mockPushPath, "", "push").body)
+}
+
+// libgit2 sends every push with chunked encoding.
+func TestHAProxyRetriesAChunkedPushOnlyUpToTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	for bodySize, expectedAttemptCount := range map[int]int{100: 2, 256 << 10: 2, 256<<10 + 1: 1, 4 << 20: 1} {
+		t.Run(fmt.Sprint(bodySize), func(t *testing.T) {
+			t.Parallel()
+			var attemptCount atomic.Int64
+			url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, request *http.Request) {
+				size, _ := io.Copy(io.Discard, request.Body)
+				assert.EqualValues(t, bodySize, size)
+				if attemptCount.Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+				writeOK(response, request)
+			}))
+			connection := dialServer(t, strings.TrimPrefix(url, "http://"))
+			_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: git\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n", mockPushPath)
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+			_, err = fmt.Fprintf(connection, "%x\r\n%s\r\n0\r\n\r\n", bodySize-1, strings.Repeat("x", bodySize-1))
+			require.NoError(t, err)
+			assert.Equal(t, expectedAttemptCount > 1, readStatusAndClose(t, connection) == http.StatusOK)
+			assert.EqualValues(t, expectedAttemptCount, attemptCount.Load())
+		})
+	}
+}
+
+func TestHAProxyEndsAFetchWhoseInstanceIsPaused(t *testing.T) {
+	t.Parallel()
+	var isPaused atomic.Bool
+	url := startHAProxyWithoutCheckTimeouts(t, []http.Handler{http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if request.Method == http.MethodPost {
+			isPaused.Store(true)
+			<-request.Context().Done()
+		} else if isPaused.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		writeOK(response, request)
+	})}, "timeout server 90s", "timeout server 3s")
+	response := sendHTTPRequest(t, "POST", url+"/acme/app/git-upload-pack", "", "0000")
+	var violation error
+	if response.status == http.StatusGatewayTimeout {
+		violation = errors.New("the fetch ended only with the server timeout")
+	}
+	knownbug.ExpectFailure(t, violation, "only with the server timeout")
+}
