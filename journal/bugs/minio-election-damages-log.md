@@ -16,6 +16,6 @@ The modelled bursts keep their limits.
 | A claim needs a sign of contention | 0; one run on a loaded machine lost a push, which was not diagnosed | 74 |
 | The same, and an overwriting PUT fails the log | 0 | 3 |
 
-**What remains.** Under contention a combiner builds on a slot that it has not read back, with or without the election.
+**What remains.** Under contention a combiner built on a slot that it had not read back, with or without the election, until [a later fix](minio-combiner-builds-on-overwritten-slot.md).
 
 **Test.** `serial_listings_quiet.txt`, `TestWriterThatOverwritesAnAppliedSlotDoesNotBuildOnIt`. A race test with constant latencies passed without the fix, and was removed.

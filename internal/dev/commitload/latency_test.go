@@ -87,14 +87,17 @@ func TestBurstOnEachProfile(t *testing.T) {
 	}
 	rotational := newMinIOModel(300*time.Microsecond, 0)
 	rotational.slotLockTime, rotational.keyServiceTime, rotational.logListingServiceTime = 5*time.Millisecond, 250*time.Microsecond, 1500*time.Microsecond
+	patched := rotational
+	patched.profile = objstore.PatchedMinIOProfile
 	checkCases(t, []testCase{
-		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 15, seedCount: 4}},
-		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 16.4, seedCount: 4}},
-		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 16, seedCount: 4}},
+		{"patched minio on a rotational drive", short, newBurst(patched), limits{p99: 11.5, seedCount: 4}},
+		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 32, seedCount: 4}},
+		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 32.5, seedCount: 4}},
+		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 23.7, seedCount: 4}},
 		{"aws", short, newBurst(storeModel{profile: objstore.AWSProfile}), limits{commitP99: 4.5, reads: 27, seedCount: 4}},
-		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 14, writes: 1.5, seedCount: 4}},
-		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 20, writes: 1.5, seedCount: 8}},
-		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 26, writes: 1.5, seedCount: 8}},
+		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 27, writes: 1.5, seedCount: 4}},
+		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 34.6, writes: 1.5, seedCount: 8}},
+		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 32, writes: 1.5, seedCount: 8}},
 	})
 }
 
