@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -28,12 +27,8 @@ type mockInstances struct {
 // mockAttempt handles one copy. failCheck fails one health check of its instance, and waits for the abort.
 type mockAttempt func(response http.ResponseWriter, request *http.Request, failCheck func())
 
-func getLocalAddress(request *http.Request) string {
-	return request.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
-}
-
 func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	address := getLocalAddress(request)
+	address := getInstanceAddress(request)
 	if request.URL.Path == "/storez" && m.failingAddress.Load() == address {
 		m.failingAddress.Store("")
 		response.WriteHeader(http.StatusServiceUnavailable)

@@ -51,7 +51,7 @@ func TestHAProxyDoesNotAbortTheLastAttempt(t *testing.T) {
 		instances.attempts = append(instances.attempts, func(http.ResponseWriter, *http.Request, func()) { panic(http.ErrAbortHandler) })
 	}
 	instances.attempts = append(instances.attempts, func(response http.ResponseWriter, request *http.Request, _ func()) {
-		instances.failingAddress.Store(getLocalAddress(request))
+		instances.failingAddress.Store(getInstanceAddress(request))
 		assert.Eventually(t, func() bool { return instances.failingAddress.Load() == "" }, time.Minute, 10*time.Millisecond)
 		ctxtime.Sleep(request.Context(), time.Second)
 		_, _ = io.WriteString(response, "ok")
