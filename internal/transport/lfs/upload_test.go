@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -59,5 +60,18 @@ func TestUploadRestoresALostOrDamagedObject(t *testing.T) {
 		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody([]byte("wrong"))))
 		requireResponse(http.MethodPut, oid, content)
 		assert.Equal(t, content, requireResponse(http.MethodGet, oid, ""))
+	})
+}
+
+func TestOversizedUploadCountsTowardTheWriteRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		repo := maintenancetest.StartInstance(t, objstore.NewMemory()).Open("acme/app")
+		handler := NewHandler(Options{MaxObjectSize: 100, WriteRates: writelimit.NewRateLimiter()})
+		grant := &auth.Grant{Scope: auth.ScopeWrite, Repositories: []string{"*"}, Limits: writelimit.Limits{MaxBlobSize: 1, MaxWritesPerMinute: 1}}
+		for _, expectedLimit := range []string{"max-blob-size", "max-writes-per-minute"} {
+			upload := httptest.NewRequest(http.MethodPut, "/", strings.NewReader("large"))
+			err := handler.Serve(httptest.NewRecorder(), Request{Request: upload, Repository: repo, Grant: grant, Endpoint: objectsPath + strings.Repeat("0", 64)})
+			require.ErrorContains(t, err, expectedLimit)
+		}
 	})
 }
