@@ -27,7 +27,8 @@
 
 The random test at first reported five false refusals in 400 seeds. Those that were inspected followed a rewind of `main` over a change and its revert, which rightly ends the trust in those commits. It now protects `main`.
 
-**Cost.** A merge into a trusted branch compares each commit of its source with its parents, not only the last one. A push of new commits on top of the ref needs no further read (`TestLimitsAddNoRoundTrip`).
+**Cost.** A merge into a trusted branch compares each commit of its source with its parents, not only the last one. On a cold instance with 30-80 ms of latency, in one run each, a source of 150 commits took 0.58 s in place of 0.54 s, and 100 sources 1.03 s in place of 0.74 s.
+A push of new commits on top of the ref needs no further read (`TestLimitsAddNoRoundTrip`).
 
 **Test.** `TestDeniedPathsOnRandomHistories` mixes an owner's changes with valid work, which must pass, and with arbitrary commits and merges by each method. It compares every accepted commit with `git merge-tree`.
 400 seeds of 150 steps pass. `internal/service/merge/limits_test.go` has each case above.
