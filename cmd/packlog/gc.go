@@ -83,8 +83,10 @@ func (c *collectorFlags) runCollector(
 	if err := c.createSpoolDirectory(); err != nil {
 		return err
 	}
+	cacheOptions := c.newCacheOptions(min(odb.DefaultMemoryBytes, cmp.Or(c.memoryLimit, maintenance.DefaultMemoryLimit)/gcCacheShare))
+	cacheOptions.DetectsCorruption = true
 	bucket, err := c.openNode(ctx, node.Options{
-		Objects: c.newCacheOptions(min(odb.DefaultMemoryBytes, cmp.Or(c.memoryLimit, maintenance.DefaultMemoryLimit)/gcCacheShare)),
+		Objects: cacheOptions,
 		Maintenance: maintenance.Options{
 			CollectionConcurrency: c.Concurrency, MemoryLimit: c.memoryLimit,
 			ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,

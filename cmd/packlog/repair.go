@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,7 +25,7 @@ type repairCommand struct {
 	storeFlags
 	outputFlags
 	Name    reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
-	Prefer  []string      `placeholder:"COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits). Repeatable."`
+	Prefer  []string      `placeholder:"[REF=]COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits), of any ref or of REF. Repeatable."`
 	Force   bool          `help:"Apply the printed verdicts even where they are ambiguous."`
 	Discard bool          `help:"If the log has two conflicting histories, discard one and print its operations."`
 	DryRun  bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
@@ -51,17 +53,19 @@ Examples:
 var idPrefixPattern = regexp.MustCompile(`^[0-9a-f]{7,64}$`)
 
 func (c *repairCommand) Validate() error {
-	for index, prefix := range c.Prefer {
-		if c.Prefer[index] = strings.ToLower(prefix); !idPrefixPattern.MatchString(c.Prefer[index]) {
-			return fmt.Errorf("--prefer is %q, expected 7 to 64 hexadecimal digits of a commit ID", prefix)
+	for index, preference := range c.Prefer {
+		ref, prefix := repair.SplitPreference(preference)
+		if prefix = strings.ToLower(prefix); !idPrefixPattern.MatchString(prefix) {
+			return fmt.Errorf("--prefer is %q, expected 7 to 64 hexadecimal digits of a commit ID, optionally after REF=", preference)
 		}
+		c.Prefer[index] = refname.Qualify(ref) + "=" + prefix
 	}
 	return nil
 }
 
 func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	c.isReadOnly = c.DryRun
-	bucket, err := c.openNode(ctx, node.Options{}, nil)
+	bucket, err := c.openNode(ctx, node.Options{Objects: odb.CacheOptions{DetectsCorruption: true}}, nil)
 	if err != nil {
 		return err
 	}
@@ -125,7 +129,7 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 		return nil
 	}
 	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have differed where the output says \"ambiguous\"; "+
-		"name each push that was acknowledged with --prefer COMMIT, or accept the printed verdicts with --force"))
+		"name each push that was acknowledged with --prefer REF=COMMIT, or accept the printed verdicts with --force"))
 }
 
 // checkRemainingDamage fails if `verify` would, as after the loss of a live pack, which no repair of the log restores.

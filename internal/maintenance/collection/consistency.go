@@ -188,10 +188,17 @@ func (c *consistencyChecker) checkUnheldPin(ctx context.Context, state *repostat
 		return err
 	}
 	isLost, err := pinned.Rename.IsTargetLost(ctx, state, c.OpenRepository(pin.Holder).Log)
-	if isLost {
-		return newRecoveryError("%s was renamed to %s, whose log lacks it", c.Repository.Name, pin.Holder)
+	if !isLost {
+		return err
 	}
-	return err
+	// The pin may have been released, and the holder's log erased, since state.
+	current, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	} else if _, isPinned := current.GetPin(pin.ID); !isPinned {
+		return nil
+	}
+	return newRecoveryError("%s was renamed to %s, whose log lacks it", c.Repository.Name, pin.Holder)
 }
 
 // checkLivePacks requires that the live packs are stored, since the retired ones may otherwise be the only copy of their

@@ -57,7 +57,11 @@ func (c *dueScheduler) listDueTimes(ctx context.Context, state *repostate.State)
 	}
 	for _, pin := range state.Pins {
 		if pin.Holder == "" {
-			dueTimes = append(dueTimes, pin.Time.ToTime().Add(c.Policy.GetDeletionRetention()))
+			deletedAt, err := c.ReadSlotTime(ctx, pin.Slot, pin.Time, c.Policy.GetDeletionRetention())
+			if err != nil {
+				return nil, err
+			}
+			dueTimes = append(dueTimes, deletedAt.Add(c.Policy.GetDeletionRetention()))
 		}
 	}
 	pruneAt, pruneErr := c.pruner.GetPruneTime(ctx, state)

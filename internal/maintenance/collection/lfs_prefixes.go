@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -54,7 +55,11 @@ func (c *garbageRemover) deletePrefixOfLoggedCreation(ctx context.Context, prefi
 		case err != nil:
 			return false, err
 		case !slices.ContainsFunc(record.Decisions, mayCreateRepository):
-			return false, newRecoveryError("the log lacks the repository that stored %s", prefix)
+			// A versioned bucket may list a prefix that holds only delete markers.
+			for _, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: prefix, MaxKeys: 1}) {
+				return false, cmp.Or(err, newRecoveryError("the log lacks the repository that stored %s", prefix))
+			}
+			return false, nil
 		}
 	}
 	return c.deletePrefix(ctx, prefix)

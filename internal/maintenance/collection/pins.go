@@ -22,8 +22,14 @@ func (c *pinReleaser) releaseExpiredDeletions(ctx context.Context, state *repost
 	var expiredPins []repostate.Pin
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
-		isExpired := slices.Contains(c.Policy.PurgedDeletionSlots, pin.Slot) || job.HasElapsed(c.Policy.GetDeletionRetention(), pin.Time.ToTime(), c.Clock.ReadTime())
-		if pin.Holder == "" && pin.Slot <= c.InitialState.Slot && isExpired {
+		if pin.Holder != "" || pin.Slot > c.InitialState.Slot {
+			continue
+		}
+		deletedAt, err := c.ReadSlotTime(ctx, pin.Slot, pin.Time, c.Policy.GetDeletionRetention())
+		if err != nil {
+			return err
+		}
+		if slices.Contains(c.Policy.PurgedDeletionSlots, pin.Slot) || job.HasElapsed(c.Policy.GetDeletionRetention(), deletedAt, c.Clock.ReadTime()) {
 			c.ReportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
 			expiredPins, pinIDs = append(expiredPins, pin), append(pinIDs, pin.ID)
 		}

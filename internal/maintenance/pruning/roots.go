@@ -64,19 +64,19 @@ func (p *Pruner) listDiscardedValues(ctx context.Context, state *repostate.State
 	if p.Policy.LastPurgedSlot > 0 {
 		firstSlot, retention = max(firstSlot, p.Policy.LastPurgedSlot+1), math.MaxInt64
 	}
-	err = p.VisitRecentOperations(ctx, firstSlot, state.LastDiscardSlot, retention, func(slot uint64, operation *repostate.Operation) {
+	err = p.VisitRetainedOperations(ctx, firstSlot, state.LastDiscardSlot, retention, func(slot uint64, operation *repostate.Operation) {
 		if condemn := operation.Condemn; condemn != nil && len(condemn.RetainedIDs) > 0 {
-			values, prunedThroughSlot = append(values, condemn.RetainedIDs...), slot-1
+			values, prunedThroughSlot = append(values, condemn.RetainedIDs...), min(prunedThroughSlot, slot-1)
 		}
 		if operation.Push == nil || operation.Push.Format != state.Format {
 			return
 		}
 		if len(operation.Push.RetainedIDs) > 0 {
-			values, prunedThroughSlot = append(values, operation.Push.RetainedIDs...), slot-1
+			values, prunedThroughSlot = append(values, operation.Push.RetainedIDs...), min(prunedThroughSlot, slot-1)
 		}
 		for _, update := range operation.Push.Updates {
 			if update.MayDiscardObjects() {
-				values, prunedThroughSlot = append(values, update.Old), slot-1
+				values, prunedThroughSlot = append(values, update.Old), min(prunedThroughSlot, slot-1)
 			}
 		}
 	})

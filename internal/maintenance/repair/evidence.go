@@ -37,22 +37,38 @@ func (t *tail) describeConclusions() (values []uint64) {
 	return values
 }
 
-// confirmPreferred confirms the pushes with a new value that starts with one of prefixes, unless two of them conflict.
-func (t *tail) confirmPreferred(prefixes []string, histories []*refHistory) {
-	isPreferred := func(c *candidate) bool {
-		return !c.isExcluded() && slices.ContainsFunc(listUpdates(c.Operation), func(update repostate.RefUpdate) bool {
-			return slices.ContainsFunc(prefixes, func(prefix string) bool {
-				return strings.HasPrefix(c.Operation.Push.Format.FormatID(update.New), prefix)
-			})
-		})
+// SplitPreference returns the parts of REF=PREFIX. Without the first, ref is empty.
+func SplitPreference(preference string) (ref, idPrefix string) {
+	index := strings.LastIndexByte(preference, '=')
+	return preference[:max(index, 0)], preference[index+1:]
+}
+
+// matchesPreference reports whether c may be an accepted push that gives the ref of preference, or any ref, its value.
+func (c *candidate) matchesPreference(preference string) bool {
+	ref, idPrefix := SplitPreference(preference)
+	return !c.isExcluded() && slices.ContainsFunc(listUpdates(c.Operation), func(update repostate.RefUpdate) bool {
+		return (ref == "" || ref == update.Name) && strings.HasPrefix(c.Operation.Push.Format.FormatID(update.New), idPrefix)
+	})
+}
+
+// confirmPreferred confirms the pushes that match one of preferences, unless two of them conflict. Of those two, it confirms
+// one that alone explains a preference, if the other does not: a commit may have been accepted on one ref, and rejected on another.
+func (t *tail) confirmPreferred(preferences []string, histories []*refHistory) {
+	isPreferred, isRequired := map[*candidate]bool{}, map[*candidate]bool{}
+	for _, preference := range preferences {
+		matches := slices.DeleteFunc(slices.Concat(t.candidates, t.recorded), func(c *candidate) bool { return !c.matchesPreference(preference) })
+		isUnique := !slices.ContainsFunc(matches, func(c *candidate) bool { return c.effect != matches[0].effect })
+		for _, c := range matches {
+			isPreferred[c], isRequired[c] = true, isRequired[c] || isUnique
+		}
 	}
 	for _, c := range t.candidates {
-		if isPreferred(c) {
+		if isPreferred[c] {
 			group := []*candidate{c}
 			for _, history := range histories {
 				group = append(group, history.listConflicts(c)...)
 			}
-			confirmOneOf(slices.DeleteFunc(group, func(other *candidate) bool { return !isPreferred(other) }), math.MaxUint64)
+			confirmOneOf(slices.DeleteFunc(group, func(other *candidate) bool { return !isPreferred[other] || isRequired[c] && !isRequired[other] }), math.MaxUint64)
 		}
 	}
 }

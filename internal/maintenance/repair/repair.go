@@ -69,7 +69,7 @@ func (p *Plan) IsAmbiguous() bool {
 }
 
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
-// pushes was accepted, it chooses one whose new value starts with an element of preferredIDs, or else the oldest.
+// pushes was accepted, it chooses one that matches an element of preferredIDs (see SplitPreference), or else the oldest.
 func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, preferredIDs []string) (*Plan, error) {
 	stored, err := readInventory(ctx, store, logs.Open(name), name)
 	if err != nil {

@@ -24,6 +24,8 @@ type visit struct {
 	collection.Target
 	// oldestUpload and newestUpload are zero if the page has no upload of the repository.
 	oldestUpload, newestUpload time.Time
+	// oldestMarker is when the first of DueMarkers was written.
+	oldestMarker time.Time
 	// isTruncated means that the page ends with an upload of the repository, so it may have newer ones.
 	isTruncated bool
 	// isForDelivery means that the repository may have undelivered events, and needs no collection yet.
@@ -41,20 +43,30 @@ type sweepPage struct {
 func listSweepPage(ctx context.Context, store objstore.Store, cursor string, dueBefore time.Time) (sweepPage, error) {
 	page := sweepPage{nextCursor: cursor}
 	if strings.HasPrefix(cursor, keys.DueRoot) {
-		listing, err := store.List(ctx, objstore.ListQuery{Prefix: keys.DueRoot, StartAfter: cursor})
+		listing, err := listNonemptyPage(ctx, store, objstore.ListQuery{Prefix: keys.DueRoot, StartAfter: cursor})
 		if err != nil {
 			return page, err
 		}
 		page.addMarkers(listing, dueBefore)
 	}
 	if strings.HasPrefix(page.nextCursor, keys.UploadsRoot) {
-		listing, err := store.List(ctx, objstore.ListQuery{Prefix: keys.UploadsRoot, StartAfter: page.nextCursor})
+		listing, err := listNonemptyPage(ctx, store, objstore.ListQuery{Prefix: keys.UploadsRoot, StartAfter: page.nextCursor})
 		if err != nil {
 			return page, err
 		}
 		page.addUploads(listing)
 	}
 	return page, nil
+}
+
+// listNonemptyPage returns the first page of query that has a key, or else the last. Only a key can advance a cursor.
+func listNonemptyPage(ctx context.Context, store objstore.Store, query objstore.ListQuery) (page objstore.ListPage, err error) {
+	for page, err = range objstore.ListPages(ctx, store, query) {
+		if len(page.Objects) > 0 {
+			break
+		}
+	}
+	return page, err
 }
 
 func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
@@ -66,7 +78,9 @@ func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 		}
 		if p.nextCursor = info.Key; ok {
 			visit := p.getVisit(name)
-			visit.DueMarkers = append(visit.DueMarkers, info.Key)
+			if visit.DueMarkers = append(visit.DueMarkers, info.Key); len(visit.DueMarkers) == 1 || info.ModifiedAt.Before(visit.oldestMarker) {
+				visit.oldestMarker = info.ModifiedAt
+			}
 		}
 	}
 	if listing.NextPageToken == "" {

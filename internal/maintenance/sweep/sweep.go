@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // Sweeper runs the sweeps of one process. It is safe for concurrent use.
@@ -97,14 +99,20 @@ func (s *Sweeper) CollectActive(ctx context.Context, policy job.Policy, observer
 	}
 	policy, defaults := servers.CompleteCommandPolicy(policy), servers.GetDefaultPolicy()
 	// Markers were written for the servers' periods, so shorter ones make any of them due.
-	dueBefore := s.Clock.ReadTime()
+	dueBefore, start := s.Clock.ReadTime(), s.Clock.ReadTime().Add(-objstore.MaxClockSkew)
 	if policy.Grace < defaults.Grace || policy.Retention < defaults.Retention {
 		dueBefore = dueBefore.AddDate(1000, 0, 0)
 	}
+	isVisited := make(map[reponame.Name]bool)
 	for cursor := startCursor; cursor != endCursor; {
 		page, err := listSweepPage(ctx, s.Store, cursor, dueBefore)
 		if err != nil {
 			return 0, err
+		}
+		// A visit writes a marker after the cursor, which dueBefore may make due too.
+		page.visits = slices.DeleteFunc(page.visits, func(v visit) bool { return isVisited[v.Name] && v.newestUpload.IsZero() && v.oldestMarker.After(start) })
+		for _, visit := range page.visits {
+			isVisited[visit.Name] = true
 		}
 		if err := s.collectVisits(ctx, page.visits, policy, observer); err != nil {
 			return 0, err

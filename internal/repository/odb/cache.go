@@ -52,6 +52,8 @@ type CacheOptions struct {
 	Directory, SpoolDirectory string
 	// OnUnreadableLayer, if not nil, receives the key of a pack of a snapshot that a request found missing or damaged.
 	OnUnreadableLayer func(packKey string)
+	// DetectsCorruption is that of blockcache.Options.
+	DetectsCorruption bool
 	// OnForcedDeferral is that of blockcache.Options, for tests.
 	OnForcedDeferral func()
 }
@@ -92,6 +94,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory, SpoolDirectory: options.SpoolDirectory, OnForcedDeferral: options.OnForcedDeferral,
+			DetectsCorruption: options.DetectsCorruption,
 		}),
 		derived: packreader.NewDerivedCache(derivedBytes, options.IdleTimeout),
 	}, nil

@@ -55,6 +55,9 @@ type Options struct {
 	DiskDirectory string
 	// SpoolDirectory is the result of Reader.GetTemporaryDirectory.
 	SpoolDirectory string
+	// DetectsCorruption reports a DamageError for a key whose reads the store fails while it serves others. Each retry of
+	// a read then costs another request, so servers leave it off. See journal/bugs/minio-corrupt-pack-blocks-recovery.md.
+	DetectsCorruption bool
 	// OnForcedDeferral is for tests. If it is set, RunBatch defers the first read of
 	// each span by each item, also if its blocks are in memory, and calls it.
 	OnForcedDeferral func()
@@ -72,15 +75,16 @@ type Stats struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	store            objstore.Store
-	memoryBytes      int64
-	diskBytes        int64
-	directory        string
-	chunks           *memcache.Cache[chunkKey, *chunk]
-	transient        transientQueue
-	disk             *diskCache
-	queue            *loadQueue
-	onForcedDeferral func()
+	store             objstore.Store
+	detectsCorruption bool
+	memoryBytes       int64
+	diskBytes         int64
+	directory         string
+	chunks            *memcache.Cache[chunkKey, *chunk]
+	transient         transientQueue
+	disk              *diskCache
+	queue             *loadQueue
+	onForcedDeferral  func()
 	// closed is done after Close, and cancels the loads in flight.
 	closed context.Context
 	close  context.CancelFunc
@@ -92,7 +96,7 @@ type Cache struct {
 // New returns an empty cache of the objects of store.
 func New(store objstore.Store, options Options) *Cache {
 	cache := &Cache{
-		store: store, memoryBytes: options.MemoryBytes, diskBytes: options.DiskBytes,
+		store: store, detectsCorruption: options.DetectsCorruption, memoryBytes: options.MemoryBytes, diskBytes: options.DiskBytes,
 		directory: options.SpoolDirectory, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral,
 	}
 	cache.queue = newLoadQueue()

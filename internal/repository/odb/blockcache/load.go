@@ -118,10 +118,16 @@ func (f *File) loadBlocks(ctx context.Context, target *chunk, first, end int) er
 		}
 		cache.disk.removeChunk(target.key)
 	}
-	data, err := cache.store.Get(ctx, f.key, objstore.Range{Offset: span.Offset, Length: span.Length})
+	getRange := cache.store.Get
+	if cache.detectsCorruption {
+		getRange = objstore.CorruptionCheck{Store: cache.store}.Get
+	}
+	data, err := getRange(ctx, f.key, objstore.Range{Offset: span.Offset, Length: span.Length})
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
 		return &MissingError{Key: f.key}
+	case errors.Is(err, objstore.ErrCorrupt):
+		return &DamageError{f.key, fmt.Sprintf("%s: %v", f.key, err)}
 	case err != nil:
 		return fmt.Errorf("read pack %s: %w", f.key, err)
 	case int64(len(data)) != span.Length:
