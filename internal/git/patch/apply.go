@@ -3,89 +3,124 @@ package patch
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-
-	"github.com/bluekeyes/go-gitdiff/gitdiff"
 )
 
-// maxSearchSteps bounds the lines that the search for the hunks of one file compares.
-const maxSearchSteps = 1 << 24
+// maxSearchSteps bounds the lines that the search for the hunks of one file visits.
+const maxSearchSteps = 1 << 27
 
-// File is the change of one file in a patch.
-type File = gitdiff.File
+// MemoryPerContentLine is what ApplyHunks allocates for each line of the content.
+const MemoryPerContentLine = 4
 
-// Parse reads the output of "git diff", or of "diff -u" with the prefixes a/ and b/.
-func Parse(text string) ([]*File, error) {
-	if strings.Contains(text, "\nGIT binary patch\n") { // Parsing inflates it without a limit.
-		return nil, errors.New("it changes a binary file")
-	}
-	files, _, err := gitdiff.Parse(strings.NewReader(strings.TrimSuffix(text, "\n") + "\n"))
-	if err != nil {
-		return nil, err
-	} else if len(files) == 0 {
-		return nil, errors.New(`it changes no file: expected the output of "git diff"`)
-	}
-	isTraditional := !strings.Contains("\n"+text, "\ndiff --git ")
-	for _, file := range files {
-		if file.IsBinary {
-			return nil, errors.New("it changes a binary file")
-		}
-		if isTraditional {
-			file.OldName, file.NewName = trimFirstDirectory(file.OldName), trimFirstDirectory(file.NewName)
-		}
-	}
-	return files, nil
+// ErrLongSearch reports hunks that are too far from their stated lines, too often.
+var ErrLongSearch = errors.New("needs too long a search for its hunks: expected line numbers that are nearly right")
+
+// image is the lines of a file during ApplyHunks, in a gap buffer, so that a hunk near the previous one costs only its size.
+type image struct {
+	content string
+	// lines holds the offset in content of each original line. For a line that a hunk wrote, it holds the complement of an index in writtenLines.
+	lines            []int32
+	gapStart, gapEnd int
+	writtenLines     []string
+	remainingSteps   int
 }
 
-func trimFirstDirectory(path string) string { return path[strings.IndexByte(path, '/')+1:] }
-
-// ApplyHunks returns content after the hunks of file. As in "git apply", each must match exactly, at the nearest line where it does.
+// ApplyHunks returns content, which has under 2 GiB, after the hunks of file. As in "git apply",
+// each must match exactly, at the nearest line where it does, and no line that an earlier hunk covers.
 func ApplyHunks(content string, file *File) (string, error) {
-	var output strings.Builder
-	lines, copiedCount, remainingSteps := slices.Collect(strings.Lines(content)), 0, maxSearchSteps
-	for _, hunk := range file.TextFragments {
-		oldLines := selectLines(hunk, gitdiff.OpAdd)
-		start := findHunk(lines, copiedCount, hunk, oldLines, &remainingSteps)
-		if start < 0 {
+	target := newImage(content, file.Hunks)
+	for _, hunk := range file.Hunks {
+		start := target.findHunk(&hunk)
+		if target.remainingSteps < 0 {
+			return "", ErrLongSearch
+		} else if start < 0 {
 			return "", fmt.Errorf("does not have the lines of the hunk at line %d", hunk.OldPosition)
 		}
-		for _, line := range slices.Concat(lines[copiedCount:start], selectLines(hunk, gitdiff.OpDelete)) {
-			output.WriteString(line)
-		}
-		copiedCount = start + len(oldLines)
+		target.replaceLines(start, &hunk)
 	}
-	return output.String() + strings.Join(lines[copiedCount:], ""), nil
+	var output strings.Builder
+	output.Grow(len(content))
+	for index := range target.countLines() {
+		if line := target.getLine(index); line < 0 {
+			output.WriteString(target.writtenLines[^line])
+		} else if length := strings.IndexByte(content[line:], '\n') + 1; length > 0 {
+			output.WriteString(content[line:][:length])
+		} else {
+			output.WriteString(content[line:])
+		}
+	}
+	return output.String(), nil
 }
 
-func selectLines(hunk *gitdiff.TextFragment, omitted gitdiff.LineOp) (selected []string) {
-	for _, line := range hunk.Lines {
-		if line.Op != omitted {
-			selected = append(selected, line.Line)
-		}
+func newImage(content string, hunks []Hunk) *image {
+	created := &image{content: content, remainingSteps: maxSearchSteps}
+	for _, hunk := range hunks {
+		created.gapEnd += len(hunk.NewLines)
 	}
-	return selected
+	created.lines = make([]int32, created.gapEnd, created.gapEnd+strings.Count(content, "\n")+1)
+	offset := 0
+	for line := range strings.Lines(content) {
+		created.lines, offset = append(created.lines, int32(offset)), offset+len(line)
+	}
+	return created
 }
 
-// findHunk returns the index of oldLines in lines, at least first, or -1.
-func findHunk(lines []string, first int, hunk *gitdiff.TextFragment, oldLines []string, remainingSteps *int) int {
-	last := len(lines) - len(oldLines)
-	if hunk.TrailingContext == 0 { // Only the end of a file has no context.
+func (i *image) countLines() int { return len(i.lines) - (i.gapEnd - i.gapStart) }
+
+func (i *image) getLine(index int) int32 {
+	if index >= i.gapStart {
+		index += i.gapEnd - i.gapStart
+	}
+	return i.lines[index]
+}
+
+// findHunk returns the index of the old lines of hunk, or -1.
+func (i *image) findHunk(hunk *Hunk) int {
+	first, last := 0, i.countLines()-len(hunk.OldLines)
+	if !hunk.HasTrailingContext { // Only the end of a file has no context.
 		first = max(first, last)
 	}
 	if hunk.OldPosition <= 1 {
 		last = min(last, 0)
 	}
-	stated := int(max(min(hunk.OldPosition-1, int64(last)), int64(first)))
-	for distance := 0; distance <= last-first && *remainingSteps > 0; distance++ {
-		for _, start := range []int{stated + distance, stated - distance} {
-			if *remainingSteps--; start < first || start > last || len(oldLines) > 0 && lines[start] != oldLines[0] {
-				continue
-			}
-			if *remainingSteps -= len(oldLines); slices.Equal(lines[start:start+len(oldLines)], oldLines) {
+	stated := max(min(hunk.NewPosition-1, last), first)
+	for distance := 0; distance <= last-first && i.remainingSteps >= 0; distance++ {
+		for _, start := range [...]int{stated + distance, stated - distance} {
+			if first <= start && start <= last && i.hasLines(start, hunk.OldLines) {
 				return start
 			}
 		}
 	}
 	return -1
+}
+
+func (i *image) hasLines(start int, expected []string) bool {
+	const bytesPerStep = 256
+	for index, line := range expected {
+		offset := i.getLine(start + index)
+		if i.remainingSteps -= 1 + len(line)/bytesPerStep; offset < 0 {
+			return false
+		}
+		rest, hasLine := strings.CutPrefix(i.content[offset:], line)
+		if !hasLine || rest != "" && !strings.HasSuffix(line, "\n") {
+			return false
+		}
+	}
+	return true
+}
+
+func (i *image) replaceLines(start int, hunk *Hunk) {
+	const linesPerStep = 64
+	shift := start - i.gapStart
+	if shift < 0 {
+		copy(i.lines[i.gapEnd+shift:], i.lines[start:i.gapStart])
+	} else {
+		copy(i.lines[i.gapStart:], i.lines[i.gapEnd:i.gapEnd+shift])
+	}
+	i.gapStart, i.gapEnd = start, i.gapEnd+shift+len(hunk.OldLines)
+	i.remainingSteps -= max(shift, -shift) / linesPerStep
+	for _, line := range hunk.NewLines {
+		i.lines[i.gapStart], i.writtenLines = ^int32(len(i.writtenLines)), append(i.writtenLines, line)
+		i.gapStart++
+	}
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/patch"
 	"github.com/veltrane/packlog/internal/process/parallel"
@@ -22,52 +22,63 @@ const (
 	maxPatchedBytes     = 32 << 20
 )
 
-const memoryPerPatchLine = 128
+const (
+	memoryPerPatchLine = 128
+	submodulePrefix    = "Subproject commit "
+)
 
 // ErrPatchConflict reports a patch that was made for other content.
 var ErrPatchConflict = errors.New("patch does not apply")
 
+// patchedFile is a version of a file. It has an id until a hunk changes it, and then content.
+type patchedFile struct {
+	mode    object.Mode
+	id      object.ID
+	content string
+}
+
+// patchApplication applies the files of one patch in order.
+type patchApplication struct {
+	*Reader
+	// entries holds the entry of each named path in the base tree.
+	entries map[string]Entry
+	// latest holds the last version that the patch gave each path, or nil if it has deleted or renamed it since.
+	latest map[string]*patchedFile
+	// isFreed marks the paths that some file of the patch deletes or renames. Any other may take such a path, also an earlier one.
+	isFreed map[string]bool
+	// changes holds the result. As in git, writing a path overrides every removal of it.
+	changes map[string]commitbuilder.Change
+}
+
 // ApplyPatch returns the changes that "git apply" makes of text in tree.
 func (r *Reader) ApplyPatch(ctx context.Context, tree object.ID, text string) ([]commitbuilder.Change, error) {
-	if err := r.reserveIfLarge(memoryPerPatchLine * int64(strings.Count(text, "\n"))); err != nil {
+	patchMemory := memoryPerPatchLine * int64(strings.Count(text, "\n"))
+	if err := r.reserveIfLarge(patchMemory); err != nil {
 		return nil, err
 	}
-	files, err := patch.Parse(text)
-	if err == nil && len(files) > maxPatchedFileCount {
-		err = fmt.Errorf("its file count exceeds the limit of %d", maxPatchedFileCount)
-	}
+	files, err := patch.Parse(text, maxPatchedFileCount)
 	if err != nil {
 		return nil, fmt.Errorf("%w: patch: %w", commitbuilder.ErrInvalidChange, err)
 	}
-	entries, err := r.loadPatchedFiles(ctx, tree, files)
-	if err != nil {
+	application := patchApplication{Reader: r, latest: map[string]*patchedFile{}, isFreed: map[string]bool{}, changes: map[string]commitbuilder.Change{}}
+	if application.entries, err = r.loadPatchedFiles(ctx, tree, files, patchMemory); err != nil {
 		return nil, err
 	}
-	changes := map[string]commitbuilder.Change{}
 	for _, file := range files {
-		if file.IsDelete || file.IsRename {
-			changes[file.OldName] = commitbuilder.Change{Path: SplitPath(file.OldName), IsDelete: true}
+		if file.NewName == "" || file.IsRename {
+			application.isFreed[file.OldName] = true
 		}
 	}
 	for _, file := range files {
-		change, err := r.patchFile(ctx, entries[file.OldName], file)
-		switch earlier, isChanged := changes[file.NewName]; {
-		case err != nil:
+		if err := cmp.Or(application.applyFile(ctx, file), ctx.Err()); err != nil {
 			return nil, err
-		case file.IsDelete:
-		case isChanged && !earlier.IsDelete:
-			return nil, fmt.Errorf("%w: patch: it changes path %.200q twice", commitbuilder.ErrInvalidChange, file.NewName)
-		case !isChanged && file.NewName != file.OldName && entries[file.NewName].Mode != 0 && entries[file.NewName].Mode != object.ModeTree:
-			return nil, fmt.Errorf("%w: path %.200q exists", ErrPatchConflict, file.NewName)
-		default:
-			changes[file.NewName] = change
 		}
 	}
-	return slices.Collect(maps.Values(changes)), nil
+	return slices.Collect(maps.Values(application.changes)), nil
 }
 
-// loadPatchedFiles returns the entry at each path of files, and prefetches the contents.
-func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*patch.File) (map[string]Entry, error) {
+// loadPatchedFiles returns the entry at each path of files, and prefetches the contents. The caller holds heldMemory.
+func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*patch.File, heldMemory int64) (map[string]Entry, error) {
 	var paths []string
 	for _, file := range files {
 		paths = append(paths, cmp.Or(file.OldName, file.NewName), cmp.Or(file.NewName, file.OldName))
@@ -76,56 +87,162 @@ func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*
 	if err != nil {
 		return nil, err
 	}
-	entries, edited := map[string]Entry{}, make([]Entry, len(files))
+	entries, edited := map[string]Entry{}, map[[2]string]Entry{}
 	for index, entry := range found {
-		entries[paths[index]] = entry
-	}
-	for index, file := range files {
-		if len(file.TextFragments) > 0 || file.IsDelete {
-			edited[index] = entries[file.OldName]
+		if entries[paths[index]] = entry; entry.Path != paths[index] {
+			return nil, fmt.Errorf("%w: patch: invalid path %.200q", commitbuilder.ErrInvalidChange, paths[index])
 		}
 	}
-	sizes, err := r.GetBlobSizes(ctx, edited)
+	for _, file := range files {
+		edited[[2]string{file.OldName, file.NewName}] = entries[file.OldName]
+	}
+	// A later file of the patch may edit what an earlier one renamed or copied.
+	isEdited := map[string]bool{}
+	for _, file := range slices.Backward(files) {
+		isEdited[file.OldName] = isEdited[file.OldName] || isEdited[file.NewName] && file.NewName != "" || len(file.Hunks) > 0
+	}
+	maps.DeleteFunc(edited, func(names [2]string, _ Entry) bool { return !isEdited[names[0]] })
+	sources := slices.Collect(maps.Values(edited))
+	sizes, err := r.GetBlobSizes(ctx, sources)
 	if err != nil {
 		return nil, err
 	}
-	var totalSize int64
+	var totalSize, maxSize int64
 	for _, size := range sizes {
-		totalSize += size
+		totalSize, maxSize = totalSize+size, max(maxSize, size)
 	}
 	if totalSize > maxPatchedBytes {
 		return nil, fmt.Errorf("%w: patch: its files exceed the limit of %d bytes together", commitbuilder.ErrInvalidChange, maxPatchedBytes)
 	}
-	if err := r.reserveIfLarge(totalSize + linediff.EstimateMemory(slices.Max(sizes))); err != nil {
+	// Each result is held as a string and as bytes. Each byte of the largest input may be a line.
+	if err := r.reserveIfLarge(heldMemory + 2*totalSize + (1+patch.MemoryPerContentLine)*maxSize); err != nil {
 		return nil, err
 	}
-	return entries, r.objects.Prefetch(ctx, listBlobIDs(edited))
+	return entries, r.objects.Prefetch(ctx, listBlobIDs(sources))
 }
 
-func (r *Reader) patchFile(ctx context.Context, old Entry, file *patch.File) (commitbuilder.Change, error) {
-	change := commitbuilder.Change{Path: SplitPath(file.NewName), Mode: cmp.Or(object.Mode(file.NewMode), old.Mode, object.ModeFile).Canonicalize()}
-	if !file.IsNew && old.Mode == 0 || old.Mode == object.ModeTree || change.Mode == object.ModeTree {
-		return change, fmt.Errorf("%w: path %.200q is not a file", ErrPatchConflict, file.OldName)
-	}
-	if len(file.TextFragments) == 0 && !file.IsNew && !file.IsDelete { // A rename, copy or mode change needs no content.
-		change.ID = old.ID
-		return change, nil
-	}
-	before, isText, err := r.newPatchWriter(ctx, nil).ReadText(patch.Version{Mode: old.Mode, ID: old.ID})
-	if !isText {
-		return change, cmp.Or(err, fmt.Errorf("%w: path %.200q is binary or too large", ErrPatchConflict, file.OldName))
-	}
-	after, err := patch.ApplyHunks(string(before), file)
-	switch {
-	case err == nil && file.IsDelete && after != "":
-		err = errors.New("has lines that the patch does not delete")
-	case err == nil && !file.IsDelete && change.Mode == object.ModeSubmodule:
-		change.ID, err = r.GetFormat().ParseID(strings.TrimSpace(strings.TrimPrefix(after, "Subproject commit ")))
-	default:
-		change.Content = []byte(after)
-	}
+func newPatchConflict(path, problem string) error {
+	return fmt.Errorf("%w: path %.200q %s", ErrPatchConflict, path, problem)
+}
+
+func (a *patchApplication) applyFile(ctx context.Context, file *patch.File) error {
+	old, err := a.findOldVersion(file)
 	if err != nil {
-		return change, fmt.Errorf("%w: path %.200q %w", ErrPatchConflict, cmp.Or(file.OldName, file.NewName), err)
+		return err
 	}
-	return change, ctx.Err()
+	if err := a.checkNewName(file, old.mode == 0); err != nil {
+		return err
+	}
+	result := old
+	result.mode = cmp.Or(file.NewMode, old.mode, object.ModeFile)
+	if old.mode != 0 && (!hasSameKind(old.mode, result.mode) || !hasSameKind(old.mode, cmp.Or(file.OldMode, old.mode))) {
+		return newPatchConflict(file.OldName, fmt.Sprintf("has the mode %o, which is of another type than the patch states", old.mode))
+	}
+	if len(file.Hunks) > 0 || file.NewName == "" {
+		if result, err = a.applyHunks(ctx, result, file); err != nil {
+			return err
+		}
+	}
+	return a.recordVersion(file, &result)
+}
+
+// findOldVersion returns the zero value for a new file. A rename or copy ignores the earlier files, so that two can swap their names.
+func (a *patchApplication) findOldVersion(file *patch.File) (patchedFile, error) {
+	if file.OldName == "" {
+		return patchedFile{}, nil
+	}
+	if latest, isChanged := a.latest[file.OldName]; isChanged && !file.IsRename && !file.IsCopy {
+		if latest == nil {
+			return patchedFile{}, newPatchConflict(file.OldName, "was deleted or renamed earlier in the patch")
+		}
+		return *latest, nil
+	}
+	if entry := a.entries[file.OldName]; isFileMode(entry.Mode) {
+		return patchedFile{mode: entry.Mode.Canonicalize(), id: entry.ID}, nil
+	} else if !file.MayBeNew {
+		return patchedFile{}, newPatchConflict(file.OldName, "is not a file")
+	}
+	return patchedFile{}, nil
+}
+
+func (a *patchApplication) checkNewName(file *patch.File, isNew bool) error {
+	latest, isChanged := a.latest[file.NewName]
+	isFree := isChanged && latest == nil || !isChanged && a.isFreed[file.NewName]
+	if (isNew || file.IsRename || file.IsCopy) && isFileMode(a.entries[file.NewName].Mode) && !isFree {
+		return newPatchConflict(file.NewName, "exists")
+	}
+	if file.NewMode == object.ModeTree {
+		return newPatchConflict(file.NewName, "is not a file")
+	}
+	return nil
+}
+
+func (a *patchApplication) applyHunks(ctx context.Context, version patchedFile, file *patch.File) (_ patchedFile, err error) {
+	path := cmp.Or(file.OldName, file.NewName)
+	switch {
+	case version.id.IsZero():
+	case version.mode == object.ModeSubmodule && len(file.Hunks) == 0:
+	case version.mode == object.ModeSubmodule:
+		version.content = submodulePrefix + version.id.String() + "\n"
+	default:
+		if version.content, err = a.readPatchedBlob(ctx, version.id, len(file.Hunks) == 0); err != nil {
+			return version, err
+		}
+	}
+	switch version.content, err = patch.ApplyHunks(version.content, file); {
+	case errors.Is(err, patch.ErrLongSearch):
+		return version, fmt.Errorf("%w: patch: path %.200q %w", commitbuilder.ErrInvalidChange, path, err)
+	case err != nil:
+		return version, newPatchConflict(path, err.Error())
+	case file.NewName == "" && version.content != "":
+		return version, newPatchConflict(path, "has lines that the patch does not delete")
+	}
+	version.id = object.ID{}
+	return version, nil
+}
+
+// readPatchedBlob reads only the first byte if expectsEmpty.
+func (a *patchApplication) readPatchedBlob(ctx context.Context, id object.ID, expectsEmpty bool) (string, error) {
+	size, blob, err := a.OpenBlob(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	defer blob.Close()
+	if expectsEmpty {
+		size = min(size, 1)
+	}
+	var content strings.Builder
+	content.Grow(int(size))
+	_, err = io.CopyN(&content, blob, size)
+	return content.String(), err
+}
+
+func (a *patchApplication) recordVersion(file *patch.File, version *patchedFile) (err error) {
+	if _, isWritten := a.changes[file.OldName]; !isWritten && !file.IsCopy && isFileMode(a.entries[file.OldName].Mode) {
+		a.changes[file.OldName] = commitbuilder.Change{Path: SplitPath(file.OldName), IsDelete: true}
+	}
+	if file.NewName != "" {
+		change := commitbuilder.Change{Path: SplitPath(file.NewName), Mode: version.mode, ID: version.id}
+		if version.mode != object.ModeSubmodule {
+			change.Content = []byte(version.content)
+		} else if version.id.IsZero() { // A suffix, such as "-dirty", describes the submodule's work tree.
+			digits, _, _ := strings.Cut(strings.TrimSpace(strings.TrimPrefix(version.content, submodulePrefix)), "-")
+			if change.ID, err = a.GetFormat().ParseID(digits); err != nil {
+				return newPatchConflict(file.NewName, err.Error())
+			}
+		}
+		a.latest[file.NewName], a.changes[file.NewName] = version, change
+	}
+	if file.NewName == "" || file.IsRename {
+		a.latest[file.OldName] = nil
+	}
+	return nil
+}
+
+func isFileMode(mode object.Mode) bool { return mode != 0 && mode.GetType() != object.TypeTree }
+
+// hasSameKind reports whether two canonical modes differ at most in the executable bit.
+func hasSameKind(left, right object.Mode) bool {
+	const permissionBits = 0o777
+	return left&^permissionBits == right&^permissionBits
 }
