@@ -16,7 +16,7 @@ func TestHunkAppliesAtTheNearestExactMatch(t *testing.T) {
 		{"@@ -2,2 +2,2 @@\n a\n-b\n+B\n", "x\na\nb\nc\n", ""},
 		{"@@ -2,2 +2,2 @@\n a\n-b\n+B\n", "a\n", ""},
 	} {
-		files, err := Parse("--- a/file\n+++ b/file\n" + test.hunk, 1)
+		files, err := Parse("--- a/file\n+++ b/file\n"+test.hunk, 1)
 		require.NoError(t, err)
 		assert.Equal(t, [2]string{"file", "file"}, [2]string{files[0].OldName, files[0].NewName})
 		actual, err := ApplyHunks(test.content, files[0])

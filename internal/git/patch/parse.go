@@ -150,7 +150,7 @@ func (p *parser) takeHunkLine() (marker byte, line string) {
 	if line = p.takeLine(); line == "\n" { // Editors strip the space of an empty context line.
 		line = " \n"
 	}
-	if line == "" || !strings.Contains(" -+", line[:1]) {
+	if line == "" || line[0] != ' ' && line[0] != '-' && line[0] != '+' {
 		return 0, ""
 	}
 	if strings.HasPrefix(p.remaining, `\ `) { // "No newline at end of file", in any language.

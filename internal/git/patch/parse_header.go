@@ -130,7 +130,7 @@ func parseMode(value string) (object.Mode, error) {
 
 // parseDefaultName returns the path that names holds twice, or "".
 func parseDefaultName(names string, hasPrefixes bool) string {
-	first, second := names, names
+	var first, second string
 	if quoted, err := strconv.QuotedPrefix(names); err == nil && names[0] == '"' {
 		first, second = quoted, strings.TrimLeft(names[len(quoted):], " \t")
 	} else if index := strings.Index(names, ` "`); index >= 0 {

@@ -93,18 +93,7 @@ func createCommit(c *call) error {
 // refuseCommit returns commitErr, unless an earlier copy of the request has a verdict.
 // The parents and paths on which that copy relied may be gone.
 func (c *call) refuseCommit(update repostate.RefUpdate, commitErr error) error {
-	status, described := describeError(commitErr)
-	if status >= http.StatusInternalServerError {
-		return commitErr
-	}
-	refusal := commitErr
-	if _, isRejection := errors.AsType[*repoadmin.RejectionError](commitErr); !isRejection {
-		refusal = repoadmin.CheckVerdict(c.repo.Name, repostate.Verdict{Code: cmp.Or(verdictByStatus[status], repostate.Invalid), Message: described.Message})
-	}
-	result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, []repostate.RefUpdate{update}, refusal)
-	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found && rejection.Verdict.Code == repostate.Invalid {
-		return commitErr // The log records no such verdict.
-	}
+	result, err := c.confirmRefusal([]repostate.RefUpdate{update}, commitErr)
 	if err != nil {
 		return err
 	}

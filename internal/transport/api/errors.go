@@ -32,12 +32,6 @@ var statusByVerdict = map[repostate.VerdictCode]int{
 	repostate.Restricted: http.StatusForbidden,
 }
 
-// verdictByStatus holds the statuses that are final for every copy of a write, whatever error they describe.
-var verdictByStatus = map[int]repostate.VerdictCode{
-	http.StatusNotFound: repostate.NotFound,
-	http.StatusConflict: repostate.Stale,
-}
-
 var codeByStatus = map[int]string{
 	http.StatusBadRequest:                   "invalid",
 	http.StatusUnauthorized:                 "unauthenticated",

@@ -132,27 +132,35 @@ func updateRefs(c *call) error {
 			return err
 		}
 	}
+	var updates []repostate.RefUpdate
 	state, err := c.loadState()
-	if err != nil {
-		result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, nil, err)
-		return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
+	if err == nil {
+		updates, err = parseUpdates(state.Format, body.Updates)
 	}
-	format := state.Format
-	updates := make([]repostate.RefUpdate, len(body.Updates))
-	for index, update := range body.Updates {
+	var result repolog.Result
+	if err == nil {
+		result, err = c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions})
+	} else {
+		result, err = c.confirmRefusal(nil, err)
+	}
+	return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
+}
+
+func parseUpdates(format object.Format, bodies []updateBody) (_ []repostate.RefUpdate, err error) {
+	updates := make([]repostate.RefUpdate, len(bodies))
+	for index, update := range bodies {
 		updates[index].Name = refname.Qualify(update.Ref)
 		if update.Ref == headName {
-			return errHeadIsNotWritable
+			return nil, errHeadIsNotWritable
 		}
 		if updates[index].Old, err = parseRefValue(format, "old", update.Old); err != nil {
-			return err
+			return nil, err
 		}
 		if updates[index].New, err = parseRefValue(format, "new", update.New); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	result, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions})
-	return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
+	return updates, nil
 }
 
 // parseRefValue requires the field, so that omitting it neither skips a guard nor deletes a ref.

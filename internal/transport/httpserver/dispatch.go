@@ -40,7 +40,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 	requestID := getRequestID(request)
 	ctx, recorded := trace.Start(request.Context(), requestID)
 	response.Header().Set(requestIDHeader, requestID)
-	if s.isDraining.Load() {
+	if s.isDraining.Load() && request.ProtoMajor == 1 { // GOAWAY would discard the streams that a balancer has just opened.
 		response.Header().Set("Connection", "close")
 	}
 	current := &exchange{

@@ -218,3 +218,15 @@ func TestCopyOfASelfContainedPushIsNotAppliedUnderANewName(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyIsNotInvalidInARepositoryOfAnotherObjectFormat(t *testing.T) {
+	for _, name := range []string{"refs", "push", "restore-ref"} {
+		runWithKeyedFleet(t, writelimit.Limits{}, func(f *keyedFleet) {
+			write := listKeyedWrites()[name]
+			require.Regexp(f.t, "^200$|ok refs/heads/main", f.sendWrite(f.first, write, "key"))
+			f.deleteRepository()
+			require.Equal(f.t, "201", f.sendWrite(f.first, encodeCall("", `{"name": "acme/app", "object_format": "sha256"}`), ""))
+			f.requireCopyGets("unknown", f.startInstance(), write)
+		})
+	}
+}

@@ -1,9 +1,11 @@
 package httpserver
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -17,5 +19,25 @@ func TestConnectionThatAProxySharesAmongClientsIsNotClosed(t *testing.T) {
 			preventResend(response, request)
 			assert.Equal(t, protocolVersion == 1 || header == "Accept", response.Header().Get("Connection") == "close", "HTTP/%d with %s", protocolVersion, header)
 		}
+	}
+}
+
+// streamRecorder has the CloseNotify method of an HTTP/2 response.
+type streamRecorder struct{ *httptest.ResponseRecorder }
+
+func (streamRecorder) CloseNotify() <-chan bool {
+	closed := make(chan bool)
+	close(closed)
+	return closed
+}
+
+func TestDrainDelayClosesNoMultiplexedConnection(t *testing.T) {
+	server := New(Options{Metrics: http.NotFoundHandler(), Logger: slog.New(slog.DiscardHandler), OnRequest: func(string, string, int, time.Duration) {}})
+	server.isDraining.Store(true)
+	for protocolVersion, expected := range map[int]string{1: "close", 2: ""} {
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/livez", nil), httptest.NewRecorder()
+		request.ProtoMajor = protocolVersion
+		server.ServeHTTP(streamRecorder{response}, request)
+		assert.Equal(t, expected, response.Header().Get("Connection"))
 	}
 }
