@@ -38,9 +38,6 @@ func openBundle(path string) (*Source, error) {
 	}
 	maps.DeleteFunc(source.refs, func(name string, _ object.ID) bool { return !strings.HasPrefix(name, "refs/") })
 	source.bundle = &bundlePack{path: path, offset: headerSize}
-	source.writePack = func(_ context.Context, _, _ []object.ID, output io.Writer) error {
-		return copyFile(output, path, headerSize)
-	}
 	return source, nil
 }
 

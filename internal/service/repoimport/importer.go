@@ -66,7 +66,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	}
 	result := repolog.Result{State: state}
 	if err == nil && len(planned.updates) > 0 {
-		result, err = i.pushUpdates(ctx, planned, commit.AtSlot(state.Slot))
+		result, err = i.pushUpdates(ctx, state, planned)
 	}
 	if err != nil {
 		return 0, err
@@ -74,13 +74,18 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	return len(planned.updates), i.setDefaultBranch(ctx, result.State)
 }
 
-func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition commit.Precondition) (repolog.Result, error) {
+func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, planned *plan) (result repolog.Result, err error) {
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
-	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
-		return repolog.Result{}, err
+	if output := io.MultiWriter(spool, i.Progress); i.source.writePack == nil {
+		err = i.writeBundlePack(ctx, state, output)
+	} else {
+		err = i.source.writePack(ctx, planned.wants, planned.haves, output)
 	}
-	return i.pushPack(ctx, planned, spool, precondition)
+	if err != nil {
+		return result, err
+	}
+	return i.pushPack(ctx, planned, spool, commit.AtSlot(state.Slot))
 }
 
 func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {

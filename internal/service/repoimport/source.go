@@ -28,6 +28,7 @@ type Source struct {
 	// deletionError, if not nil, refuses an import that would delete a ref.
 	deletionError error
 	// writePack writes a pack that completes the history of wants for a repository that has that of haves.
+	// It is nil for a bundle that git has not indexed.
 	writePack func(ctx context.Context, wants, haves []object.ID, output io.Writer) error
 	// listCommits, if not nil, writes for each commit of that pack a line with its ID and those of its
 	// parents, which precede it. It writes nothing if the whole source is within limit.
