@@ -53,13 +53,14 @@ func (f *backupFlags) openStore(ctx context.Context, options s3store.Options) (o
 	if err != nil {
 		return nil, withExitCode(exitcode.Usage, err)
 	}
-	return transfer.LimitRequests(transfer.DetectCorruption(store), f.Concurrency), nil
+	return transfer.LimitUploads(transfer.LimitRequests(transfer.DetectCorruption(store), f.Concurrency), f.Concurrency), nil
 }
 
 func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {
 	store, err := f.openStore(ctx, s3store.Options{
 		URL: f.BackupStore, Endpoint: f.BackupS3Endpoint, Region: f.BackupRegion, AWSProfile: f.BackupProfile,
 		Addressing: f.BackupS3Addressing, Encryption: f.BackupS3Encryption, KMSKeyID: f.BackupS3KMSKeyID,
+		DisableGuard: true, // Its probe needs DELETE. A snapshot checks put-if-absent before its only conditional write.
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--backup-store: %w", err)

@@ -91,7 +91,8 @@ func (c *backupRestoreCommand) restoreRepository(ctx context.Context, output *co
 		options.SpoolDirectory = c.SpoolDirectory
 		result, err = restore.RestoreRepository(ctx, backup, restore.RepositoryOptions{
 			Options: options, SnapshotNumber: uint64(c.Snapshot), Name: c.Name,
-			Target: bucket.Repositories.Open(cmp.Or(c.As, c.Name)), TargetStore: bucket.Store, Maintainer: bucket.Maintainer,
+			Target: bucket.Repositories.Open(cmp.Or(c.As, c.Name)), TargetStore: transfer.LimitUploads(bucket.Store, c.Concurrency),
+			Maintainer: bucket.Maintainer,
 		})
 		return err
 	})

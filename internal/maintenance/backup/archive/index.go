@@ -2,10 +2,14 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -126,6 +130,21 @@ func (a Archive) ReadIndex(ctx context.Context, snapshot Snapshot) (*Index, erro
 // WriteIndex stores index.
 func (w Writer) WriteIndex(ctx context.Context, index *Index) (BlobRef, error) {
 	return w.WriteBlob(ctx, encodeFrame(indexMagic, index))
+}
+
+// CheckPutIfAbsent returns objstore.ErrUnsuitable unless the store refuses to create index again, which WriteIndex has stored.
+// Unlike objstore.Probe it adds no key, so it needs no permission to delete.
+func (w Writer) CheckPutIfAbsent(ctx context.Context, index *Index) error {
+	data := encodeFrame(indexMagic, index)
+	key := w.GetKey(BlobRef{Generation: w.generation, Hash: sha256.Sum256(data)})
+	switch err := w.store.Create(ctx, key, data); {
+	case err == nil:
+		return fmt.Errorf("the backup is in an %w: PUT with If-None-Match overwrote %s; if the bucket is versioned, suspend that", objstore.ErrUnsuitable, key)
+	case errors.Is(err, objstore.ErrExists):
+		return nil
+	default:
+		return err
+	}
 }
 
 // ReadSegment returns the entries of one segment.

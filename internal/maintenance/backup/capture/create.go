@@ -181,6 +181,9 @@ func (a *attempt) commitSnapshot(ctx context.Context) (err error) {
 	if a.snapshot.Index, err = a.newIndexWriter().WriteIndex(ctx, a.index); err != nil {
 		return err
 	}
+	if err := a.newIndexWriter().CheckPutIfAbsent(ctx, a.index); err != nil {
+		return cmp.Or(a.checkNotSuperseded(ctx), err) // A prune may have deleted the index.
+	}
 	a.snapshot.Totals, a.snapshot.FinishedAt = a.index.SumTotals(), time.Now().UTC()
 	return a.backup.CommitSnapshot(ctx, a.snapshot)
 }
