@@ -1,9 +1,16 @@
 package gitattributes
 
-import "strings"
+import (
+	"context"
+	"math"
+	"strings"
+)
 
 // MatchGlobIgnoringCase reports whether name matches glob, which is one component of a pattern of .gitattributes or .gitignore.
-func MatchGlobIgnoringCase(glob, name string) bool { return matchesName(glob, name, true) }
+func MatchGlobIgnoringCase(glob, name string) bool {
+	unlimited := lookup{Evaluator: NewEvaluator(math.MaxInt64), ctx: context.Background(), ignoresCase: true}
+	return unlimited.matchesName(glob, name)
+}
 
 // IsValidGlob reports whether every bracket expression and escape of glob is complete. In git, another glob matches nothing.
 func IsValidGlob(glob string) bool {

@@ -21,18 +21,16 @@ type assignment struct {
 
 // parseLine returns the pattern or the macro that line starts with, and its assignments.
 // As in git, a negative pattern or one invalid attribute name invalidates the line.
-func parseLine(line string) (subject string, assignments []assignment, isValid bool) {
+func parseLine(line string) (subject, assignments string, isValid bool) {
 	isTooLong := len(strings.TrimRight(line, "\r\n")) > maxLineLength
 	if line = strings.Trim(line, whitespace); isTooLong || line == "" || line[0] == '#' {
-		return "", nil, false
+		return "", "", false
 	}
-	subject, remainder := cutSubject(line)
-	for field := range strings.FieldsFuncSeq(remainder, func(r rune) bool { return strings.ContainsRune(whitespace, r) }) {
-		parsed := parseAssignment(field)
-		if !validName.MatchString(parsed.name) {
-			return "", nil, false
+	subject, assignments = cutSubject(line)
+	for field := range strings.FieldsFuncSeq(assignments, func(r rune) bool { return strings.ContainsRune(whitespace, r) }) {
+		if !validName.MatchString(parseAssignment(field).name) {
+			return "", "", false
 		}
-		assignments = append(assignments, parsed)
 	}
 	return subject, assignments, !strings.HasPrefix(subject, "!")
 }

@@ -17,64 +17,71 @@ var rangesByClass = map[string]string{
 	"lower": "az", "print": " ~", "punct": "!/:@[`{~", "space": "\t\n\r\r  ", "upper": "AZ", "xdigit": "09AFaf",
 }
 
-// pattern holds one glob for each component of a path. Unlike path.Match, and as in git, a glob matches bytes.
-type pattern []string
-
-func parsePattern(text string) pattern {
-	if !strings.Contains(text, "/") {
-		return pattern{anyDirectories, text}
+// matchesPath compares each glob of pattern with a component of a path. Unlike path.Match, and as in git, a glob
+// matches bytes. It backtracks only to the last "**", so its time is quadratic at worst.
+func (l *lookup) matchesPath(pattern string, names []string) bool {
+	lastName := names[len(names)-1]
+	if !l.chargeSteps(1) || hasDifferentLastByte(pattern, lastName) || !l.chargeSteps(len(pattern)) {
+		return false
 	}
-	globs := strings.Split(strings.TrimPrefix(text, "/"), "/")
-	for index, glob := range globs {
-		if len(glob) > len(anyDirectories) && strings.Trim(glob, "*") == "" {
-			globs[index] = anyDirectories
-		}
+	if !strings.Contains(pattern, "/") {
+		return l.matchesName(pattern, lastName)
 	}
-	return globs
-}
-
-// matchesPath backtracks only to the last "**", so its time is quadratic at worst.
-func (p pattern) matchesPath(names []string, ignoresCase bool) bool {
-	globIndex, retryGlobIndex, retryNameIndex := 0, -1, 0
+	pattern = strings.TrimPrefix(pattern, "/")
+	globStart, retryGlobStart, retryNameIndex := 0, -1, 0
 	for nameIndex := 0; nameIndex < len(names); {
-		switch hasGlob := globIndex < len(p); {
-		case hasGlob && p[globIndex] == anyDirectories:
-			globIndex++
-			retryGlobIndex, retryNameIndex = globIndex, nameIndex
-		case hasGlob && matchesName(p[globIndex], names[nameIndex], ignoresCase):
-			globIndex, nameIndex = globIndex+1, nameIndex+1
-		case retryGlobIndex < 0:
+		glob, _, _ := strings.Cut(pattern[min(globStart, len(pattern)):], "/")
+		switch hasGlob := globStart <= len(pattern); {
+		case !l.chargeSteps(1 + len(glob)):
+			return false
+		case len(glob) >= len(anyDirectories) && strings.Trim(glob, "*") == "":
+			globStart += len(glob) + 1
+			retryGlobStart, retryNameIndex = globStart, nameIndex
+		case hasGlob && l.matchesName(glob, names[nameIndex]):
+			globStart, nameIndex = globStart+len(glob)+1, nameIndex+1
+		case retryGlobStart < 0:
 			return false
 		default:
 			retryNameIndex++
-			globIndex, nameIndex = retryGlobIndex, retryNameIndex
+			globStart, nameIndex = retryGlobStart, retryNameIndex
 		}
 	}
-	return globIndex == len(p)
+	return globStart > len(pattern)
+}
+
+// hasDifferentLastByte reports whether pattern ends in an ASCII letter, and name in another ASCII character in any case.
+func hasDifferentLastByte(pattern, name string) bool {
+	if pattern == "" || name == "" {
+		return false
+	}
+	expected, actual := pattern[len(pattern)-1]|caseBit, name[len(name)-1]|caseBit
+	return 'a' <= expected && expected <= 'z' && actual < utf8.RuneSelf && actual != expected
 }
 
 // matchesName ignores the case of ASCII letters as git does, and that of other letters by converting both sides.
-func matchesName(glob, name string, ignoresCase bool) bool {
+func (l *lookup) matchesName(glob, name string) bool {
 	isMultibyte := func(character rune) bool { return character >= utf8.RuneSelf }
-	return matchesBytes(glob, name, ignoresCase) ||
-		ignoresCase && strings.ContainsFunc(name, isMultibyte) && matchesBytes(strings.ToLower(glob), strings.ToLower(name), true)
+	return l.matchesBytes(glob, name) ||
+		l.ignoresCase && l.chargeSteps(len(name)) && strings.ContainsFunc(name, isMultibyte) && l.matchesBytes(strings.ToLower(glob), strings.ToLower(name))
 }
 
 // matchesBytes backtracks only to the last "*".
-func matchesBytes(glob, name string, ignoresCase bool) bool {
+func (l *lookup) matchesBytes(glob, name string) bool {
 	var retryGlob, retryName string
 	for name != "" {
 		if strings.HasPrefix(glob, "*") {
-			glob = glob[1:]
+			glob = strings.TrimLeft(glob, "*")
 			retryGlob, retryName = glob, name
 			continue
 		}
 		remainder, isMatch := matchByte(glob, name[0])
 		// A letter is a member of a set if either of its cases is.
-		if lower := name[0] | caseBit; ignoresCase && 'a' <= lower && lower <= 'z' && isMatch == isNegatedSet(glob) {
+		if lower := name[0] | caseBit; l.ignoresCase && 'a' <= lower && lower <= 'z' && isMatch == isNegatedSet(glob) {
 			remainder, isMatch = matchByte(glob, name[0]^caseBit)
 		}
 		switch {
+		case !l.chargeSteps(1 + len(glob) - len(remainder)):
+			return false
 		case isMatch:
 			glob, name = remainder, name[1:]
 		case retryName == "":
@@ -111,24 +118,25 @@ func matchByte(glob string, value byte) (remainder string, isMatch bool) {
 // matchSet reads a bracket expression from its first member through its closing bracket.
 func matchSet(glob string, value byte) (remainder string, isMember, isValid bool) {
 	for isFirst := true; isFirst || !strings.HasPrefix(glob, "]"); isFirst = false {
-		var ranges string
-		if ranges, glob, isValid = cutRanges(glob); !isValid {
+		var isMatch bool
+		if glob, isMatch, isValid = matchMember(glob, value); !isValid {
 			return "", false, false
 		}
-		for ; ranges != ""; ranges = ranges[2:] {
-			isMember = isMember || ranges[0] == value || ranges[0] < value && value <= ranges[1]
-		}
+		isMember = isMember || isMatch
 	}
 	return glob[1:], isMember, true
 }
 
-// cutRanges returns the first member of a bracket expression in the form of rangesByClass.
-func cutRanges(glob string) (ranges, remainder string, isValid bool) {
+// matchMember compares value with the first member of a bracket expression, and returns the other members.
+func matchMember(glob string, value byte) (remainder string, isMatch, isValid bool) {
 	if strings.HasPrefix(glob, "[:") {
 		name, remainder, _ := strings.Cut(glob[2:], "]")
 		if name, isClass := strings.CutSuffix(name, ":"); isClass {
-			ranges, isValid = rangesByClass[name]
-			return ranges, remainder, isValid
+			ranges, isValid := rangesByClass[name]
+			for ; ranges != ""; ranges = ranges[2:] {
+				isMatch = isMatch || ranges[0] <= value && value <= ranges[1]
+			}
+			return remainder, isMatch, isValid
 		}
 	}
 	first, remainder, isValid := cutLiteral(glob)
@@ -136,7 +144,7 @@ func cutRanges(glob string) (ranges, remainder string, isValid bool) {
 	if strings.HasPrefix(remainder, "-") && !strings.HasPrefix(remainder, "-]") {
 		last, remainder, isValid = cutLiteral(remainder[1:])
 	}
-	return string([]byte{first, last}), remainder, isValid
+	return remainder, first == value || first < value && value <= last, isValid
 }
 
 func cutLiteral(glob string) (literal byte, remainder string, isValid bool) {

@@ -1,6 +1,7 @@
 package gitattributes_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -42,7 +43,9 @@ func TestLFSFilterAgreesWithGit(t *testing.T) {
 		}
 		output := "\x00" + listFilters("core.ignoreCase=false") + listFilters("core.ignoreCase=true")
 		for _, path := range paths {
-			assert.Equal(t, strings.Contains(output, "\x00"+path+"\x00filter\x00lfs\x00"), rules.HasLFSFilter(path), "path %q, files %q", path, contents)
+			hasFilter, err := gitattributes.NewEvaluator(math.MaxInt64).HasLFSFilter(t.Context(), rules, path)
+			require.NoError(t, err)
+			assert.Equal(t, strings.Contains(output, "\x00"+path+"\x00filter\x00lfs\x00"), hasFilter, "path %q, files %q", path, contents)
 		}
 	}
 }
@@ -83,7 +86,9 @@ func TestRandomRulesAgreeWithGit(t *testing.T) {
 		}
 		fields := strings.Split(git.Run(t, strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "merge"), "\x00")
 		for index, path := range paths {
-			value := rules.GetValue(path, "merge")
+			values, err := gitattributes.NewEvaluator(math.MaxInt64).GetValues(t.Context(), rules, path, "merge")
+			require.NoError(t, err)
+			value := values["merge"]
 			actual := [...]string{"unspecified", "set", "unset", value.Text}[value.State]
 			require.Equal(t, fields[3*index+2], actual, "path %q, files %q", path, contents)
 		}

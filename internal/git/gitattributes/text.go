@@ -17,13 +17,13 @@ const (
 	DetectText
 )
 
-// GetTextMode evaluates the attributes text, crlf and eol for the file filePath, with core.autocrlf off.
-func (r *Rules) GetTextMode(filePath string) TextMode {
-	text := r.GetValue(filePath, "text")
+// GetTextMode evaluates the attributes text, crlf and eol, with core.autocrlf off.
+func (v Values) GetTextMode() TextMode {
+	text := v["text"]
 	if text.State == Unspecified {
-		text = r.GetValue(filePath, "crlf")
+		text = v["crlf"]
 	}
-	switch lineEnding := r.GetValue(filePath, "eol").Text; {
+	switch lineEnding := v["eol"].Text; {
 	case text.Text == "auto":
 		return DetectText
 	case text.State == Set, text.Text == "input", text.State == Unspecified && (lineEnding == "lf" || lineEnding == "crlf"):

@@ -2,17 +2,22 @@ package gitattributes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// MaxTotalSize bounds the files that a Tree parses, and with them its memory and the time of one lookup.
-const MaxTotalSize = 4 << 20
+const (
+	// MaxTotalSize bounds the files that a Tree parses, and with them its memory.
+	MaxTotalSize = 4 << 20
+	// maxTreeStepCount bounds the time of all lookups of a Tree to about 10 s.
+	maxTreeStepCount = 2_000_000_000
+)
 
-// ErrTooLarge reports files that exceed MaxTotalSize.
-var ErrTooLarge = fmt.Errorf("%s files exceed the limit of %d bytes", FileName, MaxTotalSize)
+// ErrTooLarge reports files that exceed MaxTotalSize, or the steps of an Evaluator.
+var ErrTooLarge = errors.New(FileName + " files exceed a limit")
 
 // Objects reads the trees and the files of a Tree.
 type Objects interface {
@@ -27,6 +32,7 @@ type Tree struct {
 	objects   Objects
 	root      directory
 	totalSize int64
+	evaluator *Evaluator
 }
 
 type directory struct {
@@ -38,11 +44,19 @@ type directory struct {
 
 // NewTree returns the Tree of root, which is zero for an empty tree. It reads nothing.
 func NewTree(objects Objects, root object.ID) *Tree {
-	return &Tree{objects: objects, root: directory{id: root}}
+	return &Tree{objects: objects, root: directory{id: root}, evaluator: NewEvaluator(maxTreeStepCount)}
 }
 
-// ReadRules returns the rules that apply to the file filePath, which need not exist.
-func (t *Tree) ReadRules(ctx context.Context, filePath string) (rules *Rules, err error) {
+// ReadValues returns the attributes names of the file filePath, which need not exist.
+func (t *Tree) ReadValues(ctx context.Context, filePath string, names ...string) (Values, error) {
+	rules, err := t.readRules(ctx, filePath)
+	if err != nil {
+		return nil, err
+	}
+	return t.evaluator.GetValues(ctx, rules, filePath, names...)
+}
+
+func (t *Tree) readRules(ctx context.Context, filePath string) (rules *Rules, err error) {
 	for current, prefixLength := &t.root, 0; current != nil && !current.id.IsZero(); {
 		if current.subdirectories == nil {
 			if err := t.readDirectory(ctx, current, filePath[:prefixLength], rules); err != nil {
@@ -87,7 +101,7 @@ func (t *Tree) readFile(ctx context.Context, id object.ID) ([]byte, error) {
 		return nil, err
 	}
 	if t.totalSize += size; t.totalSize > MaxTotalSize {
-		return nil, ErrTooLarge
+		return nil, fmt.Errorf("%w: together they have more than %d bytes", ErrTooLarge, MaxTotalSize)
 	}
 	return t.objects.ReadBlob(ctx, id)
 }

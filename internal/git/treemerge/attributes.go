@@ -8,9 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/renames"
 )
 
-// memoryPerRuleByte covers the parsed form of a .gitattributes file.
-const memoryPerRuleByte = 32
-
 // mergeDriver is one of git's built-in ways to merge the contents of a file.
 type mergeDriver uint8
 
@@ -21,8 +18,8 @@ const (
 )
 
 // getMergeDriver returns textDriver for a custom driver, as git does if its configuration lacks that driver.
-func getMergeDriver(rules *gitattributes.Rules, filePath string) mergeDriver {
-	switch value := rules.GetValue(filePath, "merge"); {
+func getMergeDriver(value gitattributes.Value) mergeDriver {
+	switch {
 	case value.State == gitattributes.Unset || value.Text == "binary":
 		return binaryDriver
 	case value.Text == "union":
@@ -34,9 +31,8 @@ func getMergeDriver(rules *gitattributes.Rules, filePath string) mergeDriver {
 
 // classifyText applies the attribute diff, which decides whether line endings count for similarity.
 func (m *merger) classifyText(ctx context.Context, file *renames.File, isText bool) (bool, error) {
-	filePath := file.GetPath()
-	rules, err := m.attributes.ReadRules(ctx, filePath)
-	state := rules.GetValue(filePath, "diff").State
+	values, err := m.attributes.ReadValues(ctx, file.GetPath(), "diff")
+	state := values["diff"].State
 	return state == gitattributes.Set || isText && state != gitattributes.Unset, err
 }
 
@@ -48,5 +44,5 @@ func (r attributeReader) ReadBlob(ctx context.Context, id object.ID) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	return content, r.ChargeMemory(memoryPerRuleByte * int64(len(content)))
+	return content, r.ChargeMemory(gitattributes.MemoryPerByte * int64(len(content)))
 }

@@ -38,9 +38,8 @@ func (m *merger) mergeVersions(ctx context.Context, entry *changedEntry, files v
 }
 
 func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files versions) (_ object.ID, isClean bool, err error) {
-	filePath := entry.getPath()
-	rules, err := m.attributes.ReadRules(ctx, filePath)
-	driver := getMergeDriver(rules, filePath)
+	values, err := m.attributes.ReadValues(ctx, entry.getPath(), "merge", "conflict-marker-size")
+	driver := getMergeDriver(values["merge"])
 	if err != nil || driver == binaryDriver && m.depth == 0 {
 		return files[ourSide].id, false, err
 	}
@@ -55,7 +54,7 @@ func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files v
 	}
 	var merged []byte
 	if isKnown {
-		merged, isKnown = m.runDriver(driver, contents, func() linediff.Markers { return m.newMarkers(entry, rules) })
+		merged, isKnown = m.runDriver(driver, contents, func() linediff.Markers { return m.newMarkers(entry, values["conflict-marker-size"]) })
 	}
 	if isKnown {
 		return m.objects.AddObject(object.TypeBlob, merged), true, nil

@@ -17,9 +17,9 @@ var virtualBranchNames = [sideCount]string{"Temporary merge branch 1", "Temporar
 
 // newMarkers returns git's conflict markers for a merge of merge bases. No result
 // holds them, but their size affects the similarity of the file in the outer merge.
-func (m *merger) newMarkers(entry *changedEntry, rules *gitattributes.Rules) linediff.Markers {
+func (m *merger) newMarkers(entry *changedEntry, markerSize gitattributes.Value) linediff.Markers {
 	// A length above 255 is ignored, because it would multiply the size of the file.
-	length, err := strconv.ParseUint(rules.GetValue(entry.getPath(), "conflict-marker-size").Text, 10, 8)
+	length, err := strconv.ParseUint(markerSize.Text, 10, 8)
 	if err != nil || length == 0 {
 		length = defaultMarkerLength
 	}

@@ -41,7 +41,7 @@ type Request struct {
 	Parents           []object.ID
 	Author, Committer object.Signature
 	Message           string
-	// ReserveMemory, if not nil, is called before Build loads directories that need byteCount of memory in total.
+	// ReserveMemory, if not nil, is called before Build loads directories and attributes that need byteCount of memory in total.
 	ReserveMemory func(byteCount int64) error
 }
 
@@ -64,23 +64,32 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 	if err != nil {
 		return nil, err
 	}
-	stage := NewStage(objects)
-	root, err := stage.loadEdits(ctx, request)
-	if err != nil {
-		return nil, err
+	return runWithAllowance(request.ReserveMemory, func(allowance *memoryAllowance) (*Result, error) {
+		stage := NewStage(objects)
+		if commit.Tree, err = stage.buildTree(ctx, request, allowance); err != nil {
+			return nil, err
+		}
+		return &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit, stage: stage}, nil
+	})
+}
+
+func (s *Stage) buildTree(ctx context.Context, request Request, allowance *memoryAllowance) (tree object.ID, _ error) {
+	root, err := planEdits(request.Changes, allowance)
+	if err == nil {
+		err = s.loadDirectories(ctx, root, request.BaseTree, allowance)
 	}
-	if commit.Tree, err = stage.writeRootTree(ctx, root); err != nil {
-		return nil, err
+	if err == nil {
+		tree, err = s.writeRootTree(ctx, root)
+	}
+	if err != nil {
+		return tree, err
 	}
 	// The attributes are those of the new tree, since the commit may change them.
-	contents := converter{stage: stage, attributes: gitattributes.NewTree(stage, commit.Tree)}
-	if err = contents.convertDirectory(ctx, root); err == nil && contents.hasChanges {
-		commit.Tree, err = stage.writeRootTree(ctx, root)
+	contents := converter{stage: s, attributes: gitattributes.NewTree(attributeReader{s, allowance}, tree)}
+	if err = contents.convertDirectory(ctx, root); err != nil || !contents.hasChanges {
+		return tree, err
 	}
-	if err != nil {
-		return nil, err
-	}
-	return &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit, stage: stage}, nil
+	return s.writeRootTree(ctx, root)
 }
 
 // NewCommitHeaders returns the commit of request without its tree.

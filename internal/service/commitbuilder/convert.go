@@ -36,11 +36,11 @@ func (c *converter) convertDirectory(ctx context.Context, node *edit) error {
 }
 
 func (c *converter) convertFile(ctx context.Context, file *edit, replaced object.TreeEntry) error {
-	rules, err := c.attributes.ReadRules(ctx, file.path)
+	values, err := c.attributes.ReadValues(ctx, file.path, "filter", "text", "crlf", "eol")
 	if err != nil {
 		return err
 	}
-	hasLFSFilter, mode := rules.GetValue(file.path, "filter").Text == "lfs", rules.GetTextMode(file.path)
+	hasLFSFilter, mode := values["filter"].Text == "lfs", values.GetTextMode()
 	if !hasLFSFilter && mode == gitattributes.NeverText {
 		return nil
 	}

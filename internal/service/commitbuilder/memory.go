@@ -1,9 +1,11 @@
 package commitbuilder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
+	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
@@ -18,7 +20,7 @@ const (
 
 var errAllowanceExceeded = errors.New("the commit needs more memory than is reserved")
 
-// memoryAllowance counts the memory of one attempt to load the edits.
+// memoryAllowance counts the memory of one attempt to build a commit.
 type memoryAllowance struct{ usedBytes, reservedBytes int64 }
 
 func (a *memoryAllowance) chargeMemory(byteCount int64) error {
@@ -28,25 +30,36 @@ func (a *memoryAllowance) chargeMemory(byteCount int64) error {
 	return nil
 }
 
-// loadEdits returns the trie of request with its directories. Only loading reveals their size,
-// so it starts again with a larger reservation, and holds no trie while it waits for that.
-func (s *Stage) loadEdits(ctx context.Context, request Request) (*edit, error) {
+// runWithAllowance returns the result of build. Only loading reveals the size of directories and
+// attributes, so it starts again with a larger reservation, and holds none of them while it waits for that.
+func runWithAllowance(reserveMemory func(byteCount int64) error, build func(*memoryAllowance) (*Result, error)) (*Result, error) {
 	for reservedBytes := int64(maxUnreservedMemory); ; {
 		allowance := &memoryAllowance{reservedBytes: reservedBytes}
-		root, err := planEdits(request.Changes, allowance)
-		if err == nil {
-			err = s.loadDirectories(ctx, root, request.BaseTree, allowance)
-		}
+		result, err := build(allowance)
 		if !errors.Is(err, errAllowanceExceeded) {
-			return root, err
+			return result, err
 		}
 		reservedBytes = max(reservedBytes+reservedBytes/2, allowance.usedBytes+maxUnreservedMemory)
-		if request.ReserveMemory != nil {
-			if err := request.ReserveMemory(reservedBytes); err != nil {
+		if reserveMemory != nil {
+			if err := reserveMemory(reservedBytes); err != nil {
 				return nil, err
 			}
 		}
 	}
+}
+
+// attributeReader is a gitattributes.Objects that charges the memory of the rules.
+type attributeReader struct {
+	*Stage
+	allowance *memoryAllowance
+}
+
+func (r attributeReader) ReadBlob(ctx context.Context, id object.ID) ([]byte, error) {
+	size, err := r.ReadSize(ctx, id)
+	if err := cmp.Or(err, r.allowance.chargeMemory(gitattributes.MemoryPerByte*size)); err != nil {
+		return nil, err
+	}
+	return r.Stage.ReadBlob(ctx, id)
 }
 
 // prefetchDirectories also charges the memory that rewriting trees needs.

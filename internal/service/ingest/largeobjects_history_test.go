@@ -34,3 +34,17 @@ func TestPointerSearchCoversManyVersionsOfTheAttributes(t *testing.T) {
 		})
 	}
 }
+
+func TestPointerSearchCoversOneRulePerFile(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		var attributes strings.Builder
+		for index := range 20_000 {
+			fmt.Fprintf(&attributes, "model[[:space:]]%d.bin filter=lfs\n", index)
+		}
+		files := map[string]string{".gitattributes": attributes.String()}
+		for index := range 500 {
+			files[fmt.Sprintf("fixture of the parser of pointers %d.bin", index)] = formatPointer(fmt.Sprintf("%064x", index))
+		}
+		require.Empty(t, startInstance(t, store, ingest.Options{}).createCheckedRef(mainBranch, newFileSnapshot(files)))
+	})
+}

@@ -15,9 +15,9 @@ const (
 	// maxPointerSearchMemory bounds the directories and rules of a pointerSearch.
 	maxPointerSearchMemory = 32 << 20
 	memoryPerDirectory     = 256
-	memoryPerRuleByte      = 16
-	// maxPointerSearchReadBytes bounds its time.
+	// maxPointerSearchReadBytes and maxPointerSearchStepCount bound its time.
 	maxPointerSearchReadBytes = 4 << 30
+	maxPointerSearchStepCount = 250_000_000
 )
 
 var errPointerSearchTooLarge = errors.New("search for Git LFS pointers exceeds maxPointerSearchMemory")
@@ -27,8 +27,6 @@ type attributedDirectory struct {
 	id     object.ID
 	prefix string
 	rules  *gitattributes.Rules
-	// ruleByteCount is the size of the files of rules.
-	ruleByteCount int
 }
 
 // pointerSearch walks the received trees, which are the only ones that can name a new blob.
@@ -41,13 +39,14 @@ type pointerSearch struct {
 	// parsedFiles maps a directory whose id is that of its .gitattributes blob to the same with that blob's rules.
 	parsedFiles map[attributedDirectory]attributedDirectory
 	usedMemory  int
+	evaluator   *gitattributes.Evaluator
 }
 
 // selectFilteredPointers returns those of the new blobs pointers that a received commit has at a path with filter=lfs.
 // No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
 func (c largeObjectCheck) selectFilteredPointers(ctx context.Context, pointers []object.ID) ([]object.ID, error) {
 	search := &pointerSearch{
-		objectReader: c.newObjectReader(), candidates: map[object.ID]bool{},
+		objectReader: c.newObjectReader(), candidates: map[object.ID]bool{}, evaluator: gitattributes.NewEvaluator(maxPointerSearchStepCount),
 		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{},
 	}
 	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)
@@ -55,7 +54,7 @@ func (c largeObjectCheck) selectFilteredPointers(ctx context.Context, pointers [
 		search.candidates[id] = true
 	}
 	err := search.searchCommits(ctx)
-	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) {
+	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
 		return pointers, nil
 	}
 	return slices.DeleteFunc(pointers, func(id object.ID) bool { return search.candidates[id] }), err
@@ -116,10 +115,13 @@ func (s *pointerSearch) addAttributesFile(ctx context.Context, directory attribu
 	if err != nil {
 		return directory, err
 	}
+	if err := s.chargeSearchMemory(gitattributes.MemoryPerByte * len(content)); err != nil {
+		return directory, err
+	}
 	parsed := directory
-	parsed.rules, parsed.ruleByteCount = directory.rules.AddFile(directory.prefix, content), directory.ruleByteCount+len(content)+1
+	parsed.rules = directory.rules.AddFile(directory.prefix, content)
 	s.parsedFiles[directory] = parsed
-	return parsed, s.chargeSearchMemory(memoryPerRuleByte * len(content))
+	return parsed, nil
 }
 
 func (s *pointerSearch) searchDirectory(ctx context.Context, directory attributedDirectory) error {
@@ -134,8 +136,8 @@ func (s *pointerSearch) searchDirectory(ctx context.Context, directory attribute
 			child.id, child.prefix = entry.ID, directory.prefix+string(entry.Name)+"/"
 			err = s.addDirectory(child)
 		case s.candidates[entry.ID]:
-			filePath := directory.prefix + string(entry.Name)
-			if err = s.chargeRead(int64(directory.ruleByteCount+1) * int64(len(filePath))); err == nil && directory.rules.HasLFSFilter(filePath) {
+			var hasFilter bool
+			if hasFilter, err = s.evaluator.HasLFSFilter(ctx, directory.rules, directory.prefix+string(entry.Name)); hasFilter {
 				delete(s.candidates, entry.ID)
 			}
 		}
