@@ -22,6 +22,8 @@ const (
 // ErrTooManyChanges reports that the changed paths of two trees are too many or too long.
 var ErrTooManyChanges = errors.New("too many changed paths")
 
+var errPathTooLong = fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, maxPathLength)
+
 // Change is a path that differs between two trees. The mode and ID of a side
 // that lacks the path are zero. The ID of a malformed submodule may be zero too.
 type Change struct {
@@ -47,7 +49,7 @@ func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxC
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
 		if len(change.Path) > maxPathLength {
-			return false, fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, maxPathLength)
+			return false, errPathTooLong
 		}
 		if !change.isTree() {
 			changes = appendChange(changes, change)

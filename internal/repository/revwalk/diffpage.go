@@ -1,6 +1,7 @@
 package revwalk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -91,15 +92,20 @@ func (c *Change) getWeight() int {
 
 // visitChildren calls visit, until it returns false, for the changed children of directory from p.minPath on.
 func (p *diffPage) visitChildren(ctx context.Context, directory Change, visit func(Change) bool) error {
-	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
-		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
+	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage {
+		return fmt.Errorf("%w: the limit is %d directories per page", ErrTooManyChanges, maxDirectoriesPerPage)
 	}
 	var minName string
 	if rest, isInside := strings.CutPrefix(p.minPath, joinPath(directory.Path, nil)); isInside {
 		minName = rest
 	}
-	return p.compareTrees(ctx, directory, minName, func(change Change, name []byte) bool {
-		change.Path = joinPath(directory.Path, name)
+	var pathErr error
+	err := p.compareTrees(ctx, directory, minName, func(change Change, name []byte) bool {
+		if change.Path = joinPath(directory.Path, name); len(change.Path) > maxPathLength {
+			pathErr = errPathTooLong
+			return false
+		}
 		return !change.isTree() && change.Path == p.after || visit(change)
 	})
+	return cmp.Or(err, pathErr)
 }

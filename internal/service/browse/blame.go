@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -13,13 +14,30 @@ import (
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
+// memoryPerBlamedLine covers a BlameRange for each line, in the growing slices of splitRanges and of the result.
+const memoryPerBlamedLine = 96
+
 // BlameRange is consecutive lines of a file that one commit added together. Indexes start at 0.
 type BlameRange struct {
-	Index, LineCount int
-	Commit           object.ID
-	// Path and OriginalIndex locate the lines in Commit.
-	Path          string
-	OriginalIndex int
+	*BlameOrigin
+	Index, LineCount int32
+	// OriginalIndex locates the lines in the BlameOrigin.
+	OriginalIndex int32
+}
+
+// BlameOrigin is a version of a file.
+type BlameOrigin struct {
+	Commit object.ID
+	Path   string
+}
+
+// ListBlamedCommits returns the commits of ranges, sorted and each once.
+func ListBlamedCommits(ranges []BlameRange) []object.ID {
+	isBlamed := map[object.ID]bool{}
+	for _, lines := range ranges {
+		isBlamed[lines.Commit] = true
+	}
+	return slices.SortedFunc(maps.Keys(isBlamed), object.ID.Compare)
 }
 
 // suspect is a version of the file, and the lines that its commit may have added.
@@ -48,7 +66,9 @@ func (r *Reader) BlameFile(ctx context.Context, commit object.ID, file Entry, st
 		return nil, cmp.Or(err, fmt.Errorf("%w: path %.200q is binary, or exceeds 16 MiB or 500,000 lines", ErrWrongType, file.Path))
 	}
 	if end = min(end, linediff.CountLines(content)); start < end {
-		err = b.addSuspect(ctx, commit, file, []BlameRange{{Index: start, OriginalIndex: start, LineCount: end - start}})
+		if err = r.retainMemory(memoryPerBlamedLine * int64(end-start)); err == nil {
+			err = b.addSuspect(ctx, commit, file, []BlameRange{{Index: int32(start), OriginalIndex: int32(start), LineCount: int32(end - start)}})
+		}
 	}
 	for err == nil && len(b.suspects) > 0 {
 		newest := b.suspects[len(b.suspects)-1]
@@ -105,8 +125,9 @@ func (b *blamer) examineSuspect(ctx context.Context, current *suspect) error {
 			return err
 		}
 	}
+	origin := &BlameOrigin{Commit: current.commit.ID, Path: current.file.Path}
 	for _, added := range current.ranges {
-		added.Commit, added.Path = current.commit.ID, current.file.Path
+		added.BlameOrigin = origin
 		b.result = append(b.result, added)
 	}
 	return nil
@@ -140,18 +161,18 @@ func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, pare
 func splitRanges(ranges []BlameRange, edits []linediff.Edit) (inherited, added []BlameRange) {
 	for _, rest := range ranges {
 		for rest.LineCount > 0 {
-			part := rest
-			next := sort.Search(len(edits), func(index int) bool { return edits[index].NewStart+edits[index].NewCount > rest.OriginalIndex })
-			if next < len(edits) && edits[next].NewStart <= rest.OriginalIndex {
-				part.LineCount = min(part.LineCount, edits[next].NewStart+edits[next].NewCount-rest.OriginalIndex)
+			part, originalIndex := rest, int(rest.OriginalIndex)
+			next := sort.Search(len(edits), func(index int) bool { return edits[index].NewStart+edits[index].NewCount > originalIndex })
+			if next < len(edits) && edits[next].NewStart <= originalIndex {
+				part.LineCount = min(part.LineCount, int32(edits[next].NewStart+edits[next].NewCount-originalIndex))
 				added = append(added, part)
 			} else {
 				if next < len(edits) {
-					part.LineCount = min(part.LineCount, edits[next].NewStart-rest.OriginalIndex)
+					part.LineCount = min(part.LineCount, int32(edits[next].NewStart-originalIndex))
 				}
 				if next > 0 {
 					previous := edits[next-1]
-					part.OriginalIndex += previous.OldStart + previous.OldCount - previous.NewStart - previous.NewCount
+					part.OriginalIndex += int32(previous.OldStart + previous.OldCount - previous.NewStart - previous.NewCount)
 				}
 				inherited = append(inherited, part)
 			}
@@ -161,10 +182,11 @@ func splitRanges(ranges []BlameRange, edits []linediff.Edit) (inherited, added [
 	return inherited, added
 }
 
-func joinRanges(ranges []BlameRange) (joined []BlameRange) {
-	slices.SortFunc(ranges, func(left, right BlameRange) int { return left.Index - right.Index })
+func joinRanges(ranges []BlameRange) []BlameRange {
+	joined := ranges[:0]
+	slices.SortFunc(ranges, func(left, right BlameRange) int { return cmp.Compare(left.Index, right.Index) })
 	for _, next := range ranges {
-		if last := len(joined) - 1; last >= 0 && joined[last].Commit == next.Commit && joined[last].Path == next.Path &&
+		if last := len(joined) - 1; last >= 0 && *joined[last].BlameOrigin == *next.BlameOrigin &&
 			joined[last].OriginalIndex+joined[last].LineCount == next.OriginalIndex {
 			joined[last].LineCount += next.LineCount
 		} else {

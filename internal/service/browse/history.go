@@ -2,7 +2,6 @@ package browse
 
 import (
 	"context"
-	"math"
 	"slices"
 	"strings"
 
@@ -41,13 +40,12 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []obj
 // withCommitBudget makes the walks of the result reserve the memory of their commits.
 func (r *Reader) withCommitBudget(ctx context.Context) context.Context {
 	reservedBytes := int64(revwalk.MemoryPerCommit * revwalk.MaxUnchargedCommitCount)
-	maxRequestBytes := admission.ClampMemory(ctx, math.MaxInt64)
 	return revwalk.WithGrowthCheck(ctx, func(commitCount int) error {
 		requiredBytes := revwalk.MemoryPerCommit * int64(commitCount)
 		if requiredBytes <= reservedBytes {
 			return nil
 		}
-		reservedBytes = max(requiredBytes, min(2*requiredBytes, maxRequestBytes))
+		reservedBytes = max(requiredBytes, admission.ClampMemory(ctx, 2*requiredBytes+r.retainedBytes)-r.retainedBytes)
 		return r.reserveIfLarge(reservedBytes)
 	})
 }

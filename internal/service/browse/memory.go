@@ -48,14 +48,14 @@ func (r *Reader) reserveForComparisons(ctx context.Context, blobs []object.ID) e
 	for _, info := range infos {
 		byteCount = max(byteCount, 2*linediff.EstimateMemory(info.Size))
 	}
-	return r.reserveIfLarge(admission.ClampMemory(ctx, byteCount))
+	return r.reserveUpperBound(ctx, byteCount)
 }
 
 // listAllChanges returns every change between two trees. Only the walk reveals their number,
 // so it starts again with a larger reservation, and holds no list while it waits for that.
 func (r *Reader) listAllChanges(ctx context.Context, oldTree, newTree object.ID) ([]revwalk.Change, error) {
 	for limit := initialPathLimit; ; limit = min(4*limit, maxPathCount) {
-		if err := r.reserveIfLarge(admission.ClampMemory(ctx, int64(limit)*memoryPerPath)); err != nil {
+		if err := r.reserveUpperBound(ctx, int64(limit)*memoryPerPath); err != nil {
 			return nil, err
 		}
 		changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, oldTree, newTree, limit)
@@ -65,8 +65,19 @@ func (r *Reader) listAllChanges(ctx context.Context, oldTree, newTree object.ID)
 	}
 }
 
+// retainMemory reserves byteCount for the rest of the Reader's life.
+func (r *Reader) retainMemory(byteCount int64) error {
+	r.retainedBytes += byteCount
+	return r.reserveIfLarge(0)
+}
+
+// reserveUpperBound is reserveIfLarge for an estimate that is rarely reached, and so causes no refusal.
+func (r *Reader) reserveUpperBound(ctx context.Context, byteCount int64) error {
+	return r.reserveIfLarge(max(admission.ClampMemory(ctx, r.retainedBytes+byteCount)-r.retainedBytes, 0))
+}
+
 func (r *Reader) reserveIfLarge(byteCount int64) error {
-	if r.ReserveMemory == nil || byteCount <= maxUnreservedMemory {
+	if byteCount += r.retainedBytes; r.ReserveMemory == nil || byteCount <= maxUnreservedMemory {
 		return nil
 	}
 	return r.ReserveMemory(byteCount)

@@ -40,6 +40,8 @@ type Reader struct {
 	log     *repolog.Log
 	state   *repostate.State
 	objects *odb.Snapshot
+	// retainedBytes is the memory of results that outlive the step that made them. Each later reservation includes it.
+	retainedBytes int64
 }
 
 // NewReader returns a Reader of a state of log, whose objects are in objects.

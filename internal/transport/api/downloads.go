@@ -39,10 +39,14 @@ func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Comm
 }
 
 // sendDownload streams an attachment, whose type never depends on its name or content.
-// It returns an error only if it has sent nothing.
 func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writer) error) error {
 	c.response.Header().Set("Content-Type", contentType)
 	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
+	return c.streamBody(writeBody)
+}
+
+// streamBody sends the output of writeBody, and releases the reservation. It returns an error only if it has sent nothing.
+func (c *call) streamBody(writeBody func(io.Writer) error) error {
 	sendStatus := sync.OnceFunc(func() {
 		if c.response.Header().Get("Content-Range") != "" {
 			c.response.WriteHeader(http.StatusPartialContent)

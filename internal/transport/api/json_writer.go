@@ -1,7 +1,9 @@
 package api
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -10,21 +12,71 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-// maxPooledBodyBytes is the largest buffer that a later response reuses.
-const maxPooledBodyBytes = 4 << 20
+const (
+	// maxPooledBodyBytes is the largest buffer that a later response reuses.
+	maxPooledBodyBytes = 4 << 20
+	// maxBufferedPageBytes is the size from which a page is not held in memory whole.
+	maxBufferedPageBytes = 1 << 20
+)
 
 // jsonWriter encodes the items of long pages, for which reflection and a string
 // for each field would cost more CPU time than git: see journal/read-cpu.md.
-type jsonWriter struct{ data []byte }
+type jsonWriter struct {
+	data []byte
+	// flush, unless nil, takes the start of data whenever that exceeds maxBufferedPageBytes. flushErr is its first error.
+	flush    func([]byte) error
+	flushErr error
+}
 
 var jsonWriters = sync.Pool{New: func() any { return new(jsonWriter) }}
 
-// writePage responds with an object that has the members of addMembers, and link.
+// writePage responds with an object that has the members of addMembers, and link. It calls addMembers
+// twice for a page above maxBufferedPageBytes: to compute the ETag and the length, and to stream the body.
 func (c *call) writePage(link pageLink, addMembers func(*jsonWriter) error) error {
 	w := jsonWriters.Get().(*jsonWriter)
-	w.data = append(w.data[:0], '{')
+	defer func() {
+		if w.flush = nil; cap(w.data) <= maxPooledBodyBytes {
+			jsonWriters.Put(w)
+		}
+	}()
+	hash, flushedSize := sha256.New(), 0
+	err := w.encodePage(link, addMembers, func(data []byte) error {
+		admission.Yield(c.ctx)
+		hash.Write(data)
+		flushedSize += len(data)
+		return c.ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	if flushedSize == 0 {
+		c.writeEncoded(http.StatusOK, w.data)
+		return nil
+	}
+	if hash.Write(w.data); c.respondIfUnmodified(formatETag(hash.Sum(nil))) {
+		return nil
+	}
+	c.response.Header().Set("Content-Type", "application/json")
+	c.response.Header().Set("Content-Length", strconv.Itoa(flushedSize+len(w.data)))
+	return c.streamBody(func(output io.Writer) error {
+		writeData := func(data []byte) error {
+			_, err := output.Write(data)
+			return err
+		}
+		defer func() { w.data, addMembers = nil, nil }() // streamBody then waits for the client without a reservation.
+		if err := w.encodePage(link, addMembers, writeData); err != nil {
+			return err
+		}
+		return writeData(w.data)
+	})
+}
+
+// encodePage leaves in w.data what it has not passed to flush.
+func (w *jsonWriter) encodePage(link pageLink, addMembers func(*jsonWriter) error, flush func([]byte) error) error {
+	*w = jsonWriter{data: append(w.data[:0], '{'), flush: flush}
 	if err := addMembers(w); err != nil {
 		return err
 	}
@@ -32,11 +84,7 @@ func (c *call) writePage(link pageLink, addMembers func(*jsonWriter) error) erro
 		addString(w, "next_cursor", link.NextCursor)
 	}
 	w.data = append(w.data, "}\n"...)
-	c.writeEncoded(http.StatusOK, w.data)
-	if cap(w.data) <= maxPooledBodyBytes {
-		jsonWriters.Put(w)
-	}
-	return nil
+	return w.flushErr
 }
 
 // startValue starts the member name, which must need no escaping, or for "" an element of an array.
@@ -51,6 +99,12 @@ func (w *jsonWriter) startValue(name string) {
 
 func (w *jsonWriter) openContainer(name string, delimiter byte) {
 	const usualItemBytes = 4 << 10
+	if last := len(w.data) - 1; w.flush != nil && last >= maxBufferedPageBytes {
+		if w.flushErr == nil {
+			w.flushErr = w.flush(w.data[:last])
+		}
+		w.data = append(w.data[:0], w.data[last]) // startValue reads the last byte.
+	}
 	if cap(w.data)-len(w.data) < usualItemBytes {
 		w.data = slices.Grow(w.data, len(w.data)+2*usualItemBytes) // append would grow it by only a quarter.
 	}
@@ -86,9 +140,9 @@ func (w *jsonWriter) addFlag(name string, isSet bool) {
 // addObjects adds an array with one object for each of items.
 func addObjects[Item any](w *jsonWriter, name string, items []Item, addMembers func(index int, item Item)) {
 	w.openContainer(name, '[')
-	for index, item := range items {
+	for index := 0; index < len(items) && w.flushErr == nil; index++ {
 		w.openContainer("", '{')
-		addMembers(index, item)
+		addMembers(index, items[index])
 		w.closeContainer('}')
 	}
 	w.closeContainer(']')

@@ -33,8 +33,10 @@ func (c *call) writeEncoded(status int, body []byte) {
 
 func computeETag(content []byte) string {
 	hash := sha256.Sum256(content)
-	return fmt.Sprintf(`"%x"`, hash[:16])
+	return formatETag(hash[:])
 }
+
+func formatETag(hash []byte) string { return fmt.Sprintf(`"%x"`, hash[:16]) }
 
 // respondIfUnmodified sets the ETag, and sends status 304 if If-None-Match holds it.
 func (c *call) respondIfUnmodified(etag string) bool {

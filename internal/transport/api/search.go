@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/veltrane/packlog/internal/git/grep"
@@ -72,21 +71,19 @@ func blameFile(c *call) error {
 	if err != nil {
 		return err
 	}
+	commits := browse.ListBlamedCommits(ranges)
 	return c.writePage(pageLink{}, func(w *jsonWriter) error {
-		var origins []object.ID
 		w.addID("commit", commit.ID)
 		addObjects(w, "ranges", ranges, func(_ int, lines browse.BlameRange) {
-			origins = append(origins, lines.Commit)
-			w.addNumber("line", lines.Index+1)
-			w.addNumber("line_count", lines.LineCount)
+			w.addNumber("line", int(lines.Index)+1)
+			w.addNumber("line_count", int(lines.LineCount))
 			w.addID("commit", lines.Commit)
 			w.addPath(lines.Path)
-			w.addNumber("original_line", lines.OriginalIndex+1)
+			w.addNumber("original_line", int(lines.OriginalIndex)+1)
 		})
-		slices.SortFunc(origins, object.ID.Compare)
 		w.openContainer("commits", '[')
 		defer w.closeContainer(']')
-		return reader.VisitCommits(c.ctx, slices.Compact(origins), w.addCommit)
+		return reader.VisitCommits(c.ctx, commits, w.addCommit)
 	})
 }
 
