@@ -83,8 +83,9 @@ func formatRemainder(report maintenance.Report) string {
 func formatHolder(holder maintenance.Holder, objectFlags string) string {
 	kind, content := "repository", fmt.Sprintf("%d git objects, such as %s", holder.ObjectCount, holder.ExampleID)
 	remedy := fmt.Sprintf("rewrite or delete its refs that reach them, then run: packlog purge %s --no-wait%s", holder.Repository, objectFlags)
+	gitRemedy := "\n    to remove only the git objects, " + remedy
 	if holder.ObjectCount == 0 {
-		content, objectFlags = "every Git LFS object", ""
+		content, objectFlags, gitRemedy = "every Git LFS object", "", ""
 	} else if holder.HasLFSObjects {
 		content += ", and every Git LFS object"
 	}
@@ -95,7 +96,7 @@ func formatHolder(holder maintenance.Holder, objectFlags string) string {
 		}
 		kind, remedy = "deleted repository", fmt.Sprintf("to delete it permanently, run: packlog purge %s --no-wait%s%s", holder.Repository, &deletionFlags, objectFlags)
 	} else if holder.HasLFSObjects {
-		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command"
+		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command" + gitRemedy
 	}
 	return fmt.Sprintf("  kept by the %s %s: %s\n    %s\n", kind, holder.Repository, content, remedy)
 }

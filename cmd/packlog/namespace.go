@@ -114,7 +114,7 @@ func (c *namespaceFlags) printRemainders(output *console, result namespaceResult
 	var text strings.Builder
 	remainders, exitCode := result.Remainders, exitcode.Conflict
 	for _, remainder := range remainders {
-		if fmt.Fprintf(&text, "%s: %s\n", remainder.Name, cmp.Or(remainder.Error, "deleted, but objects remain")); remainder.Error != "" && !remainder.IsInUse {
+		if fmt.Fprintf(&text, "%s: %s\n", remainder.Name, cmp.Or(remainder.Error, "deleted, but objects remain")); remainder.Error != "" && !remainder.IsInUse && !remainder.IsShared {
 			exitCode = exitcode.Failure
 		}
 		for _, holder := range remainder.Holders {

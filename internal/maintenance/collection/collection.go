@@ -54,6 +54,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.deleteErasedCheckpoints(ctx, state); err != nil {
+		return err
+	}
 	if err := c.pins.releaseExpiredDeletions(ctx, state); err != nil {
 		return err
 	}

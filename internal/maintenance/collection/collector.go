@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/compaction"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/maintenance/snapshot"
@@ -71,6 +72,11 @@ func (c *Collector) CollectFromState(ctx context.Context, repo lineage.SyncedRep
 	links, err := c.PrepareCollections(ctx)
 	if err != nil {
 		return 0, err
+	}
+	if !policy.DryRun && !policy.IsPurge() { // That replaces the damaged ones, as a purge does.
+		if _, err := inventory.LoadPurgeRecords(ctx, c.Environment, name); err != nil {
+			return 0, err
+		}
 	}
 	report, err := c.CollectRepository(ctx, Target{Name: name, DueMarkers: markers, InitialState: repo.State}, links, policy, observer)
 	if err != nil {

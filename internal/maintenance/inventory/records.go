@@ -40,7 +40,7 @@ func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.
 // Record lists objects that a purge must search for, because pruning destroys the only other evidence of them.
 // With Slot 0 it belongs to an unfinished purge, and Names may hold the objects. Otherwise a collection
 // has dropped the objects from the repository of that slot, which descends from Names.
-// Such a record without objects stands for those of a lost or damaged pack.
+// Such a record without objects stands for those of a lost or damaged pack, or of a damaged record.
 type Record = repostate.ObjectList
 
 // StorePurgeRecord stores record under a key that depends on its content.
@@ -64,7 +64,7 @@ func AddUnfinishedPurges(ctx context.Context, env *job.Environment, name reponam
 // LoadPurgeRecords returns the records of name by their keys. It lists again if a concurrent purge deletes or replaces one.
 func LoadPurgeRecords(ctx context.Context, env *job.Environment, name reponame.Name) (map[string]Record, error) {
 	return job.RetrySuperseded(func() (map[string]Record, error) {
-		records := make(map[string]Record)
+		records, hasReplacement := make(map[string]Record), false
 		for info, err := range objstore.ListAll(ctx, env.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.PurgesRoot, name)}) {
 			if err != nil {
 				return nil, err
@@ -72,14 +72,36 @@ func LoadPurgeRecords(ctx context.Context, env *job.Environment, name reponame.N
 			record, err := loadPurgeRecord(ctx, env, info.Key)
 			if errors.Is(err, objstore.ErrNotFound) {
 				err = job.ErrSuperseded
+			} else if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrCorrupt) {
+				if err = replaceDamagedRecord(ctx, env, name, info.Key); err == nil {
+					hasReplacement = true
+					continue
+				}
 			}
 			if err != nil {
 				return nil, fmt.Errorf("read purge record %s: %w", info.Key, err)
 			}
 			records[info.Key] = *record
 		}
+		if hasReplacement {
+			return nil, job.ErrSuperseded
+		}
 		return records, nil
 	})
+}
+
+// replaceDamagedRecord stores a record of unknown objects in place of key, so that a purge asks for their IDs.
+func replaceDamagedRecord(ctx context.Context, env *job.Environment, name reponame.Name, key string) error {
+	env.Logger.WarnContext(ctx, "replacing a damaged purge record; the IDs of its objects are unknown", "key", key)
+	repo, err := lineage.SyncRepository(ctx, env, name)
+	if err != nil {
+		return err
+	}
+	record := Record{Slot: max(repo.State.Slot, 1)}
+	if err := StorePurgeRecord(ctx, env, name, record); err != nil || keys.GetPurgeKey(name, record.Encode()) == key {
+		return err
+	}
+	return env.Store.Delete(ctx, key)
 }
 
 // HasLostPack reports whether a record stands for the unknown objects of a pack of segment.
@@ -94,7 +116,7 @@ func HasLostPack(ctx context.Context, env *job.Environment, segment lineage.LogS
 }
 
 func loadPurgeRecord(ctx context.Context, env *job.Environment, key string) (*Record, error) {
-	data, err := env.Store.Get(ctx, key, objstore.Range{})
+	data, err := objstore.CorruptionCheck{Store: env.Store}.Get(ctx, key, objstore.Range{})
 	if err != nil {
 		return nil, err
 	}

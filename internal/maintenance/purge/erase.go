@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,6 +23,9 @@ const maxConcurrentErasures = 32
 // ErrNotErasable reports a log that a repository still needs.
 var ErrNotErasable = errors.New("the log is not erased, because its repository exists, can be restored, or shares packs with a fork or a new name")
 
+// ErrHasDescendants accompanies ErrNotErasable if forks need the log.
+var ErrHasDescendants = errors.New("it leads to the forks")
+
 // EraseLog removes the actors, ref names, push options and object IDs from the log of a purged repository.
 // It deletes no slot, so no paused instance can create one again. It can be repeated after a crash.
 func (p *Purger) EraseLog(ctx context.Context, name reponame.Name) error {
@@ -29,8 +33,26 @@ func (p *Purger) EraseLog(ctx context.Context, name reponame.Name) error {
 	if err != nil {
 		return err
 	} else if !repo.State.IsErasable() {
-		return ErrNotErasable
+		return p.explainUnerasableLog(ctx, repo)
 	}
+	return p.eraseSlots(ctx, repo)
+}
+
+// explainUnerasableLog returns ErrNotErasable, which names the forks unless the repository itself exists under some name.
+func (p *Purger) explainUnerasableLog(ctx context.Context, repo lineage.SyncedRepository) error {
+	if current, err := lineage.LocateLastRepository(ctx, p.Environment, repo.Name); err != nil || current.Repository != nil {
+		return cmp.Or(err, ErrNotErasable)
+	}
+	descendants, err := lineage.ListDescendants(ctx, p.Environment, repo)
+	if err != nil || len(descendants) == 0 {
+		return cmp.Or(err, ErrNotErasable)
+	}
+	return fmt.Errorf("%w: %w %v; if the log must go, delete and purge those", ErrNotErasable, ErrHasDescendants, descendants)
+}
+
+// eraseSlots erases the log through the slot of repo.State, which must have no repository, pin or source.
+func (p *Purger) eraseSlots(ctx context.Context, repo lineage.SyncedRepository) error {
+	name := repo.Name
 	nonce := repo.Log.Runtime.DrawNonce()
 	last := repo.State.NewErasure(repostate.Stamp{Time: repostate.NewTimestamp(p.Clock.ReadTime()), WriterID: binary.BigEndian.Uint64(nonce[:])})
 	// This is the commit point. Every later state follows from this slot alone.
@@ -40,7 +62,8 @@ func (p *Purger) EraseLog(ctx context.Context, name reponame.Name) error {
 		return fmt.Errorf("the erasure was %w in slot %d; run it again", job.ErrSuperseded, last.Slot)
 	}
 	// The receipt keeps sweeps from posting a webhook for each replaced slot.
-	err = errors.Join(p.Store.Put(ctx, keys.GetReceiptKey(name, 1, repo.State.Slot), objstore.NewBody(nil)),
+	// The purge marker leads one to the checkpoints that the network has delayed.
+	err := errors.Join(p.PutPurgeMarker(ctx, name), p.Store.Put(ctx, keys.GetReceiptKey(name, 1, repo.State.Slot), objstore.NewBody(nil)),
 		job.PutHeadMarker(ctx, p.Store, name, last.GetPosition()), p.PutDueMarker(ctx, repo.Repository, p.Clock.ReadTime()),
 		repo.Log.SettleAfterReset(ctx, last))
 	if err != nil {
@@ -61,10 +84,10 @@ func (p *Purger) replaceSlots(ctx context.Context, repo lineage.SyncedRepository
 	return errors.Join(writes.Wait(), ctx.Err())
 }
 
-// replaceSlot also replaces a lost or damaged slot.
+// replaceSlot also replaces a lost, damaged or unreadable slot.
 func (p *Purger) replaceSlot(ctx context.Context, repo lineage.SyncedRepository, slot uint64) error {
-	frame, err := repo.Log.Store.ReadFrame(ctx, slot)
-	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+	frame, err := objstore.CorruptionCheck{Store: p.Store}.Get(ctx, keys.GetSlotKey(repo.Name, slot), objstore.Range{})
+	if err != nil && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, objstore.ErrCorrupt) {
 		return err
 	}
 	record, err := repostate.DecodeRecord(frame, slot)
@@ -76,9 +99,9 @@ func (p *Purger) replaceSlot(ctx context.Context, repo lineage.SyncedRepository,
 	return p.Store.Put(ctx, keys.GetSlotKey(repo.Name, slot), objstore.NewBody(repo.State.EraseRecord(record).Encode()))
 }
 
-// deleteCopiesOfSlots deletes the checkpoints, manifests and derived keys that may repeat the slots through lastSlot.
+// deleteCopiesOfSlots deletes the checkpoints, manifests, derived keys and purge records that may repeat the slots through lastSlot.
 func (p *Purger) deleteCopiesOfSlots(ctx context.Context, name reponame.Name, lastSlot uint64) error {
-	prefixes := []string{keys.GetCheckpointsPrefix(name), keys.GetPrefix(keys.DerivedRoot, name)}
+	prefixes := []string{keys.GetCheckpointsPrefix(name), keys.GetPrefix(keys.DerivedRoot, name), keys.GetPrefix(keys.PurgesRoot, name)}
 	for shard := range keys.UploadShardCount {
 		prefixes = append(prefixes, keys.GetUploadsPrefix(name, shard))
 	}

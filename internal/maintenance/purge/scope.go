@@ -3,7 +3,6 @@ package purge
 import (
 	"context"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -142,7 +141,7 @@ func (p *Purger) excludeObjectsOfSources(
 		for _, target := range successor.Targets {
 			logs = append(logs, lineage.SyncedRepository{Repository: target.Repository, State: target.State})
 		}
-		if err == nil && request.IgnoresOtherNamespaces && path.Dir(string(logs[len(logs)-1].Name)) != path.Dir(string(name)) {
+		if err == nil && request.IgnoresOtherNamespaces && !isInSameNamespace(logs[len(logs)-1].Name, name) {
 			ids, err = p.excludeKnownObjects(ctx, logs, ids)
 		}
 		if err != nil {

@@ -62,7 +62,7 @@ func (s *holderSearch) linkHolders(ctx context.Context, name reponame.Name) erro
 		if !link.IsUnchecked {
 			continue
 		}
-		if err := s.addSourcesWithoutPin(ctx, link.Holder); errors.Is(err, repostate.ErrDamaged) {
+		if err := s.addSourcesWithoutPin(ctx, link.Holder); s.mayReportDamage(err) {
 			continue
 		} else if err != nil {
 			return err
@@ -159,11 +159,16 @@ func (s *holderSearch) listNamesWithUploads(ctx context.Context) iter.Seq2[repon
 	}
 }
 
+// mayReportDamage reports whether err, the error of a read of a log, may persist.
+func (s *holderSearch) mayReportDamage(err error) bool {
+	return errors.Is(err, repostate.ErrDamaged) || s.store.GetProfile().MayFailCorruptReads && errors.Is(err, objstore.ErrUnavailable)
+}
+
 // linkHolder stores the links that name needs. If its log is unreadable, collection must check it instead.
 func (s *holderSearch) linkHolder(ctx context.Context, name reponame.Name) error {
 	var links []keys.Link
 	state, err := s.logs.Open(name).ReadState(ctx, repolog.Fresh)
-	if errors.Is(err, repostate.ErrDamaged) || s.store.GetProfile().MayReportCorruption(err) {
+	if s.mayReportDamage(err) {
 		for source := range s.sources {
 			links = append(links, keys.NewUncheckedLink(source, name))
 		}

@@ -161,3 +161,17 @@ func TestRepairOfAForkReplacesItsMissingPin(t *testing.T) {
 		f.requireIntactAfterCollection()
 	})
 }
+
+func TestUnreadableLogOfAnotherNameDoesNotFailTheForkSearch(t *testing.T) {
+	runOnFixture(t, "server errors", func(t *testing.T, f *fixture) {
+		f.pushCommits(2)
+		f.Push("other/unrelated", "main", maintenancetest.Commit{}, f.commits[1])
+		pinSlot := f.forkWithoutPinUpload()
+		f.pushCommits(1)
+		f.loseSlots(pinSlot)
+		intact := f.failReads(objstore.ErrServerFailure, func(key string) bool { return strings.Contains(key, "other/unrelated") })
+		require.NoError(t, f.executeRepair(f.store, project))
+		f.store = intact
+		f.requireIntactAfterCollection()
+	})
+}

@@ -58,7 +58,7 @@ type Report struct {
 
 // Problem is one piece of damage.
 type Problem struct {
-	// Kind is slot, checkpoint, pack, closure, ref, lfs or pin.
+	// Kind is slot, checkpoint, pack, closure, ref, lfs, pin or record.
 	Kind string `json:"kind"`
 	// Subject is the damaged key, object ID or ref.
 	Subject string `json:"subject"`
@@ -96,6 +96,9 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 	}
 	if err == nil && isReplayed && !c.Quick {
 		err = c.checkClonePacks(ctx)
+	}
+	if err == nil && isReplayed {
+		err = c.checkPurgeRecords(ctx)
 	}
 	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
 	c.report.RefCount, c.report.LargeObjectCount = c.state.Refs.Len(), c.state.LargeObjects.Len()

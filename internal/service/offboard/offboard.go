@@ -36,6 +36,8 @@ type Remainder struct {
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
 	Error               string               `json:"error,omitempty"`
 	IsInUse             bool                 `json:"in_use,omitempty"`
+	// IsShared means that a repository in another namespace needs the log, or a log with its actors.
+	IsShared bool `json:"shared,omitempty"`
 }
 
 // ListNames returns every name of the namespace that has a log, also the deleted and renamed ones.
@@ -79,24 +81,26 @@ func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remain
 	if err != nil || slices.ContainsFunc(remainders, func(remainder *Remainder) bool { return !remainder.IsInUse }) {
 		return remainders, err
 	}
-	inUse := make(map[reponame.Name]*Remainder, len(remainders))
+	isInUse := make(map[reponame.Name]bool, len(remainders))
 	for _, remainder := range remainders {
-		inUse[remainder.Name] = remainder
+		isInUse[remainder.Name] = true
 	}
-	return p.runForEach(ctx, names, func(ctx context.Context, name reponame.Name) *Remainder {
-		if remainder := inUse[name]; remainder != nil {
-			return remainder
-		}
-		return p.eraseLog(ctx, name)
+	names = slices.DeleteFunc(slices.Clone(names), func(name reponame.Name) bool { return isInUse[name] })
+	failures, err := p.runForEach(ctx, names, func(ctx context.Context, name reponame.Name) *Remainder {
+		return newRemainder(name, p.Maintainer.RecordRelatedLogs(ctx, name))
 	})
+	if err == nil && len(failures) == 0 {
+		failures, err = p.runForEach(ctx, names, p.eraseLog)
+	}
+	return append(remainders, failures...), err
 }
 
 func (p Purger) eraseLog(ctx context.Context, name reponame.Name) *Remainder {
 	if err := p.Maintainer.EraseLog(ctx, name); err != nil {
-		return &Remainder{Name: name, Error: err.Error()}
+		return newRemainder(name, err)
 	}
 	p.OnProgress(name, "erased")
-	return nil
+	return newRemainder(name, p.Maintainer.EraseRelatedLogs(ctx, name))
 }
 
 // nameFunc processes one name, and returns nil if nothing remains.
@@ -133,7 +137,8 @@ func newRemainder(name reponame.Name, err error) *Remainder {
 	if err == nil {
 		return nil
 	}
-	return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse)}
+	isShared := errors.Is(err, purge.ErrHasDescendants) || errors.Is(err, purge.ErrRelatedLogRemains)
+	return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse), IsShared: isShared}
 }
 
 func (p Purger) runForEach(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {

@@ -107,7 +107,7 @@ func (p *repositoryPair) createCopy(
 	for {
 		targetState := p.target.Log.NewCursor().State
 		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}
-		pinned, err := commitPin(ctx, repostate.Operation{Actor: p.actor, AddPin: addPin})
+		pinned, err := commitPin(ctx, repostate.Operation{AddPin: addPin}) // An erasure of the fork could not remove an actor from this log.
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +123,7 @@ func (p *repositoryPair) createCopy(
 			p.target.Log.StoreRefTable(ctx, p.target.Log.NewCursor().State)
 		} else if isRejection(err) {
 			// If this fails, collection removes the pin.
-			_, _ = p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})
+			_, _ = p.source.commitOperation(ctx, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})
 		}
 		if !hasCode(err, repostate.Revalidate) {
 			return created, err

@@ -1,0 +1,154 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// ErrRelatedLogRemains reports a log in another namespace that holds actors or ref names of an erased repository.
+var ErrRelatedLogRemains = errors.New("actors or ref names remain in a log that another repository shares")
+
+func isInSameNamespace(left, right reponame.Name) bool {
+	return path.Dir(string(left)) == path.Dir(string(right))
+}
+
+// RecordRelatedLogs stores what logs of other namespaces hold of the repositories that were deleted under name.
+// It must precede every erasure in the namespace, which removes the creations that lead to those logs.
+func (p *Purger) RecordRelatedLogs(ctx context.Context, name reponame.Name) error {
+	scope, err := p.loadPurgeScope(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, purged := range scope {
+		if !purged.isDeleted || !isInSameNamespace(purged.segments[len(purged.segments)-1].Name, name) {
+			continue
+		}
+		relatedSlots, err := listRelatedSlots(ctx, name, purged)
+		if err != nil {
+			return err
+		}
+		for _, related := range relatedSlots {
+			if err := p.Store.Put(ctx, related.GetKey(), objstore.NewBody(nil)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listRelatedSlots returns each creation of purged under a former name in another namespace, and its pin in a source there if that has an actor.
+func listRelatedSlots(ctx context.Context, name reponame.Name, purged purgedRepository) (relatedSlots []keys.RelatedSlot, _ error) {
+	for _, segment := range purged.segments {
+		for _, incarnation := range segment.Incarnations {
+			if incarnation.RepositoryID == segment.Incarnation.RepositoryID && !isInSameNamespace(segment.Name, name) {
+				relatedSlots = append(relatedSlots, keys.RelatedSlot{Name: name, Log: segment.Name, Slot: incarnation.CreatedSlot})
+			}
+		}
+		if len(purged.sources) == 0 || segment.Incarnation.IsRenameTarget || isInSameNamespace(purged.sources[0].Name, name) {
+			continue
+		}
+		if slot, err := findPinWithActor(ctx, segment, purged.sources[0]); err != nil {
+			return nil, err
+		} else if slot > 0 {
+			relatedSlots = append(relatedSlots, keys.RelatedSlot{Name: name, Log: purged.sources[0].Name, Slot: slot})
+		}
+	}
+	return relatedSlots, nil
+}
+
+// findPinWithActor returns the slot of source in which a release up to 0.4.0 has recorded who created fork, or 0.
+func findPinWithActor(ctx context.Context, fork, source lineage.LogSegment) (uint64, error) {
+	first, _ := fork.Incarnations.FindBySequence(fork.Incarnation.RepositoryID)
+	creation, err := findOperation(ctx, fork, first.CreatedSlot, func(operation *repostate.Operation) bool { return operation.Create != nil })
+	if creation == nil || creation.Create.Settings.OriginSlot > source.State.Slot {
+		return 0, err
+	}
+	pin, err := findOperation(ctx, source, creation.Create.Settings.OriginSlot, func(operation *repostate.Operation) bool {
+		return operation.AddPin != nil && operation.AddPin.Holder == fork.Name && operation.Actor != ""
+	})
+	if pin == nil {
+		return 0, err
+	}
+	return creation.Create.Settings.OriginSlot, nil
+}
+
+// findOperation returns the first accepted operation of slot that matches, or nil.
+func findOperation(ctx context.Context, segment lineage.LogSegment, slot uint64, matches func(*repostate.Operation) bool) (found *repostate.Operation, _ error) {
+	for record, err := range segment.Log.History.ReadRecords(ctx, max(slot, 1), slot) {
+		if err != nil {
+			return nil, err
+		}
+		for _, decision := range record.Decisions {
+			if found == nil && decision.Verdict.IsAccepted() && matches(decision.Operation) {
+				found = decision.Operation
+			}
+		}
+	}
+	return found, nil
+}
+
+// EraseRelatedLogs erases each log that RecordRelatedLogs has found for name, if it holds no other repository.
+// It returns ErrRelatedLogRemains for the others, until their own namespaces are erased.
+func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error {
+	slotsByLog := make(map[reponame.Name][]uint64)
+	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.RelatedLogsRoot, name)}) {
+		if err != nil {
+			return err
+		}
+		if related, ok := keys.ParseRelatedSlotKey(info.Key); ok {
+			slotsByLog[related.Log] = append(slotsByLog[related.Log], related.Slot)
+		}
+	}
+	var remainingLogs []reponame.Name
+	for _, log := range slices.Sorted(maps.Keys(slotsByLog)) {
+		// A repository that was renamed within the namespace leads here from each of its names.
+		if isErased, err := job.RetrySuperseded(func() (bool, error) { return p.eraseRelatedLog(ctx, log, slotsByLog[log]) }); err != nil {
+			return fmt.Errorf("erase the log of the former name %s: %w", log, err)
+		} else if !isErased {
+			remainingLogs = append(remainingLogs, log)
+			continue
+		}
+		for _, slot := range slotsByLog[log] {
+			if err := p.Store.Delete(ctx, keys.RelatedSlot{Name: name, Log: log, Slot: slot}.GetKey()); err != nil {
+				return err
+			}
+		}
+	}
+	if len(remainingLogs) > 0 {
+		return fmt.Errorf("its own log is erased, but %w: %v; erase that namespace too, or accept it by deleting the keys under %s",
+			ErrRelatedLogRemains, remainingLogs, keys.GetPrefix(keys.RelatedLogsRoot, name))
+	}
+	return nil
+}
+
+// eraseRelatedLog erases the log of name if each of its repositories was created in one of slots.
+func (p *Purger) eraseRelatedLog(ctx context.Context, name reponame.Name, slots []uint64) (isErased bool, _ error) {
+	repo, err := lineage.SyncRepository(ctx, p.Environment, name)
+	if err != nil {
+		return false, err
+	}
+	isCommitted := repo.State.LastReset.ErasesSlot(slices.Max(slots))
+	if repo.State.Exists() || len(repo.State.Pins)+len(repo.State.Sources)+len(repo.State.Retained) > 0 {
+		return isCommitted, nil
+	}
+	incarnations, err := repo.NameHistory.LoadIncarnations(ctx, repo.State)
+	isOther := func(incarnation repository.Incarnation) bool {
+		return !slices.Contains(slots, incarnation.CreatedSlot) && incarnation.CreatedSlot > repo.State.LastReset.LastErasureSlot
+	}
+	if err != nil || slices.ContainsFunc(incarnations, isOther) {
+		return isCommitted, err
+	}
+	return true, p.eraseSlots(ctx, repo) // After a crash, that replaces the remaining slots.
+}
