@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -97,12 +96,11 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	}
 	defer bucket.Close()
 	go heaptuner.Run(ctx, func() int64 { return bucket.Objects.GetStats().MemoryBytes })
-	result, err := c.importSource(ctx, bucket, progress)
+	result, err := c.importSource(ctx, bucket, progress, func(oids []string) {
+		_, _ = fmt.Fprintf(output.Stderr, missingLFSWarningFormat, c.Name, len(oids), oids[0])
+	})
 	if err != nil {
 		return withRejectionExitCode(err)
-	}
-	if oids := result.MissingLFSOIDs; len(oids) > 0 {
-		_, _ = fmt.Fprintf(output.Stderr, missingLFSWarningFormat, c.Name, len(oids), oids[0])
 	}
 	return c.printResult(output, result, "%supdated refs    %d\n", formatDescription(result.Description), result.UpdatedRefCount)
 }
@@ -118,13 +116,14 @@ func (c *repoImportCommand) openSource(ctx context.Context) (*repoimport.Source,
 	return source, nil
 }
 
-func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, progress *importProgress) (result importResult, err error) {
+func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, progress *importProgress, printWarning func(missingOIDs []string)) (result importResult, err error) {
 	importer := repoimport.Importer{
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
 		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
 		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
-		OnMissingLargeObjects: func(oids []string) {
-			result.MissingLFSOIDs = slices.Compact(slices.Sorted(slices.Values(append(result.MissingLFSOIDs, oids...))))
+		OnMissingLargeObjects: func(oids []string) { // The repack may yet fail or be interrupted.
+			result.MissingLFSOIDs = oids
+			printWarning(oids)
 		},
 		BatchLimit: bucket.Maintainer.GetSegmentLimit(),
 		OnBatch:    func(commitCount int) { progress.printLine(fmt.Sprintf("stored %d commits", commitCount)) },

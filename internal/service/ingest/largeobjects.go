@@ -32,7 +32,7 @@ func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
 	if !c.request.RequiresLargeObjects && c.request.OnMissingLargeObjects == nil {
 		return nil
 	}
-	missingOIDs, err := c.listMissingLargeObjects(ctx)
+	missingOIDs, err := c.listMissingLargeObjects(ctx, c.basis.selectNewObjects)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
 }
 
 // listMissingLargeObjects returns the sorted OIDs of the new pointers that a checkout would fail to resolve at this repository.
-func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string, error) {
+func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context, selectNewObjects func(context.Context, []object.ID) ([]object.ID, error)) ([]string, error) {
 	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
 		return nil, nil
 	}
@@ -62,14 +62,14 @@ func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string
 	if err != nil {
 		return nil, err
 	}
-	pointers, err := c.basis.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
+	pointers, err := selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
 	if len(pointers) == 0 {
 		return nil, err
 	}
 	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
 		return nil, err
 	}
-	if hasURL, err := c.hasLFSServerURL(ctx); hasURL || err != nil {
+	if hasURL, err := c.hasLFSServerURL(ctx, c.listReceivedTips()); hasURL || err != nil {
 		return nil, err
 	}
 	pointers, err = c.selectFilteredPointers(ctx, pointers)
@@ -90,14 +90,21 @@ func (c largeObjectCheck) allowsMissingLargeObjects(ctx context.Context) (bool, 
 	return err == nil && state.Exists() && state.MissingLFSObjects == repostate.AllowMissingLFS, err
 }
 
-// hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.
-func (c largeObjectCheck) hasLFSServerURL(ctx context.Context) (bool, error) {
-	reader := c.newObjectReader()
+// listReceivedTips returns the received commits that the updates name. It requires describeUpdates.
+func (c largeObjectCheck) listReceivedTips() (tips []object.ID) {
 	for _, update := range c.request.Updates {
 		tip := cmp.Or(update.Peeled, update.New)
-		if _, isReceivedCommit := c.graph.parents[tip]; !isReceivedCommit {
-			continue
+		if _, isReceivedCommit := c.graph.parents[tip]; isReceivedCommit {
+			tips = append(tips, tip)
 		}
+	}
+	return tips
+}
+
+// hasLFSServerURL reports whether the .lfsconfig file of one of the commits tips sets a URL.
+func (c largeObjectCheck) hasLFSServerURL(ctx context.Context, tips []object.ID) (bool, error) {
+	reader := c.newObjectReader()
+	for _, tip := range tips {
 		treeID, err := reader.readRootTreeID(ctx, tip)
 		if err != nil {
 			return false, err

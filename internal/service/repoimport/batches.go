@@ -34,10 +34,12 @@ type batch struct {
 	// doneCommitCount and headIDs include the commits of all earlier batches.
 	doneCommitCount int
 	headIDs         []object.ID
+	// isStored means that the repository has the commits, but that no ref reaches them.
+	isStored bool
 }
 
 // pushHistory stores a long new history in batches, oldest first, by pushes that update no ref. So memory does not
-// grow with the source, and a repeated import skips what an interrupted one has stored. It adds that history to planned.haves.
+// grow with the source, and a repeated import does not upload what an interrupted one has stored. It adds that history to planned.haves.
 func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, planned *plan) error {
 	if i.BatchLimit.ObjectCount > 0 {
 		i.source.indexLargeBundle(ctx, i.BatchLimit, i.SpoolDirectory)
@@ -58,18 +60,27 @@ func (i *Importer) pushHistory(ctx context.Context, state *repostate.State, plan
 	})
 	group.Go(func() error {
 		for next := range batches {
-			_, err := i.pushPack(ctx, &plan{retainedIDs: next.headIDs}, next.spool, commit.AtSlot(state.Slot))
-			if err = cmp.Or(err, next.spool.Close()); err != nil {
+			if err := cmp.Or(i.pushBatch(ctx, state, next), next.spool.Close()); err != nil {
 				return err
 			}
-			i.OnBatch(next.doneCommitCount)
 		}
 		return nil
 	})
 	return group.Wait()
 }
 
-// cutHistory sends to batches the commits of history that state lacks.
+func (i *Importer) pushBatch(ctx context.Context, state *repostate.State, next *batch) error {
+	if next.isStored {
+		return i.checkStoredBatch(ctx, next.spool)
+	}
+	_, err := i.pushPack(ctx, &plan{retainedIDs: next.headIDs}, next.spool, commit.AtSlot(state.Slot))
+	if err == nil {
+		i.OnBatch(next.doneCommitCount)
+	}
+	return err
+}
+
+// cutHistory sends the commits of history to batches.
 func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, planned *plan, history historyScanner, batches chan<- *batch) error {
 	stored := headSet{}
 	for commitCount, doneCount := max(i.BatchLimit.ObjectCount/objectsPerFirstCommit, 1), 0; ; {
@@ -79,17 +90,19 @@ func (i *Importer) cutHistory(ctx context.Context, state *repostate.State, plann
 			planned.haves = slices.Concat(planned.haves, stored.listIDs())
 			return err
 		}
-		if commits, err = i.skipStoredCommits(ctx, state, commits, stored); err != nil {
+		commits, absentCount, err := i.sortStoredCommitsFirst(ctx, state, commits)
+		if err != nil {
 			return err
 		}
 		for len(commits) > 0 {
-			count, heads := min(len(commits), commitCount), maps.Clone(stored)
+			storedCount := max(len(commits)-absentCount, 0) // A batch holds either stored or absent commits.
+			count, heads := min(cmp.Or(storedCount, len(commits)), commitCount), maps.Clone(stored)
 			isRoot := len(planned.haves)+len(stored) == 0
 			if isRoot { // It often adds more files than a batch holds, and predicts nothing about its successors.
 				count = 1
 			}
 			heads.addCommits(commits[:count]...)
-			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count, headIDs: heads.listIDs()}
+			next := &batch{spool: pack.NewSpool(i.SpoolDirectory), doneCommitCount: doneCount - len(commits) + count, headIDs: heads.listIDs(), isStored: storedCount > 0}
 			if count > 1 {
 				next.limit = i.BatchLimit
 			}
@@ -119,10 +132,10 @@ func (i *Importer) fitsOnePush(ctx context.Context, planned *plan) bool {
 	return i.source.writePack(ctx, planned.wants, planned.haves, &packMeter{limit: i.BatchLimit}) == nil
 }
 
-// skipStoredCommits returns the commits that state lacks, and adds the others to stored. Live packs hold the whole history of their commits.
-func (i *Importer) skipStoredCommits(ctx context.Context, state *repostate.State, commits []listedCommit, stored headSet) (absent []listedCommit, _ error) {
+// sortStoredCommitsFirst moves the commits that state lacks to the end. Parents still precede their children, since live packs hold the whole history of their commits.
+func (i *Importer) sortStoredCommitsFirst(ctx context.Context, state *repostate.State, commits []listedCommit) (sorted []listedCommit, absentCount int, _ error) {
 	if state.Format != i.source.format {
-		return commits, nil
+		return commits, len(commits), nil
 	}
 	ids := make([]object.ID, len(commits))
 	for index, listed := range commits {
@@ -130,16 +143,17 @@ func (i *Importer) skipStoredCommits(ctx context.Context, state *repostate.State
 	}
 	infos, err := i.Repository.OpenObjects(state).Lookup(ctx, ids)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	var absent []listedCommit
 	for index, info := range infos {
 		if info.IsAbsent() || info.Condemned {
 			absent = append(absent, commits[index])
 		} else {
-			stored.addCommits(commits[index])
+			sorted = append(sorted, commits[index])
 		}
 	}
-	return absent, nil
+	return append(sorted, absent...), len(absent), nil
 }
 
 type listedCommit struct {

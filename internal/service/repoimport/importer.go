@@ -30,7 +30,8 @@ type Importer struct {
 	Force bool
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
-	// OnMissingLargeObjects is that of ingest.Request, for each pack. An import copies no Git LFS object, so none rejects it.
+	// OnMissingLargeObjects receives, once the refs are set, the sorted OIDs of the Git LFS objects that the new commits
+	// need and Repository lacks, if there are any. An import copies no such object, so none rejects it.
 	OnMissingLargeObjects func(oids []string)
 	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
 	// then required, and receives the number of stored commits after each batch.
@@ -41,6 +42,8 @@ type Importer struct {
 	SpoolDirectory string
 
 	source *Source
+	// missingOIDs collects the Git LFS objects that each pack has lacked.
+	missingOIDs []string
 }
 
 // Run updates the refs, all or none, and then the default branch. It returns the count
@@ -50,6 +53,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	i.missingOIDs = nil
 	if i.source, err = i.OpenSource(); err != nil {
 		return 0, err
 	}
@@ -71,7 +75,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(planned.updates), i.setDefaultBranch(ctx, result.State)
+	return len(planned.updates), cmp.Or(i.reportMissingLargeObjects(ctx, result), i.setDefaultBranch(ctx, result.State))
 }
 
 func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, planned *plan) (result repolog.Result, err error) {
@@ -96,7 +100,7 @@ func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spoo
 		Precondition:          precondition,
 		CopyKind:              ingest.SameBlobs,
 		OnMalformedObject:     i.OnMalformedObject,
-		OnMissingLargeObjects: i.OnMissingLargeObjects,
+		OnMissingLargeObjects: i.addMissingLargeObjects,
 		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
 	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
