@@ -40,7 +40,7 @@ func attributePackSizeError(err error, policy writelimit.Policy) error {
 // checkCreation rejects a push that would create the repository after state, and may not.
 func (p *pendingPush) checkCreation(state *repostate.State) error {
 	switch {
-	case state.Status != repostate.Absent && state.Status != repostate.Deleted:
+	case state.Status != repostate.Absent && state.Status != repostate.Deleted && !state.IsImporting:
 		return nil
 	case p.request.RequiresRepository:
 		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}

@@ -41,10 +41,8 @@ func (d updateDescriber) describeUpdates(ctx context.Context) error {
 		if update.Ancestry, err = d.findAncestry(ctx, prover, update); err != nil {
 			return err
 		}
-		if update.MayDiscardObjects() && d.requiresFastForward(update.Name) {
-			return &rejectionError{repostate.Verdict{
-				Code: repostate.Stale, Ref: update.Name, Message: "the update would discard pushed commits; merge them into the source, or pass --force",
-			}}
+		if err := d.checkFastForward(ctx, prover, update); err != nil {
+			return err
 		}
 	}
 	if slices.ContainsFunc(d.request.Updates, isUnprovenBranchUpdate) { // The branch may have become the default, whose forced updates are marked.
@@ -61,6 +59,21 @@ func isUnprovenBranchUpdate(update repostate.RefUpdate) bool {
 
 func (d updateDescriber) requiresFastForward(refName string) bool {
 	return d.request.RequiresFastForward != nil && d.request.RequiresFastForward(refName)
+}
+
+// checkFastForward applies Request.RequiresFastForward. It searches the history of a tag, whose Ancestry is never FastForward.
+func (d updateDescriber) checkFastForward(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) error {
+	if !update.MayDiscardObjects() || !d.requiresFastForward(update.Name) {
+		return nil
+	}
+	if strings.HasPrefix(update.Name, "refs/tags/") && d.tipTypes[update.New] == object.TypeCommit {
+		if ancestry, err := prover.searchHistory(ctx, update.Old, update.New); err != nil || ancestry == repostate.FastForward {
+			return err
+		}
+	}
+	return &rejectionError{repostate.Verdict{
+		Code: repostate.Stale, Ref: update.Name, Message: "the update would discard pushed commits or tags; merge them into the source, or pass --force",
+	}}
 }
 
 func (d updateDescriber) findAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {

@@ -159,10 +159,14 @@ func syncState(request Request, operation string) (*repostate.State, error) {
 		return nil, err
 	}
 	if operation == OperationDownload {
-		return request.Repository.SyncExisting(request.Context())
+		state, err := request.Repository.SyncExisting(request.Context())
+		if state != nil && state.IsImporting && state.LargeObjects.Len() > 0 { // Their uploads were confirmed.
+			return state, nil
+		}
+		return state, err
 	}
 	state, err := request.Repository.SyncCreatable(request.Context())
-	if err == nil && !state.Exists() {
+	if err == nil && (!state.Exists() || state.IsImporting) {
 		err = request.Grant.Limits.CheckCreation(string(request.Repository.Name))
 	}
 	return state, err
