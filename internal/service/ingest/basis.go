@@ -100,11 +100,10 @@ func (b *validationBasis) runCheck(ctx context.Context, check func() error) erro
 // confirmTrustedBranches makes runCheck start again if a fresh state has other settings than the basis, or has
 // rewound or replaced the default branch. It is for a check that depends on those, and that the log does not repeat.
 func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
-	cursor := *b.cursor // The basis moves only after a rejection.
-	if err := cursor.Advance(ctx, repolog.Fresh); err != nil {
+	if err := b.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	fresh := cursor.State
+	fresh := b.cursor.State
 	hasOtherHead := fresh.Head != b.state.Head || fresh.GetHeadID().IsZero() != b.state.GetHeadID().IsZero()
 	if fresh.Slot <= b.state.Slot || !hasOtherHead && max(fresh.ConfiguredSlot, fresh.HeadHistory.RewindSlot) <= b.state.Slot {
 		return nil
