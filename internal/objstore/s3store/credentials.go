@@ -71,6 +71,7 @@ func (c *client) retrieveCredentials(ctx context.Context, renewalTimeout time.Du
 	switch {
 	case err == nil:
 		c.hadCredentials.Store(true)
+		c.hasTemporaryCredentials.Store(credentials.CanExpire)
 		return credentials, nil
 	case strings.Contains(err.Error(), processOutputPrefix):
 		err = errInvalidProcessOutput

@@ -63,7 +63,9 @@ func (c *client) classifyResponse(method string, result response) error {
 		err.class = objstore.ErrNotFound
 	case err.status == http.StatusPreconditionFailed:
 		err.class = objstore.ErrExists
-	case err.code == "ExpiredToken" || err.code == "TokenRefreshRequired":
+	case err.code == "ExpiredToken" || err.code == "TokenRefreshRequired",
+		// MinIO does not distinguish expired credentials from unknown ones.
+		(err.code == "InvalidAccessKeyId" || err.code == "InvalidTokenId") && c.hasTemporaryCredentials.Load():
 		if cache, found := c.credentials.(*aws.CredentialsCache); found {
 			cache.Invalidate()
 		}

@@ -46,6 +46,8 @@ type client struct {
 	guard *objstore.Guard
 	// hadCredentials means that a failure of the provider is no error of configuration.
 	hadCredentials atomic.Bool
+	// hasTemporaryCredentials is true if the last retrieved credentials expire.
+	hasTemporaryCredentials atomic.Bool
 }
 
 type request struct {
