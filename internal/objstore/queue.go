@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ var queueThrottleBudget = throttleBudget{burst: 4, perAnswer: 1.0 / 8, refillInt
 type Queue struct {
 	once  sync.Once
 	limit *adaptiveLimit
+	scope throttleScope
 }
 
 func (q *Queue) getLimit() *adaptiveLimit {
@@ -30,7 +32,7 @@ func (q *Queue) getLimit() *adaptiveLimit {
 type queueEntryKey struct{}
 
 type queueEntry struct {
-	limit  *adaptiveLimit
+	queue  *Queue
 	prefix string
 	// firstTurn is nil once an attempt has used it.
 	firstTurn atomic.Pointer[admission.Lease]
@@ -42,14 +44,24 @@ func (q *Queue) Enter(ctx context.Context, key string, size int64) (_ context.Co
 	if size > maxQueuedSize {
 		return ctx, func() {}, nil
 	}
-	entry := &queueEntry{limit: q.getLimit(), prefix: getRatePrefix(key)}
-	turn, err := entry.limit.acquirePermit(ctx, admission.Waiter{Tenant: entry.prefix})
+	entry := &queueEntry{queue: q, prefix: getRatePrefix(key)}
+	turn, err := entry.acquireTurn(ctx, false)
 	entry.firstTurn.Store(turn)
 	return context.WithValue(ctx, queueEntryKey{}, entry), turn.Release, err
 }
 
-// IsThrottled reports whether requests have to wait for their turn.
-func (q *Queue) IsThrottled() bool { return q.getLimit().isActive.Load() }
+// IsThrottled reports whether the requests for the repository of key have to wait for their turn.
+func (q *Queue) IsThrottled(key string) bool {
+	return q.getLimit().isActive.Load() && q.scope.includesRepository(getKeyRepository(key))
+}
+
+// acquireTurn returns nil if the request need not wait.
+func (e *queueEntry) acquireTurn(ctx context.Context, isRetry bool) (*admission.Lease, error) {
+	if !e.queue.IsThrottled(e.prefix) {
+		return nil, nil
+	}
+	return e.queue.getLimit().acquirePermit(ctx, admission.Waiter{Tenant: e.prefix, IsRetry: isRetry})
+}
 
 func getQueueEntry(ctx context.Context) *queueEntry {
 	entry, _ := ctx.Value(queueEntryKey{}).(*queueEntry)
@@ -60,7 +72,7 @@ func getQueueEntry(ctx context.Context) *queueEntry {
 func (e *queueEntry) sendInTurn(ctx context.Context, send Sender) (response Response, err error) {
 	turn := e.firstTurn.Swap(nil)
 	if turn == nil {
-		turn, err = e.limit.acquirePermit(ctx, admission.Waiter{Tenant: e.prefix, IsRetry: true})
+		turn, err = e.acquireTurn(ctx, true)
 	}
 	if err != nil {
 		return Response{}, err
@@ -69,5 +81,9 @@ func (e *queueEntry) sendInTurn(ctx context.Context, send Sender) (response Resp
 	if turn != nil { // The oldest request is the next to time out. Canceling it would use the store's rate and achieve nothing.
 		ctx = context.WithoutCancel(ctx)
 	}
-	return e.limit.sendAttempt(ctx, send)
+	response, err = e.queue.getLimit().sendAttempt(ctx, send)
+	if errors.Is(err, ErrThrottled) {
+		e.queue.scope.addRepository(getKeyRepository(e.prefix))
+	}
+	return response, err
 }

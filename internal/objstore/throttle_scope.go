@@ -55,8 +55,9 @@ func (s *throttleScope) includesRepository(repository string) bool {
 	return throttledCount == bucketWideRepositoryCount
 }
 
-// getKeyRepository returns the NAMESPACE/NAME that follows the top-level directory of key.
+// getKeyRepository returns the NAMESPACE/NAME that follows the top-level directory of key, without the suffix of a shard.
 func getKeyRepository(key string) string {
 	_, repository, _ := strings.Cut(getRatePrefix(key), "/")
-	return strings.TrimSuffix(repository, "/")
+	repository, _, _ = strings.Cut(strings.TrimSuffix(repository, "/"), "~")
+	return repository
 }

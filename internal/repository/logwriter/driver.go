@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -64,7 +65,7 @@ func (d *driver) runPolicy(ctx context.Context) error {
 
 func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 	state, queue := current.State, d.queue.describe()
-	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled()
+	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled(keys.GetPrefix(keys.UploadsRoot, d.name))
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue,
 		ProbesDelayWrites: d.store.GetProfile().LocksKeys, ListingsAreSerial: d.store.GetProfile().SerializesListings, Jitter: d.getJitter(state.Slot),
