@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 )
 
 // fetchCheckpoints applies names once awaitConfirmation has shown that the log still has the applied state.
@@ -23,6 +25,22 @@ func (f *slotFetcher) fetchCheckpoints(ctx context.Context, names []keys.Checkpo
 			return err
 		}
 	}
+}
+
+// fetchLaterDeltas is fetchCheckpoints for a reader whose round trip exceeds the lifetime of a delta. If names end with one, it also requests those
+// that may follow it, whose keys are predictable. It reports no error: the caller reads what is still missing. See journal/bugs/slow-cold-reader-replays-log.md.
+func (f *slotFetcher) fetchLaterDeltas(ctx context.Context, names []keys.Checkpoint, startSkipCheck func() func(context.Context) error) {
+	if len(names) == 0 || names[len(names)-1].BaseSlot == 0 {
+		return
+	}
+	bases, delta, awaitConfirmation := names[:len(names)-1], names[len(names)-1], startSkipCheck()
+	var reads sync.WaitGroup
+	for range logstore.MaxConcurrentReads {
+		candidates := append(slices.Clone(bases), delta)
+		reads.Go(func() { _ = f.fetchCheckpoints(ctx, candidates, awaitConfirmation) })
+		delta.Slot += logstore.CheckpointInterval - delta.Slot%logstore.CheckpointInterval
+	}
+	reads.Wait()
 }
 
 // skipToNewestCheckpoint applies the newest checkpoint, however few slots it saves, and reports whether it followed the state.

@@ -124,15 +124,30 @@ func (s *listingSync) startHeadProbe() (awaitProbe func() (isHeadUnchanged bool)
 	}
 }
 
-// probeUntilHead applies the slots after the state until one is absent.
+// probeUntilHead applies the slots after the state until one is absent. The log may grow faster than it is read, so
+// full rounds also probe at a growing distance. It suffices to apply the slots before one that was absent then.
 func (s *listingSync) probeUntilHead(ctx context.Context) error {
 	count := 1
 	if s.activity.HasActiveCombiner() {
 		count = busyProbeCount
 	}
-	for ; ; count = min(count*widenedProbeCount, logstore.MaxConcurrentReads) {
+	var bound *headProof
+	for distance := uint64(logstore.MaxConcurrentReads); ; count = min(count*widenedProbeCount, logstore.MaxConcurrentReads) {
+		needsBound := bound == nil && count == logstore.MaxConcurrentReads
+		if needsBound {
+			distance *= 2
+		}
+		candidate := &headProof{s.applied.getState().Slot + distance, time.Now()}
+		awaitAbsence := logruntime.StartOptionalTask(s.runtime, needsBound, func(ctx context.Context) bool { return s.store.IsSlotAbsent(ctx, candidate.head+1) })
 		if reachedHead, err := s.fetcher.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
 			return err
+		}
+		if awaitAbsence() {
+			bound = candidate
+		}
+		if bound != nil && s.applied.getState().Slot >= bound.head {
+			s.applied.observeHead(bound.head, bound.sentAt)
+			return nil
 		}
 	}
 }

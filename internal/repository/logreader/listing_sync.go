@@ -84,6 +84,9 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 		if err := s.publishTail(ctx, listing); err != nil {
 			return err
 		}
+		if listingCount > 1 {
+			s.fetcher.fetchLaterDeltas(ctx, listing.ChooseCheckpoints(s.applied.getState().Slot, listing.Head), s.check.StartSkipCheck)
+		}
 		if err := s.readListedObjects(ctx, listing); err == nil && !provesHead && !awaitProbe() && !awaitProof() {
 			return s.probeUntilHead(ctx)
 		} else if !errors.Is(err, logstore.ErrUnusableCheckpoint) {
