@@ -97,4 +97,4 @@ func describeStatus(err error) string {
 	}
 }
 
-func (connection) GetProfile() objstore.Profile { return objstore.GenericProfile }
+func (c connection) GetProfile() objstore.Profile { return c.simulation.profile }

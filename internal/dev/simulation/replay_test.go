@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/dev/simulation"
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 const (
@@ -28,7 +29,7 @@ func recordTrace(t *testing.T, seed uint64) []string {
 		runtime.GC()
 		preemptions := make(chan os.Signal, 1)
 		signal.Notify(preemptions, syscall.SIGURG)
-		trace := simulation.Run(t, seed).Trace
+		trace := simulation.Run(t, seed, objstore.GenericProfile).Trace
 		signal.Stop(preemptions)
 		if len(preemptions) == 0 || attemptCount == maxAttemptCount {
 			return trace

@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
@@ -36,6 +37,7 @@ type Result struct {
 // simulation is the run of one seed.
 type simulation struct {
 	seed     uint64
+	profile  objstore.Profile
 	scenario scenario
 	recorder *recorder
 	objects  *objectTable
@@ -55,15 +57,15 @@ type simulation struct {
 	operationCount int
 }
 
-// Run simulates one seed. The same seed gives the same Result if goroutines
+// Run simulates one seed on instances with profile. The same seed gives the same Result if goroutines
 // run on one processor and are not preempted.
-func Run(t *testing.T, seed uint64) (result Result) {
+func Run(t *testing.T, seed uint64, profile objstore.Profile) (result Result) {
 	// The label puts the seed into the traceback of a panic or a deadlock.
 	pprof.Do(t.Context(), pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(context.Context) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			s := &simulation{seed: seed, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
+			s := &simulation{seed: seed, profile: profile, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
 			s.scenario = newScenario(s.newRandom("scenario"))
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
@@ -80,7 +82,11 @@ func (s *simulation) runPhases(ctx context.Context) {
 		s.instances = append(s.instances, s.newInstance(ctx, index, 0))
 	}
 	defer s.stopInstances()
-	for _, runPhase := range []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll, s.loseSlotsAndRepair} {
+	phases := []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll}
+	if s.profile.MayLoseWrites {
+		phases = append(phases, s.loseSlotsAndRepair)
+	}
+	for _, runPhase := range phases {
 		if ctx.Err() == nil {
 			runPhase(ctx)
 			s.waitForTasks(ctx)

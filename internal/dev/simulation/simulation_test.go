@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -14,16 +15,21 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/dev/simulation"
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 const (
 	defaultSeedCount = 200
-	seedsPerProcess  = 20
+	// otherProfileSeedCount further seeds run with each of otherProfiles.
+	otherProfileSeedCount = 40
+	seedsPerProcess       = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
 	seedsPerGarbageCollection = 8
 	// maxUncollectedBytes starts the collector in a seed that allocates far more than usual.
 	maxUncollectedBytes = 2 << 30
 )
+
+var otherProfiles = []objstore.Profile{objstore.AWSProfile, objstore.MinIOProfile}
 
 // TestMain removes the runtime's sources of reordering: parallelism and garbage collection.
 func TestMain(m *testing.M) {
@@ -34,11 +40,11 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func runSeed(t *testing.T, seed uint64) simulation.Result {
+func runSeed(t *testing.T, seed uint64, profile objstore.Profile) simulation.Result {
 	if seed%seedsPerGarbageCollection == 0 {
 		runtime.GC()
 	}
-	return simulation.Run(t, seed)
+	return simulation.Run(t, seed, profile)
 }
 
 // getSeedRange reads SIMULATION_SEEDS, which is "SEED" or "FIRST-LAST".
@@ -55,29 +61,38 @@ func getSeedRange(t *testing.T, defaultCount uint64) (firstSeed, lastSeed uint64
 	return firstSeed, lastSeed
 }
 
-// TestSeeds runs the default seeds in parallel processes, and those of SIMULATION_SEEDS in this one.
+// TestSeeds runs the default seeds in parallel processes, and those of SIMULATION_SEEDS in this one, with the profile SIMULATION_PROFILE.
 func TestSeeds(t *testing.T) {
 	firstSeed, lastSeed := getSeedRange(t, defaultSeedCount)
 	if os.Getenv("SIMULATION_SEEDS") != "" {
-		checkSeeds(t, firstSeed, lastSeed)
+		profile, err := objstore.FindProfile(cmp.Or(os.Getenv("SIMULATION_PROFILE"), objstore.GenericProfile.Name))
+		require.NoError(t, err)
+		checkSeeds(t, firstSeed, lastSeed, profile)
 		return
 	}
+	checkSeedsInProcesses(t, firstSeed, lastSeed, objstore.GenericProfile)
+	for _, profile := range otherProfiles {
+		checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, profile)
+	}
+}
+
+func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, profile objstore.Profile) {
 	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
-		t.Run(fmt.Sprint("from_", seed), func(t *testing.T) {
-			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed)) })
+		t.Run(fmt.Sprint(profile.Name, "_from_", seed), func(t *testing.T) {
+			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed), profile) })
 		})
 	}
 }
 
-func checkSeeds(t *testing.T, firstSeed, lastSeed uint64) {
+func checkSeeds(t *testing.T, firstSeed, lastSeed uint64, profile objstore.Profile) {
 	counts := map[string]int{}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
-		result := runSeed(t, seed)
+		result := runSeed(t, seed, profile)
 		if firstSeed == lastSeed || result.Violation != nil && replay.HasRandomScheduler {
 			t.Log("\n" + strings.Join(result.Trace, "\n"))
 		}
 		if result.Violation != nil {
-			t.Errorf("seed %d: %s\nreplay: SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds", seed, result.Violation, seed)
+			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds", seed, result.Violation, profile.Name, seed)
 			if os.Getenv("SIMULATION_KEEP_GOING") == "" {
 				return
 			}
