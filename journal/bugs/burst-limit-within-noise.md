@@ -6,6 +6,6 @@
 [p99 of 12.7](../minio-bursts.md). The figure was 14.8 when the test failed, probably since [claims need a sign of contention](minio-election-damages-log.md), and the limit was not measured again.
 
 **Fix.** The [read-back before each slot](minio-combiner-builds-on-overwritten-slot.md) changed all six cases of the profile `minio`. Their latency limits are now the mean of 12 sets of seeds plus 4 standard deviations.
-Those are wide, so a new case holds the same burst on `minio-patched`, which shares the election and the probing, to 11.5. It measures 9.8 ± 0.4.
+Those are wide, so a new case holds the same burst on `minio-patched`, which shares the election and the probing, to 13.2. It measures 10.5 ± 0.7.
 
 **Test.** `COMMITLOAD_REPETITIONS=12 TEST_LONG=1 go test ./internal/dev/commitload -run TestBurstOnEachProfile`.

@@ -17,4 +17,7 @@ An author [checks its own upload](author-acknowledges-damaged-upload.md).
 **Attempt.** Requiring that anchor whatever the timestamp needs no clock, but no upload of a cold burst has one. Four cases of `commitload` failed: 0.55 reads of uploads per push (limit 0.01), $33.14 per million pushes (limit $33),
 a p99 of 25.9 round trips with slow reads (limit 22), and 13.5 s to drain an overload (limit 12.5).
 
+**Later fix.** With the profiles whose store skips syncs by default, which have other limits, the anchor is required whatever the timestamp. The modelled burst on MinIO sends under 3 more GETs per push,
+together with [the read of the last slot](warm-reader-serves-detached-slot.md), and its p99 rises by under a round trip. The expected failure remains for `generic`, whose stores sync.
+
 **Cost.** One GET for each such upload. A large one waits for a takeover, or for its second announcement.

@@ -11,6 +11,9 @@ it skips only the first announcement. A window of 32 slots or more marks a later
 **What remains.** Such an announcement is adopted unverified. A live author stores its damaged pack again, but one that has crashed too does not
 (`TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted` is expected to fail). Verifying every size would make a combiner download gigabytes after any failed request.
 
+**Later fix.** With the profiles whose store skips syncs by default, the combiner does download the pack or Git LFS objects of such an announcement, in ranges of 4 MiB, and compares them with the hashes in their keys.
+If that outlasts the window, the combiner stops writing, and the author can take over. The expected failure remains for `generic`, whose stores sync.
+
 **Test.** `TestIntactUploadIsAdoptedAfterAFailedStoreRequest`, `TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest`.
 
 **Cost.** After a failed request, one GET of up to 4 MiB for each older undecided upload.

@@ -90,7 +90,7 @@ func TestBurstOnEachProfile(t *testing.T) {
 	patched := rotational
 	patched.profile = objstore.PatchedMinIOProfile
 	checkCases(t, []testCase{
-		{"patched minio on a rotational drive", short, newBurst(patched), limits{p99: 11.5, seedCount: 4}},
+		{"patched minio on a rotational drive", short, newBurst(patched), limits{p99: 13.2, seedCount: 4}},
 		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 32, seedCount: 4}},
 		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 32.5, seedCount: 4}},
 		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 23.7, seedCount: 4}},

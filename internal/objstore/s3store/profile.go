@@ -14,7 +14,12 @@ var (
 	awsHostSyntax = regexp.MustCompile(`(^|\.)s3(-fips)?(\.dualstack)?(\.[a-z]+(-[a-z]+)+-[0-9]+)?(\.vpce)?\.amazonaws\.(com|com\.cn|eu)$`)
 	// minioHostIDSyntax identifies MinIO behind a proxy that replaces the Server header. The host ID of AWS is in base64.
 	minioHostIDSyntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
+	// cephRequestIDSyntax identifies Ceph's gateway, which sends no Server header by default.
+	cephRequestIDSyntax = regexp.MustCompile(`^tx[0-9a-f]{21}-[0-9a-f]{10}-`)
 )
+
+// EmbeddedServerName is the Server header of the stores for development.
+const EmbeddedServerName = "packlog-dev"
 
 // profileResolver holds the profile of a store: the named one, else that of the endpoint's
 // host, else that of the response headers. The zero value has no name and no host.
@@ -49,6 +54,8 @@ func (r *profileResolver) observeResponse(header http.Header) {
 		r.recognized.CompareAndSwap(nil, &objstore.MinIOProfile)
 	case header.Get("Server") == "VERSITYGW":
 		r.recognized.CompareAndSwap(nil, &objstore.VersityProfile)
+	case header.Get("Server") == EmbeddedServerName, cephRequestIDSyntax.MatchString(header.Get("X-Amz-Request-Id")):
+		r.recognized.CompareAndSwap(nil, &objstore.GenericProfile)
 	}
 }
 
@@ -57,7 +64,7 @@ func (c *client) GetProfile() objstore.Profile {
 	if profile := c.profile.recognized.Load(); profile != nil {
 		return *profile
 	}
-	return objstore.GenericProfile
+	return objstore.UnknownProfile
 }
 
 func isFromMinIO(header http.Header) bool {

@@ -13,15 +13,20 @@ import (
 
 func TestFirstResponseResolvesTheProfile(t *testing.T) {
 	for server, expected := range map[string]objstore.Profile{
-		"MinIO":     objstore.MinIOProfile,
-		"nginx":     objstore.MinIOProfile,
-		"VERSITYGW": objstore.VersityProfile,
-		"AmazonS3":  objstore.GenericProfile,
+		"MinIO":            objstore.MinIOProfile,
+		"nginx":            objstore.MinIOProfile,
+		"VERSITYGW":        objstore.VersityProfile,
+		"AmazonS3":         objstore.UnknownProfile,
+		"":                 objstore.GenericProfile,
+		EmbeddedServerName: objstore.GenericProfile,
 	} {
 		client := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
 			response.Header().Set("Server", server)
-			if server == "nginx" {
+			switch server {
+			case "nginx":
 				response.Header().Set("X-Amz-Id-2", fmt.Sprintf("%064x", 0xab))
+			case "":
+				response.Header().Set("X-Amz-Request-Id", "tx00000a1b2c3d4e5f6a7b8-0063f5c1d2-1f2e-default")
 			}
 			fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		})

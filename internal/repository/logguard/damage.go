@@ -26,7 +26,7 @@ const maxComparisonAttemptCount = 2
 // maxBurstVerificationAge replaces logruntime.MaxProbeAge while a combiner is active. Checkpoints usually cover its own slots before that age.
 const maxBurstVerificationAge = 4 * logruntime.MaxProbeAge
 
-// maxComparedSize keeps each push after a fork from downloading all its refs.
+// maxComparedSize keeps each push after a fork from downloading all its refs. It does not apply with Profile.MaySkipSync.
 const maxComparedSize = 1 << 20
 
 // damageTracker finds the damaged slots that a cold reader would need.
@@ -122,12 +122,15 @@ func (d *damageTracker) compareSlot(ctx context.Context, slot uint64) {
 	if !isKnown || !d.needsComparison(slot, logruntime.MaxProbeAge) {
 		return
 	}
-	attemptCount := 0
+	attemptCount, byteRange := 0, objstore.Range{Length: maxComparedSize + 1}
+	if d.log.getProfile().MaySkipSync {
+		byteRange = objstore.Range{}
+	}
 	stored, err := d.log.store.Bucket.Get(objstore.WithRetryCondition(ctx, func(error) bool {
 		attemptCount++
 		return attemptCount < maxComparisonAttemptCount
-	}), keys.GetSlotKey(d.log.store.Name, slot), objstore.Range{Length: maxComparedSize + 1})
-	if len(stored) > maxComparedSize && d.log.store.Frames.GetFrame(slot) == nil {
+	}), keys.GetSlotKey(d.log.store.Name, slot), byteRange)
+	if byteRange.Length > 0 && len(stored) > maxComparedSize && d.log.store.Frames.GetFrame(slot) == nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		delete(d.verifiedAt, slot)

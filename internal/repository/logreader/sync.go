@@ -91,9 +91,10 @@ func (s *syncer) catchUpByListing(ctx context.Context, current Position) error {
 }
 
 // startLastSlotCheck reads the last slot beside a probe for a ref listing: an absent next slot does not show that the store has kept
-// it. It returns nil on a paced or throttled log, whose rate has no room for that. See journal/bugs/warm-reader-serves-detached-slot.md.
+// it. It returns nil on a paced or throttled log, whose rate has no room for that. With Profile.MaySkipSync, it reads beside every probe. See journal/bugs/warm-reader-serves-detached-slot.md.
 func (s *syncer) startLastSlotCheck(current Position) (awaitConfirmation func(context.Context) error) {
-	if current.refListingAt.Before(current.FreshAt) || current.IsPaced() && s.activity.isBusy(current) || s.activity.isRateLimited() {
+	isOptional := current.refListingAt.Before(current.FreshAt) || current.IsPaced() && s.activity.isBusy(current) || s.activity.isRateLimited()
+	if isOptional && !s.store.Bucket.GetProfile().MaySkipSync {
 		return nil
 	}
 	return s.checks.StartLastSlotCheck()

@@ -3,8 +3,10 @@ package logwriter
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -27,7 +29,8 @@ func (w *Writer) mayBeDamaged(listed listedUpload, operation *repostate.Operatio
 }
 
 // verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. If the content
-// is large or in no upload, it returns errForeignHistory for a first announcement, and nil for a later one, which would otherwise starve.
+// is large or in no upload, it returns errForeignHistory for a first announcement, because its author usually commits it.
+// A later one would starve. It is verified whatever its size with Profile.MaySkipSync, and otherwise trusted.
 func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
 	isRepeated := !listed.hasPack && listed.window.Expiry-listed.window.Base >= 2*cooperativeWindow
 	if pack := operation.Pack; pack != nil && !listed.hasPack {
@@ -38,10 +41,14 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 		}
 	}
 	if !listed.hasPack || listed.size > maxVerifiedUploadSize {
-		if isRepeated {
+		switch {
+		case !isRepeated:
+			return errForeignHistory
+		case w.store.GetProfile().MaySkipSync:
+			return w.verifyAddedObjects(ctx, operation)
+		default:
 			return nil
 		}
-		return errForeignHistory
 	}
 	if err := w.client.verificationBytes.Acquire(ctx, listed.size); err != nil {
 		return err
@@ -55,6 +62,46 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 		return fmt.Errorf("%w: the content of %s does not match its key", repostate.ErrDamaged, listed.key)
 	}
 	return err
+}
+
+// verifyAddedObjects compares the pack and the Git LFS objects of operation with the hashes in their keys.
+func (w *Writer) verifyAddedObjects(ctx context.Context, operation *repostate.Operation) error {
+	if pack := operation.Pack; pack != nil && pack.Base >= w.getState().Floor { // An older one gets the verdict Fenced, and may be deleted.
+		if err := w.client.verifyObject(ctx, pack.Key); err != nil {
+			return err
+		}
+	}
+	if operation.AddLargeObjects != nil {
+		for _, added := range operation.AddLargeObjects.Objects {
+			if err := w.client.verifyObject(ctx, added.LFSPrefix+added.OID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verifyObject reads key in ranges of maxVerifiedUploadSize, and requires that key holds the SHA-256 of that content.
+func (c *Client) verifyObject(ctx context.Context, key string) error {
+	hasher := sha256.New()
+	for offset, isComplete := int64(0), false; !isComplete; offset += maxVerifiedUploadSize {
+		if err := c.verificationBytes.Acquire(ctx, maxVerifiedUploadSize); err != nil {
+			return err
+		}
+		content, err := c.unmeteredStore.Get(ctx, key, objstore.Range{Offset: offset, Length: maxVerifiedUploadSize})
+		hasher.Write(content)
+		c.verificationBytes.Release(maxVerifiedUploadSize)
+		if errors.Is(err, objstore.ErrNotFound) {
+			return errForeignHistory
+		} else if err != nil {
+			return err
+		}
+		isComplete = len(content) < maxVerifiedUploadSize
+	}
+	if !strings.Contains(key, hex.EncodeToString(hasher.Sum(nil))) {
+		return fmt.Errorf("%w: the content of %s does not match its key", repostate.ErrDamaged, key)
+	}
+	return nil
 }
 
 func (c *Client) readUpload(ctx context.Context, listed listedUpload) ([]byte, error) {

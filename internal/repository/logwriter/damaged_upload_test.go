@@ -1,7 +1,9 @@
 package logwriter
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -40,14 +42,14 @@ func newTestWriter(store objstore.Store) *Writer {
 
 // restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
-	packSize              int64
-	isRepeated, isDamaged bool
+	packSize                           int64
+	isRepeated, isDamaged, maySkipSync bool
 }
 
 func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		combiner := newTestWriter(memory)
+		combiner := newTestWriter(objstore.WithProfile(memory, objstore.Profile{MayLoseWrites: true, MaySkipSync: s.maySkipSync}))
 		storeUpload := func(operation *repostate.Operation, packSize int64, window uint64) listedUpload {
 			operation.Position = &repostate.Position{Slot: 2}
 			body := newUploadBody(objstore.NewBody(make([]byte, packSize)), combiner.client.encodeManifest(operation))
@@ -61,7 +63,13 @@ func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 		}
 		operation := &repostate.Operation{Pack: &repostate.Pack{Size: s.packSize}, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/topic", New: object.NewID([]byte("01234567890123456789"))}}}}
 		if s.packSize == 0 {
-			operation = &repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{{OID: "oid"}}}}
+			content := make([]byte, 2*maxVerifiedUploadSize)
+			added := repostate.LargeObject{LFSPrefix: "lfs/", OID: fmt.Sprintf("%x", sha256.Sum256(content))}
+			if s.isDamaged {
+				content[len(content)-1]++
+			}
+			require.NoError(t, memory.Create(t.Context(), added.LFSPrefix+added.OID, content))
+			operation = &repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}}
 		}
 		listed := storeUpload(operation, s.packSize, cooperativeWindow)
 		if s.isDamaged {
@@ -79,7 +87,9 @@ func TestIntactUploadIsAdoptedAfterAFailedStoreRequest(t *testing.T) {
 	for _, scenario := range []restartScenario{
 		{packSize: 100_000}, {packSize: 100_000, isRepeated: true}, {packSize: 5 << 20, isRepeated: true}, {isRepeated: true},
 	} {
-		assert.NoError(t, scenario.adoptUpload(t), "%+v", scenario)
+		for _, scenario.maySkipSync = range []bool{false, true} {
+			assert.NoError(t, scenario.adoptUpload(t), "%+v", scenario)
+		}
 	}
 }
 
@@ -90,6 +100,9 @@ func TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest(t *testing.T) {
 }
 
 func TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted(t *testing.T) {
+	for _, packSize := range []int64{0, 5 << 20} {
+		require.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, isRepeated: true, maySkipSync: true}.adoptUpload(t), repostate.ErrDamaged)
+	}
 	var violation error
 	if (restartScenario{packSize: 5 << 20, isDamaged: true, isRepeated: true}).adoptUpload(t) == nil {
 		violation = errors.New("the damaged upload was adopted")

@@ -22,6 +22,9 @@ const (
 	testLatency                  = 50 * time.Millisecond
 )
 
+// unsyncedProfiles have MaySkipSync.
+var unsyncedProfiles = []objstore.Profile{objstore.MinIOProfile, objstore.PatchedMinIOProfile, objstore.VersityProfile, objstore.UnknownProfile}
+
 var testPackBytes = []byte("the log never reads these bytes")
 
 // openLog returns a cold Log in a client of its own, as a new instance has.

@@ -32,10 +32,12 @@ func TestPushInFlightDuringASilentLossStaysReadable(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "slot 7 follows a lost slot 6")
 }
 
-func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
-	var violation error
+func readAfterASilentLoss(t *testing.T, profile objstore.Profile) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, warm := newSilentLoss(t, 1)
+		memory, _ := newHistory(t, 6)
+		warm, _ := openRecordedLog(t, objstore.WithProfile(memory, profile))
+		syncLog(t, warm)
+		deleteNewestSlots(t, memory, 1)
 		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 		if state, err := warm.ReadState(t.Context(), Fresh); err == nil {
 			if _, isFound := state.MustViewRefs().Get("refs/heads/101"); !isFound {
@@ -43,7 +45,14 @@ func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
 			}
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "omits refs/heads/101")
+	return violation
+}
+
+func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
+	for _, profile := range unsyncedProfiles {
+		require.NoError(t, readAfterASilentLoss(t, profile), profile.Name)
+	}
+	knownbug.ExpectFailure(t, readAfterASilentLoss(t, objstore.GenericProfile), "omits refs/heads/101")
 }
 
 func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {

@@ -187,10 +187,11 @@ func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
 	})
 }
 
-func TestPushCoversADamagedSlotAboveOneMebibyte(t *testing.T) {
-	var violation error
+// pushAfterDamageAboveOneMebibyte returns the error of a cold reader.
+func pushAfterDamageAboveOneMebibyte(t *testing.T, profile objstore.Profile) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, warm := newHistory(t, 1)
+		memory, _ := newHistory(t, 1)
+		warm, _ := openRecordedLog(t, objstore.WithProfile(memory, profile))
 		updates := make([]repostate.RefUpdate, maxDeltaRefCount)
 		for index := range updates {
 			updates[index] = newBranchUpdate(strings.Repeat(newID(index).String(), 4), object.ID{}, newID(-index))
@@ -202,7 +203,14 @@ func TestPushCoversADamagedSlotAboveOneMebibyte(t *testing.T) {
 		createBranches(t, warm, 101, 101)
 		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 	})
-	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
+	return violation
+}
+
+func TestPushCoversADamagedSlotAboveOneMebibyte(t *testing.T) {
+	for _, profile := range unsyncedProfiles {
+		require.NoError(t, pushAfterDamageAboveOneMebibyte(t, profile), profile.Name)
+	}
+	knownbug.ExpectFailure(t, pushAfterDamageAboveOneMebibyte(t, objstore.GenericProfile), "slot 2 .*damaged")
 }
 
 // pushBesideACombinerAfterDamage returns the error of a cold reader, if the damaged slot was last read slotAge before the push.

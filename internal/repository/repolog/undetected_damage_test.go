@@ -3,6 +3,7 @@ package repolog
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,17 +65,29 @@ func TestCombinerSkipsADamagedUploadWithAFutureTimestamp(t *testing.T) {
 	}
 }
 
-func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
-	var violation error
+func commitBesideADamagedUploadWithTheCurrentTimestamp(t *testing.T, profile objstore.Profile) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 3)
 		overwriteWithZeros(t, memory, writer.Reader.GetState().Packs[2].Key)
 		deleteNewestSlots(t, memory, 1)
 		time.Sleep(time.Minute)
-		createBranches(t, openLogWithClockSkew(t, memory, time.Minute), 101, 108)
+		combiner := openLogWithClockSkew(t, objstore.WithProfile(memory, profile), time.Minute)
+		syncLog(t, combiner)
+		var pushes sync.WaitGroup
+		for branch := range 8 {
+			pushes.Go(func() { createBranches(t, combiner, 100+2*branch, 101+2*branch) })
+		}
+		pushes.Wait()
 		if countDecisions(t, memory)["refs/heads/3"] > 0 {
 			violation = errors.New("the damaged upload was committed")
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "damaged upload was committed")
+	return violation
+}
+
+func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
+	for _, profile := range unsyncedProfiles {
+		assert.NoError(t, commitBesideADamagedUploadWithTheCurrentTimestamp(t, profile), profile.Name)
+	}
+	knownbug.ExpectFailure(t, commitBesideADamagedUploadWithTheCurrentTimestamp(t, objstore.GenericProfile), "damaged upload was committed")
 }

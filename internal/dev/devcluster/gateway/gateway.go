@@ -16,6 +16,8 @@ import (
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
+
+	"github.com/veltrane/packlog/internal/objstore/s3store"
 )
 
 const (
@@ -83,7 +85,7 @@ func newServer(store backend.Backend, options Options) (*s3api.S3ApiServer, erro
 		s3api.WithQuiet(),
 		// Instances work around a defect of any server called VERSITYGW, which etagDefaultingMeta removes.
 		s3api.WithMiddleware("/", func(request fiber.Ctx) error {
-			request.Set("Server", "packlog-dev")
+			request.Set("Server", s3store.EmbeddedServerName)
 			return request.Next()
 		}),
 	)

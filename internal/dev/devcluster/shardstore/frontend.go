@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
 )
 
 const (
@@ -61,6 +62,7 @@ func (f *Frontend) Close() (err error) {
 
 // ServeHTTP implements http.Handler.
 func (f *Frontend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Server", s3store.EmbeddedServerName)
 	if err := f.routeRequest(writer, request); err != nil {
 		writeError(writer, http.StatusInternalServerError, "InternalError", err.Error())
 	}
