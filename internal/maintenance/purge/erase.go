@@ -119,7 +119,7 @@ func (p *Purger) deleteCopiesOfSlots(ctx context.Context, name reponame.Name, la
 	// A derived key has no slot. It belongs to no later repository if the name had none after the listing.
 	if current, err := lineage.SyncRepository(ctx, p.Environment, name); err != nil {
 		return err
-	} else if current.State.CreatedSlot > lastSlot+1 {
+	} else if current.State.CreatedSlot > lastSlot+1 && current.State.CreatedSlot != current.State.LastReset.LastErasureSlot {
 		return fmt.Errorf("%w during the erasure", ErrRepositoryChanged)
 	}
 	for batch := range slices.Chunk(append(listedKeys, keys.GetLatestKey(name)), objstore.MaxPageKeys) {
