@@ -12,4 +12,4 @@ A restore now reports a repository whose files the snapshot lacks.
 
 **Cost.** Such a fork's inherited files are stored twice.
 
-**Test.** `TestUnchangedForkGetsItsOwnCopiesWhenItsPinVanishes`, `TestLastCapturedStateOfADamagedForkKeepsThePacksThatItsSourceHasReleased`.
+**Test.** `TestUnchangedForkGetsItsOwnCopiesWhenItsPinVanishes`, `TestLastCapturedStateOfADamagedForkKeepsThePacksThatItsSourceHasReleased`. `TestFullCreateCompletesASnapshotThatOmitsFiles` shows that `--full` heals such a backup.

@@ -1,11 +1,12 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -23,14 +24,27 @@ const renamed reponame.Name = "acme/renamed"
 
 var defaultPolicy = maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}
 
-// collectForAMonth requires that the collections of five weeks succeed.
-func (f *fixture) collectForAMonth() {
-	f.t.Helper()
+// tryCollectForAMonth runs the collections of five weeks, and returns the errors of the repositories.
+func (f *fixture) tryCollectForAMonth() (failures []error) {
+	var mutex sync.Mutex
+	observer := maintenance.Observer{OnReport: func(_ maintenance.Report, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failures = append(failures, err)
+		}
+	}}
 	for _, interval := range []time.Duration{2 * time.Hour, 2 * time.Hour, maintenance.DefaultRetention, maintenance.DefaultRetention, 7 * 24 * time.Hour} {
 		time.Sleep(interval)
-		_, err := f.CollectActive(f.t.Context(), defaultPolicy, maintenance.Observer{OnReport: func(_ maintenance.Report, err error) { assert.NoError(f.t, err) }})
+		_, err := f.CollectActive(f.t.Context(), defaultPolicy, observer)
 		require.NoError(f.t, err)
 	}
+	return failures
+}
+
+func (f *fixture) collectForAMonth() {
+	f.t.Helper()
+	require.NoError(f.t, errors.Join(f.tryCollectForAMonth()...))
 }
 
 func (f *fixture) deleteSlot(name reponame.Name, slot uint64) {

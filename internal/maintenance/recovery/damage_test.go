@@ -308,6 +308,20 @@ func TestRollbackKeepsTheRepairedSlotsBeforeTheMissingPack(t *testing.T) {
 	}
 }
 
+func TestGapBeforeAResetIsNoWholeLog(t *testing.T) {
+	runWithFixture(t, "slot 4", func(t *testing.T, f *fixture) {
+		for _, branch := range []string{"main", "rebuilt", "third", "missing", "fifth"} {
+			f.pushBranch(web, branch)
+		}
+		f.deleteKeys(keys.GetSlotKey(web, 2))
+		f.repairLog(web)
+		f.deleteKeys(keys.GetSlotKey(web, 4))
+		_, lostRefs := f.recoverBucket()
+		assert.Equal(t, []string{"refs/heads/fifth"}, lostRefs)
+		f.requireBranches(web, "main", "rebuilt", "third")
+	})
+}
+
 // failReads makes the store answer the reads of key with a server error, as MinIO does for a corrupt object.
 func (f *fixture) failReads(key string) {
 	f.store = new(objstore.Retrier).Wrap(objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {

@@ -42,6 +42,8 @@ type Shard struct {
 	// Segments is ordered oldest first. An entry replaces that of the same name in earlier segments.
 	Segments []Segment `cbor:"2,keyasint,omitempty"`
 	Totals   Totals    `cbor:"3,keyasint"`
+	// ScanCursor is the key under keys.LogRoot after which the next snapshot lists a page of the source, or "" for the first page.
+	ScanCursor string `cbor:"4,keyasint,omitempty"`
 }
 
 // Segment is a blob of entries.
@@ -179,7 +181,7 @@ func (w Writer) UpdateShard(ctx context.Context, shard Shard, previous, current 
 		}
 	}
 	if keptCount < len(previous) || len(current) >= 2*shardSize {
-		return w.rewriteShard(ctx, shard.Range, current.ListSorted(), shardSize)
+		return w.rewriteShard(ctx, shard, current.ListSorted(), shardSize)
 	}
 	if len(changed) == 0 {
 		return []Shard{shard}, nil
@@ -200,11 +202,11 @@ func (w Writer) UpdateShard(ctx context.Context, shard Shard, previous, current 
 	return []Shard{shard}, err
 }
 
-// rewriteShard divides names among shards of one segment each. The last one takes the remainder of sorted.
-func (w Writer) rewriteShard(ctx context.Context, names NameRange, sorted []Entry, shardSize int) ([]Shard, error) {
-	shards := make([]Shard, max(len(sorted)/shardSize, 1))
+// rewriteShard divides the range of former among shards of one segment each. The last one takes the remainder of sorted.
+func (w Writer) rewriteShard(ctx context.Context, former Shard, sorted []Entry, shardSize int) ([]Shard, error) {
+	names, shards := former.Range, make([]Shard, max(len(sorted)/shardSize, 1))
 	for index := range shards {
-		shard, entries := Shard{Range: names}, sorted[index*shardSize:]
+		shard, entries := Shard{Range: names, ScanCursor: former.ScanCursor}, sorted[index*shardSize:]
 		if index < len(shards)-1 {
 			entries = entries[:shardSize]
 			shard.Range.Last = entries[shardSize-1].Name

@@ -76,12 +76,15 @@ func (a *attempt) readShardUnlessLost(ctx context.Context, shard archive.Shard) 
 	return archive.Entries{}, a.checkNotSuperseded(ctx)
 }
 
-func (a *attempt) captureShard(ctx context.Context, shardIndex int, entries archive.Entries) error {
-	listed, err := listMarkers(ctx, a.source, a.index.Shards[shardIndex].Range)
+func (a *attempt) captureShard(ctx context.Context, shardIndex int, shard *archive.Shard, entries archive.Entries) error {
+	listed, err := listMarkers(ctx, a.source, shard.Range)
 	if err != nil {
 		return err
 	}
 	isLost := len(entries) == 0 && a.index.Shards[shardIndex].Totals.RepositoryCount > 0
+	if err := a.scanNextPage(ctx, shard, entries); err != nil {
+		return err
+	}
 	if a.defersForcedCaptures {
 		defer a.addForcedCaptures(listed.names, entries)
 	} else {

@@ -102,7 +102,7 @@ func (a *attempt) meetBatch(ctx context.Context, batch []requirement) error {
 		return a.captureIfRequired(ctx, entry, byName[entry.Name])
 	}
 	isSelected := func(shardIndex int) bool { return len(namesByShard[shardIndex]) > 0 }
-	return a.updateShards(ctx, isSelected, a.backup.ReadShard, func(ctx context.Context, shardIndex int, entries archive.Entries) error {
+	return a.updateShards(ctx, isSelected, a.backup.ReadShard, func(ctx context.Context, shardIndex int, _ *archive.Shard, entries archive.Entries) error {
 		if err := a.updateEntries(ctx, entries, namesByShard[shardIndex], copyInherited); err != nil {
 			return err
 		}

@@ -234,8 +234,8 @@ func (a *attempt) newIndexWriter() archive.Writer {
 	return a.backup.OpenIndex().NewWriter(a.snapshot.Number)
 }
 
-// shardUpdate changes the entries of the shard with the given index in place.
-type shardUpdate func(ctx context.Context, shardIndex int, entries archive.Entries) error
+// shardUpdate changes the entries and the ScanCursor of shard, a copy of that with the given index, in place.
+type shardUpdate func(ctx context.Context, shardIndex int, shard *archive.Shard, entries archive.Entries) error
 
 // updateShards applies update to the shards for which isSelected holds, and stores the entries that it changes.
 func (a *attempt) updateShards(
@@ -254,7 +254,7 @@ func (a *attempt) updateShards(
 			shard = archive.Shard{Range: shard.Range}
 		}
 		current := maps.Clone(previous)
-		if err := update(ctx, shardIndex, current); err != nil {
+		if err := update(ctx, shardIndex, &shard, current); err != nil {
 			return nil, err
 		}
 		return a.newIndexWriter().UpdateShard(ctx, shard, previous, current, a.options.ShardSize)
