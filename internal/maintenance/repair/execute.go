@@ -54,6 +54,9 @@ func (p *Plan) repairLog(ctx context.Context, logs *repolog.Client) error {
 	if err := p.prepareDelivery(ctx); err != nil {
 		return err
 	}
+	if err := p.skipLostSlotNumbers(ctx, logs.Open(p.name)); err != nil {
+		return err
+	}
 	if err := p.appendReset(ctx, logs, reset); err != nil {
 		return err
 	}

@@ -37,11 +37,14 @@ func NewSweeper(collector *collection.Collector) *Sweeper {
 // it every loser would list every later page too, and slow the listings further.
 const lostClaimBackoff = 10
 
-// RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
+// RunSweeps joins the shared sweep of each interval, at a random time, until ctx is canceled.
 func (s *Sweeper) RunSweeps(ctx context.Context, policy job.Policy, interval time.Duration) {
 	ctx = objstore.WithSweepPriority(ctx)
-	for ctxtime.Sleep(ctx, interval/2+rand.N(interval)) {
+	for delay := interval/2 + rand.N(interval); ctxtime.Sleep(ctx, delay); {
+		nextStart := s.Clock.ReadTime().Truncate(interval).Add(interval)
 		s.LogFailure(ctx, "sweep failed", "", s.Sweep(ctx, policy, interval))
+		// The last tenth of the interval is left for a late timer. A step of the clock delays the next sweep by at most one interval.
+		delay = min(nextStart.Sub(s.Clock.ReadTime()), interval) + rand.N(interval-interval/10)
 	}
 }
 

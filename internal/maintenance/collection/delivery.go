@@ -1,0 +1,21 @@
+package collection
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/process/panicguard"
+)
+
+// deliverAfterFailure posts the events that the failed collection may not have reached. They need only the log.
+func (c *collection) deliverAfterFailure(ctx context.Context) {
+	if c.Policy.DryRun || c.Deliverer == nil || !c.Deliverer.HasEndpoint() {
+		return
+	}
+	c.LogFailure(ctx, "delivery failed", c.Repository.Name, panicguard.Wrap(func() error {
+		if len(c.DueMarkers) == 0 {
+			return c.DeliverEvents(ctx, c.Repository, c.GetState().Slot, c.scheduler.nextSweepAt)
+		}
+		_, err := c.Deliverer.CatchUp(ctx, c.Repository, c.GetState().Slot) // The markers remain, and cause the next attempt.
+		return err
+	})())
+}
