@@ -35,6 +35,14 @@ func renameRepository(t *testing.T, server *maintenancetest.Instance, from, to r
 	require.NoError(t, err)
 }
 
+// forkWithActorInPin creates globex/task as release 0.4.0 does.
+func forkWithActorInPin(server *maintenancetest.Instance, source reponame.Name) {
+	pinned := server.Submit(source, repostate.Operation{Actor: personalText, AddPin: &repostate.AddPin{Holder: "globex/task"}}).State
+	create := pinned.MustViewRefs().NewCopy(source)
+	create.Settings = repostate.Settings{ForkedFrom: source, OriginSlot: pinned.Slot}
+	server.Submit("globex/task", repostate.Operation{Create: create})
+}
+
 func deleteAndPurge(t *testing.T, server *maintenancetest.Instance, name reponame.Name) {
 	_, err := server.Node.Admin.Delete(t.Context(), "admin", name)
 	require.NoError(t, err)
@@ -70,10 +78,7 @@ func TestErasureReportsARelatedLogUntilThatIsErased(t *testing.T) {
 		},
 		"pin of release 0.4.0": func(_ *testing.T, server *maintenancetest.Instance) {
 			pushBranch(server, relatedName, "main")
-			pinned := server.Submit(relatedName, repostate.Operation{Actor: personalText, AddPin: &repostate.AddPin{Holder: "globex/task"}}).State
-			create := pinned.MustViewRefs().NewCopy(relatedName)
-			create.Settings = repostate.Settings{ForkedFrom: relatedName, OriginSlot: pinned.Slot}
-			server.Submit("globex/task", repostate.Operation{Create: create})
+			forkWithActorInPin(server, relatedName)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

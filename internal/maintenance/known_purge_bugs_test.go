@@ -1,0 +1,85 @@
+package maintenance_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// checkKeyIsAbsent returns an error with description if the bucket has key.
+func (c *cluster) checkKeyIsAbsent(key, description string) error {
+	if slices.Contains(c.listKeys(key), key) {
+		return fmt.Errorf("%s remains under %s", description, key)
+	}
+	return nil
+}
+
+func TestDelayedUploadDoesNotOutliveAPurgeWithoutAWait(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+		content := c.readBucket()[key]
+		c.Push(project, "topic", topicCommit, noCommit)
+		require.Empty(t, c.purge(project))
+		require.NoError(t, c.store.Put(t.Context(), key, objstore.NewBody(content)))
+		c.runSweeps(30 * time.Minute)
+		violation = c.checkKeyIsAbsent(key, "the delayed upload")
+		c.runSweeps(2 * time.Hour)
+		require.Empty(t, c.listPacksWithSecret())
+	})
+	knownbug.ExpectFailure(t, violation, "the delayed upload remains")
+}
+
+func TestSweepsFindADelayedPackOfASettledRepository(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.runSweeps(4 * time.Hour)
+		c.assertSettled(project)
+		key := c.putEmptyObject(keys.GetPackKey(project, 1, sha256.Sum256(nil)))
+		for range 4 {
+			time.Sleep(10 * 24 * time.Hour)
+			c.runSweeps(time.Hour)
+		}
+		violation = c.checkKeyIsAbsent(key, "the delayed pack")
+		c.RequireCollect(project, namedCollectionPolicy)
+		require.NoError(t, c.checkKeyIsAbsent(key, "the delayed pack"))
+	})
+	knownbug.ExpectFailure(t, violation, "the delayed pack remains")
+}
+
+func TestPurgeRemovesALargeObjectThatNoRefReaches(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		key := addLargeObject(c, project)
+		require.Empty(t, c.purge(project))
+		violation = c.checkKeyIsAbsent(key, "the Git LFS object")
+	})
+	knownbug.ExpectFailure(t, violation, "the Git LFS object remains")
+}
+
+func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		deleteRepository(c, project)
+		purger := c.startInstance()
+		pause := purger.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindAbort })
+		running := startTask(t, func(ctx context.Context) { _, violation = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+		<-pause.Reached
+		require.Empty(t, c.listPacksWithSecret())
+		c.Push(project, "main", noCommit, baseCommit)
+		pause.Resume()
+		<-running.done
+	})
+	knownbug.ExpectFailure(t, violation, "was created, restored or deleted")
+}
