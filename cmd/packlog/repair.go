@@ -27,7 +27,7 @@ type repairCommand struct {
 	Name    reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
 	Prefer  []string      `placeholder:"[REF=]COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits), of any ref or of REF. Repeatable."`
 	Force   bool          `help:"Apply the printed verdicts even where they are ambiguous."`
-	Discard bool          `help:"If the log has two conflicting histories, discard one and print its operations."`
+	Discard bool          `help:"If the log has two conflicting histories, discard one and print its operations. With --force, return an unreadable log that is beyond repair to its intact start."`
 	DryRun  bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
 }
 
@@ -85,6 +85,10 @@ const maxRepairAttemptCount = 5
 func (c *repairCommand) planRepair(ctx context.Context, bucket *node.Node) (*repair.Plan, error) {
 	options := verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects}
 	plan, err := repair.NewPlan(ctx, bucket.Store, bucket.Logs, c.Name, c.Prefer)
+	err = repair.OfferRollback(ctx, bucket.Store, bucket.Logs, c.Name, err)
+	if rollback, isOffered := errors.AsType[*repair.RollbackError](err); isOffered && c.Force && c.Discard {
+		return rollback.Plan, nil
+	}
 	if err == nil && (!c.Force || plan.ReplacesSlot()) {
 		err = plan.CheckClosure(ctx, options)
 	}

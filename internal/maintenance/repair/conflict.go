@@ -91,10 +91,7 @@ func (p *Plan) planRemainingLog(ctx context.Context, logs *repolog.Client, remai
 			return nil, err
 		}
 	}
-	for plan.state.Slot < p.stored.head {
-		record := plan.state.Decide(nil, repostate.Stamp{Time: plan.state.Time})
-		plan.Records, plan.state = append(plan.Records, record), plan.state.Apply(record)
-	}
+	plan.appendEmptyRecords(p.stored.head)
 	return plan, nil
 }
 
