@@ -21,6 +21,9 @@ import (
 // statusClientClosedRequest is nginx's status for a client that disconnected. Only logs show it.
 const statusClientClosedRequest = 499
 
+// ErrRequestBody is wrapped by the failure to read the body of a request, as after a connection reset.
+var ErrRequestBody = errors.New("the request body could not be read")
+
 type statusError struct {
 	error
 	status int
@@ -60,6 +63,8 @@ func Describe(err error) (status int, message string) {
 		return http.StatusRequestTimeout, "the request exceeded the idle timeout"
 	case errors.Is(err, context.Canceled):
 		return statusClientClosedRequest, "the request was canceled"
+	case errors.Is(err, ErrRequestBody):
+		return http.StatusBadRequest, ErrRequestBody.Error()
 	case repository.IsDamaged(err):
 		return http.StatusInternalServerError, repository.DamageMessage
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
 // maxWriteSize is the most bytes that a client must accept within one idle timeout.
@@ -160,6 +161,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		err = fmt.Errorf("the client sent nothing for the idle timeout of %s: %w", b.exchange.idleTimeout, os.ErrDeadlineExceeded)
 	} else {
 		b.exchange.clearReadDeadline()
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			err = fmt.Errorf("%w: %w", httperror.ErrRequestBody, err)
+		}
 	}
 	b.err = err
 	b.exchange.hasReadError.Store(err != nil && !errors.Is(err, io.EOF))
