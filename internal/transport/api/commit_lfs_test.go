@@ -1,0 +1,34 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/git/lfspointer"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+func TestCommitRequiresTheObjectOfANewLFSPointer(t *testing.T) {
+	p := importHistory(t, importedCommit+formatImportedFile("644", ".gitattributes", "*.bin filter=lfs\n"))
+	state := p.instance.Sync(testRepository)
+	uploaded := repostate.LargeObject{OID: strings.Repeat("0", 64), Size: 1, LFSPrefix: keys.GetLFSPrefix(testRepository, state.CreatedSlot)}
+	p.instance.Submit(testRepository, repostate.Operation{ValidatedAt: state.Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{uploaded}}})
+	for index, test := range []struct {
+		path, option string
+		status       int
+	}{
+		{"uploaded.bin", "none", http.StatusCreated}, {"a/b/missing.bin", "none", http.StatusBadRequest},
+		{"allowed.bin", ingest.AllowMissingLFSOption, http.StatusCreated}, {"unfiltered.txt", "none", http.StatusCreated},
+	} {
+		body := fmt.Sprintf(`{"ref": "branch-%d", "old": "", "message": "m", "push_options": [%q], "changes": [{"path": %q, "content": %q}]}`,
+			index, test.option, test.path, lfspointer.ListSpellings(fmt.Sprintf("%064x", index), 1)[0])
+		response := sendRequest(t.Context(), p.instance, http.MethodPost, "/commits", body)
+		assert.Equal(t, test.status, response.Code, response.Body)
+	}
+}
