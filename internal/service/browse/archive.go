@@ -31,11 +31,15 @@ const (
 
 // Archive is a gzip-compressed tar file whose entries are known.
 type Archive struct {
-	reader     *Reader
-	prefix     string
-	modifiedAt time.Time
-	entries    []Entry
-	sizes      []int64
+	reader   *Reader
+	commitID object.ID
+	// userPrefix is the part of prefix that the caller chose.
+	prefix, userPrefix string
+	// lastDirectory is the directory of the last entry, with a trailing slash. The archive has it and its ancestors.
+	lastDirectory string
+	modifiedAt    time.Time
+	entries       []Entry
+	sizes         []int64
 }
 
 // PrepareArchive lists the files below directory in commit, which the archive
@@ -50,12 +54,15 @@ func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory E
 		changes = nil
 	}
 	// The entries are relative to directory, so that their memory does not depend on the length of its path.
-	entries, prefix := slices.DeleteFunc(listNewEntries(Entry{}, changes), isUnsafeToExtract), path.Join(prefix, directory.Path)
+	entries := slices.DeleteFunc(listNewEntries(Entry{}, changes), isUnsafeToExtract)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{reader: r, prefix: prefix, modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries[:0], sizes: sizes[:0]}
+	archive := &Archive{
+		reader: r, commitID: commit.ID, prefix: path.Join(prefix, directory.Path), userPrefix: prefix,
+		modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries[:0], sizes: sizes[:0],
+	}
 	for index, entry := range entries {
 		if entry.Mode != object.ModeSymlink || sizes[index] <= maxLinkTargetSize {
 			archive.entries, archive.sizes = append(archive.entries, entry), append(archive.sizes, sizes[index])
@@ -69,6 +76,12 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
 	compressor, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // Only an invalid level fails.
 	archive := tar.NewWriter(compressor)
+	a.lastDirectory = ""
+	// "git get-tar-commit-id" reads this header.
+	comment := &tar.Header{Typeflag: tar.TypeXGlobalHeader, Name: "pax_global_header", PAXRecords: map[string]string{"comment": a.commitID.String()}}
+	if err := cmp.Or(archive.WriteHeader(comment), a.writeDirectories(archive, a.userPrefix+"/")); err != nil {
+		return err
+	}
 	for first := 0; first < len(a.entries); {
 		end := first + countBatch(a.sizes[first:])
 		if err := a.writeBatch(ctx, archive, a.entries[first:end]); err != nil {
@@ -116,8 +129,27 @@ func (a *Archive) writeBatch(ctx context.Context, archive *tar.Writer, batch []E
 	})
 }
 
+// writeDirectories writes the ancestors of filePath that the archive lacks. The files of a directory are consecutive.
+func (a *Archive) writeDirectories(archive *tar.Writer, filePath string) error {
+	directory, _ := path.Split(filePath)
+	isWritten := true
+	for index := range len(directory) {
+		isWritten = isWritten && index < len(a.lastDirectory) && directory[index] == a.lastDirectory[index]
+		if !isWritten && index > 0 && directory[index] == '/' {
+			if err := archive.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: directory[:index+1], ModTime: a.modifiedAt, Mode: 0o755}); err != nil {
+				return err
+			}
+		}
+	}
+	a.lastDirectory = directory
+	return nil
+}
+
 func (a *Archive) writeEntry(archive *tar.Writer, entry Entry, size int64, content io.Reader) error {
 	header := &tar.Header{Name: path.Join(a.prefix, entry.Path), ModTime: a.modifiedAt, Mode: 0o755}
+	if err := a.writeDirectories(archive, header.Name); err != nil {
+		return err
+	}
 	if !entry.isBlob() { // As in git, a submodule is an empty directory.
 		header.Typeflag, header.Name = tar.TypeDir, header.Name+"/"
 		return archive.WriteHeader(header)

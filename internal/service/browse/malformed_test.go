@@ -177,7 +177,10 @@ func TestArchiveOfMalformedTreesOmitsDotGit(t *testing.T) {
 			var actual []string
 			files := tar.NewReader(inflated)
 			for header, err := files.Next(); err == nil; header, err = files.Next() {
-				actual = append(actual, header.Name)
+				require.NotContains(t, header.Name, ".git")
+				if header.Typeflag != tar.TypeXGlobalHeader && header.Typeflag != tar.TypeDir {
+					actual = append(actual, header.Name)
+				}
 			}
 			expected := h.listFiles(tree, "")
 			maps.DeleteFunc(expected, func(path string, _ object.ID) bool { return strings.Contains(path, ".git") })

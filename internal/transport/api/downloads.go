@@ -91,8 +91,12 @@ func getRawFile(c *call) error {
 		return newBadRequest(`missing query parameter "path"`)
 	}
 	reader, _, file, err := c.openEntry(object.TypeBlob)
-	if err != nil || c.respondIfUnmodified(strconv.Quote(file.ID.String())) {
+	if err != nil {
 		return err
+	}
+	c.response.Header().Set(modeHeader, fmt.Sprintf("%06o", file.Mode)) // The ETag does not cover it, so a cache takes it from status 304 too.
+	if c.respondIfUnmodified(strconv.Quote(file.ID.String())) {
+		return nil
 	}
 	sizes, err := reader.GetBlobSizes(c.ctx, []browse.Entry{file})
 	if err != nil {
@@ -103,7 +107,6 @@ func getRawFile(c *call) error {
 		return err
 	}
 	c.response.Header().Set("Accept-Ranges", "bytes")
-	c.response.Header().Set(modeHeader, fmt.Sprintf("%06o", file.Mode))
 	c.response.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	return c.sendDownload("application/octet-stream", path.Base(file.Path), func(output io.Writer) error {
 		// The stream pins pack blocks, so it must be unreachable while sendDownload waits for the client.

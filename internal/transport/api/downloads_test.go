@@ -58,7 +58,9 @@ func TestArchiveHasTheSymbolicLinksThatGitChecksOut(t *testing.T) {
 		archive, targets := tar.NewReader(decompressed), map[string]string{}
 		for header, err := archive.Next(); !errors.Is(err, io.EOF); header, err = archive.Next() {
 			require.NoError(t, err)
-			targets[header.Name] = header.Linkname
+			if header.Typeflag != tar.TypeXGlobalHeader {
+				targets[header.Name] = header.Linkname
+			}
 		}
 		assert.Equal(t, map[string]string{"nul": "a", "plain": "c"}, targets)
 	})
