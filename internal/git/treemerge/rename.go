@@ -31,10 +31,21 @@ func (m *merger) followRenames(ctx context.Context, root *directory) (err error)
 	if m.depth == 0 {
 		m.checkDirectoryRenames(sides)
 	}
+	var commonAdditions []*changedEntry
+	for _, destinations := range destinationsBySource {
+		for _, destination := range destinations {
+			if destination != nil && destination.files[ourSide] == destination.files[theirSide] {
+				commonAdditions = append(commonAdditions, destination)
+			}
+		}
+	}
 	for _, source := range sources {
 		if err := m.followRename(ctx, source, destinationsBySource[source]); err != nil {
 			return err
 		}
+	}
+	for _, destination := range commonAdditions { // Git has decided to take our version before it searches for renames.
+		destination.files[theirSide] = destination.files[ourSide]
 	}
 	return nil
 }
@@ -85,16 +96,12 @@ func (m *merger) followRenameOfOneSide(ctx context.Context, source, destination 
 
 // followRenameOntoAddition merges the renamed file first. The result is side's version of a file that both sides added.
 func (m *merger) followRenameOntoAddition(ctx context.Context, source, destination *changedEntry, side int) error {
-	isCommonAddition := destination.files[ourSide] == destination.files[theirSide]
 	source.files[side] = destination.files[side]
 	merged, isClean, err := m.mergeVersions(ctx, source, source.files)
 	if !isClean {
 		m.addConflict(destination)
 	}
 	source.files, destination.files[side] = versions{}, merged
-	if isCommonAddition { // Git has decided to take our version before it searches for renames.
-		destination.files[theirSide] = destination.files[ourSide]
-	}
 	return err
 }
 
