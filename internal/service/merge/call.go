@@ -53,6 +53,8 @@ type queuedCall struct {
 	others  []*repostate.MergeRequest
 	// isAlone makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
 	isAlone bool
+	// unservedIDs holds the listed requests that precede a pruning.
+	unservedIDs []repostate.MergeRequestID
 	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
 	failure error
 	// reservation is nil until the call has tried to merge.
@@ -130,6 +132,10 @@ func (c *queuedCall) waitForDecision(ctx context.Context) error {
 		if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
 			return err
 		}
+		if c.reservation != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The owner of the builder may be waiting for this call.
+			c.builder.releaseIfOwned(c)
+			c.isAlone, c.others, c.mergeAt = true, nil, time.Time{}
+		}
 		if !c.isAlone && len(c.history.outcomes) != rankedOutcomeCount {
 			if err := c.scheduleMerge(ctx); err != nil {
 				return err
@@ -181,9 +187,13 @@ func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 // listOtherEntries returns the oldest pending requests of other calls, at most maxCount.
 func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entries []queueEntry, err error) {
 	isListed := map[copyGroupID]bool{getCopyGroupID(c.own.ID): true}
+	c.unservedIDs = nil
 	for entry, err := range c.queue.listEntries(ctx, max(maxCount, minPageSize)) {
 		if err != nil {
 			return nil, err
+		}
+		if c.history.precedesPruning(entry.MergeRequestHeader) {
+			c.unservedIDs = append(c.unservedIDs, entry.ID)
 		}
 		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
 		if groupID := getCopyGroupID(entry.ID); isPending && !isListed[groupID] {

@@ -148,10 +148,14 @@ func (h *refHistory) checkObsolescence(request *repostate.MergeRequest) error {
 	return nil
 }
 
+// precedesPruning reports whether the sources of entry may have been pruned, so that only its own call may merge them.
+func (h *refHistory) precedesPruning(entry repostate.MergeRequestHeader) bool {
+	return entry.ObservedSlot < h.target.state.ValidationFloor
+}
+
 // isPending reports whether any call may decide entry on the target's state.
 func (h *refHistory) isPending(ctx context.Context, entry repostate.MergeRequestHeader) (bool, error) {
-	// Below the validation floor, its sources may have been pruned.
-	if entry.ObservedSlot < h.target.state.ValidationFloor {
+	if h.precedesPruning(entry) {
 		return false, nil
 	}
 	err := h.readMissingSlots(ctx, entry.ObservedSlot)

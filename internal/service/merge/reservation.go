@@ -36,14 +36,15 @@ const (
 // deletionHolder is the holder for every deletion of sources, which no batch decides.
 var deletionHolder repostate.MergeRequestID
 
-// selectReservations returns the reservations that delay the call's push. The queue orders the calls that
-// share batches. Any other call waits for the reservations before its own, so no two calls wait for each other.
+// selectReservations returns the reservations that delay the call's push. The queue orders the calls that share batches, which
+// wait only for the holders that no batch may serve. Those wait for no call. Any other call waits for the reservations before its own.
 func (c *queuedCall) selectReservations(reservations []repostate.Reservation) (selected []repostate.Reservation) {
+	isUnserved := c.history.precedesPruning(c.own.MergeRequestHeader)
 	for _, reservation := range reservations {
 		if reservation.Holder == c.own.ID {
 			break
 		}
-		if c.isAlone || reservation.Holder == deletionHolder {
+		if reservation.Holder == deletionHolder || !isUnserved && (c.isAlone || slices.Contains(c.unservedIDs, reservation.Holder)) {
 			selected = append(selected, reservation)
 		}
 	}
@@ -66,17 +67,17 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 	var latencies latencyRange
 	var margin skewMargin
 	renewals.Go(func() {
-		uncontestedUntil := time.Now().Add(maxUncontestedDuration)
 		ctxtime.Sleep(renewalContext, reservationDelay)
-		for renewalContext.Err() == nil {
-			interval, lifetime := latencies.computeSchedule()
+		for firstSentAt := time.Now(); renewalContext.Err() == nil; {
+			interval, lifetime := latencies.computeSchedule(time.Since(firstSentAt))
 			renewals.Go(func() { // A slow renewal does not delay the next one.
 				startedAt := time.Now()
 				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime+margin.getMargin()) })
 				margin.firstRenewalAt.CompareAndSwap(nil, new(time.Now()))
 				latencies.addLatency(time.Since(startedAt))
 			})
-			if ctxtime.Sleep(renewalContext, interval); time.Now().After(uncontestedUntil) {
+			ctxtime.Sleep(renewalContext, interval)
+			if reservedAt := margin.firstRenewalAt.Load(); reservedAt != nil && time.Since(*reservedAt) > maxUncontestedDuration {
 				<-untilLoss.Done()
 			}
 		}
@@ -136,10 +137,11 @@ func (r *latencyRange) addLatency(latency time.Duration) {
 	r.minLatency, r.maxLatency = min(cmp.Or(r.minLatency, latency), latency), max(r.maxLatency, latency)
 }
 
-func (r *latencyRange) computeSchedule() (interval, lifetime time.Duration) {
+// computeSchedule takes the age of the first renewal, which is a lower bound of the latency until one has ended.
+func (r *latencyRange) computeSchedule(firstAge time.Duration) (interval, lifetime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maxLatency := min(r.maxLatency, maxLatencyRatio*r.minLatency+maxStallLatency)
+	maxLatency := min(cmp.Or(r.maxLatency, firstAge), maxLatencyRatio*r.minLatency+maxStallLatency)
 	interval = min(max(minRenewalInterval, maxLatency/maxRenewalsPerUpload), maxReservationLifetime/4)
 	lifetime = max(minReservationLifetime, 2*interval) + maxLatency - r.minLatency
 	return interval, min(lifetime, maxReservationLifetime)

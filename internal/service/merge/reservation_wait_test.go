@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,8 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -64,4 +67,30 @@ func TestSlowMergeFinishesBesidePushesOfAnInstanceWithAFastClock(t *testing.T) {
 			assert.NoError(t, <-result, skew)
 		})
 	}
+}
+
+// No other call merges a request from before a pruning.
+func TestSlowMergeFromBeforeAPruningFinishesBesideOtherMerges(t *testing.T) {
+	const branchCount, attemptDuration = 60, 3 * time.Second
+	newStore := exportBranches(t, newAgentHistory(branchCount).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		instance, garbage := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("garbage")
+		instance.Push(testRepository, "garbage", maintenancetest.Commit{}, garbage)
+		instance.Push(testRepository, "garbage", garbage, maintenancetest.Commit{})
+		instance.RequireCollect(testRepository, maintenance.Policy{Exhaustive: true})
+		require.Greater(t, instance.Sync(testRepository).ValidationFloor, uint64(1))
+
+		slow := maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack") {
+				ctxtime.Sleep(ctx, attemptDuration)
+			}
+			return send(ctx)
+		}))
+		defer startMerger(t, store, 1, branchCount, false)()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*attemptDuration)
+		defer cancel()
+		_, err := sendRequest(ctx, slow, newKeyedRequest(slow, repostate.BySquash))
+		assert.NoError(t, err)
+	})
 }

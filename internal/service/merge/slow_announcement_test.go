@@ -1,14 +1,13 @@
 package merge_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 )
 
@@ -17,16 +16,13 @@ func TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints(
 	const putDelay, pushInterval = 70 * time.Second, 47 * time.Second
 	const attemptDuration, maxDuration = 3 * putDelay, 8 * putDelay
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store, result := newStore(t), make(chan error, 1)
 		busy, idle := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
 		go func() {
 			startedAt := time.Now()
 			err := squashSlowly(t, store, putDelay, 8*attemptDuration)
-			if duration := time.Since(startedAt); duration > maxDuration {
-				violation = fmt.Errorf("the merge took %s, expected at most %s", duration, maxDuration)
-			}
+			assert.LessOrEqual(t, time.Since(startedAt), maxDuration)
 			result <- err
 		}()
 		for round := 0; len(result) == 0; round++ {
@@ -36,5 +32,4 @@ func TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints(
 		}
 		require.NoError(t, <-result)
 	})
-	t.Run("duration", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "^the merge took") })
 }

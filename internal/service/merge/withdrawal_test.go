@@ -2,11 +2,14 @@ package merge_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -140,4 +143,68 @@ func TestSourceThatGetsAnotherCommitIsMerged(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, repostate.Merged, results[0].Status)
 	})
+}
+
+// runWithWithdrawnFork calls withdraw while a merge of the fork's branch 0 is paused before its first store request that matches.
+func runWithWithdrawnFork(t *testing.T, matches func(objstore.Request) bool, withdraw func(*testing.T, *maintenancetest.Instance)) (mergeErr error) {
+	newStore := exportWithdrawalHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		other.Fork(testRepository, testFork)
+		pause, done := paused.PauseBefore(matches), make(chan struct{})
+		go func() {
+			defer close(done)
+			_, mergeErr = sendKeyedRequest(t, paused)
+		}()
+		<-pause.Reached
+		withdraw(t, other)
+		pause.Resume()
+		<-done
+	})
+	return mergeErr
+}
+
+func deleteForkBranch(t *testing.T, instance *maintenancetest.Instance) {
+	instance.Push(testFork, "0", readBranch(t, instance, "0"), maintenancetest.Commit{})
+}
+
+func TestSourceThatItsForkWithdrawsIsNotMerged(t *testing.T) {
+	isFirstCopy := func(request objstore.Request) bool {
+		return strings.Contains(request.Key, string(keys.FirstMergeRequest))
+	}
+	for name, test := range map[string]struct {
+		withdraw func(*testing.T, *maintenancetest.Instance)
+		expected repostate.VerdictCode
+	}{
+		"deleted branch": {deleteForkBranch, repostate.NotFound},
+		"deleted fork": {func(_ *testing.T, instance *maintenancetest.Instance) {
+			instance.Submit(testFork, repostate.Operation{Delete: &repostate.Delete{}})
+		}, repostate.NotFound},
+		"rewritten branch": {func(t *testing.T, instance *maintenancetest.Instance) {
+			instance.Push(testFork, "0", readBranch(t, instance, "0"), readBranch(t, instance, "amended"))
+		}, repostate.Stale},
+		"renamed fork": {func(t *testing.T, instance *maintenancetest.Instance) {
+			_, err := instance.Node.Admin.Rename(t.Context(), "admin", testFork, "acme/renamed")
+			require.NoError(t, err)
+		}, repostate.Accepted},
+	} {
+		err := runWithWithdrawnFork(t, isFirstCopy, test.withdraw)
+		assert.Equal(t, test.expected, getVerdictCode(err), name)
+		assert.Equal(t, test.expected == repostate.Accepted, err == nil, name)
+	}
+}
+
+// See journal/bugs/merge-lands-withdrawn-source.md.
+func TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged(t *testing.T) {
+	isPackUpload := func(request objstore.Request) bool {
+		return request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack")
+	}
+	violation := runWithWithdrawnFork(t, isPackUpload, deleteForkBranch)
+	if violation == nil {
+		violation = errors.New("the deleted source was merged")
+	} else if getVerdictCode(violation) == repostate.NotFound {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, violation, "^the deleted source was merged")
 }
