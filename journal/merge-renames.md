@@ -17,7 +17,7 @@ side changed only if that side deleted a file whose new path matters. Directorie
 | The last 3,000 each of git/git and pytest | 6,000 | 5,601 | 0 | 0 |
 | Random: renames, modes, attributes, and two merge bases in a third | 20,000 | 9,830 | 1 | 0 |
 
-That conflict, at seed 19536, is unexplained. The count omits [the conflict that git prints and ignores](three-way-merge.md#the-line-diff).
+That conflict, at seed 19536, is [fixed](bugs/rename-onto-common-addition-in-merge-base.md). The count omits [the conflict that git prints and ignores](three-way-merge.md#the-line-diff).
 
 ## Wrong guess
 

@@ -15,7 +15,7 @@ which costs no request. Batches no longer shrink after a loss: the oldest reques
 |---|---|---|
 | When to reserve | After 2 s, lost or not | Waiting for a loss wastes at least one attempt. The cost is a slot per 4 s of a slow merge. |
 | When it expires | A lifetime from the time of its slot | An absolute time can pass during a slow upload |
-| How long a push waits | 45 s, then `stale` | Letting it through starved slow merges. The merge would make it stale anyway. |
+| How long a push waits | 45 s, then `stale` | Letting it through starved slow merges. The merge would make it stale anyway. [No longer](bugs/reservation-rejects-unchanged-ref.md): the merge may fail. |
 
 ## Wrong guess
 

@@ -1,4 +1,4 @@
-# MinIO could overwrite the first copy of a keyed merge (partly open)
+# MinIO could overwrite the first copy of a keyed merge
 
 **Found by.** An audit (a model), by reading the code after [the same defect lost a slot](minio-slot-overwritten.md).
 
@@ -12,9 +12,12 @@
 second answered `up_to_date`. A read-back would show each call its own write. Now the first half of a merge request's ID is that of its idempotency key, and a call takes the first outcome
 with that prefix after its observed slot. An ID that is wholly derived from the key was rejected: earlier releases could take the outcome of an expired use of the key for it.
 
-**What remains.** One of the two copies merges, and the other changes nothing or is rejected, because the source or the branch changed between their reads. That answer is only in the overwritten key,
+**What remained.** One of the two copies merges, and the other changes nothing or is rejected, because the source or the branch changed between their reads. That answer is only in the overwritten key,
 so the delayed copy reads the same bytes as if it were alone. Recording it in the log [blocked the merges into other branches](merges-block-other-branches.md).
 
-**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer` is expected to fail.
+**Third fix.** On a store that may overwrite, each call stores an empty claim under the ID of the first copy that it has read, and then lists the claims of its key.
+Of two calls with different first copies at least one sees the other's claim, and reports an unknown outcome. So does every later copy. That costs a PUT and a listing per keyed merge on MinIO and versitygw.
+
+**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsNoOtherAnswer` and `TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse` cover the third fix.
 
 **Cost.** One GET and one round trip for each first copy of a keyed merge. A later copy saves a PUT and a round trip.

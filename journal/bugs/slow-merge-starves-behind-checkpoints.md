@@ -17,3 +17,6 @@
   `TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints` is expected to fail.
 - **Limits:** Older instances ignore notices. A push misses one if it validates on an older state; the merge then needs another attempt.
   [Large pushes and long attempts](slow-merge-starves-behind-large-pushes.md) were fixed later. [An attempt of over 90 s outlasts HAProxy's timeout](commit-yields-past-proxy-timeout.md).
+
+**With reservations** the same test still took three attempts. Each renewal needed minutes, but had a lifetime of 10 s until the first one had ended, so pushes passed in the gaps.
+Renewing for longer changed nothing by itself. The age of the first renewal now counts as its latency, within the limit for a stall, and the merge lands in its second attempt, after 7 minutes instead of 10.5.

@@ -5,19 +5,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const reservationPollInterval = 250 * time.Millisecond
+const (
+	reservationPollInterval = 250 * time.Millisecond
+	// maxContendedWait ends the wait of a push that holds memory which other requests need. The merge may be one of them.
+	maxContendedWait = 45 * time.Second
+)
 
 // waitForReservedRefs delays the validated push until the reservations that its refs have now have ended. Later ones do not
 // prolong the wait. It rejects the push only as the log would. Without a reservation it sends no store request.
 func (p *pendingPush) waitForReservedRefs(ctx context.Context) error {
 	awaited := p.listReservations()
 	var previous repostate.Reservation
-	for deadline := time.Now(); len(awaited) > 0; {
+	for startedAt, deadline := time.Now(), time.Now(); len(awaited) > 0; {
+		if time.Since(startedAt) >= maxContendedWait && p.reservation.IsHeld() && admission.IsContended(ctx, admission.Memory) {
+			break
+		}
 		if current := awaited[0]; current != previous {
 			previous, deadline = current, time.Now().Add(current.ExpiresAt.ToTime().Sub(p.repo.Log.Reader.GetState().Time.ToTime()))
 		}

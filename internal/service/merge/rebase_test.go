@@ -1,7 +1,10 @@
 package merge_test
 
 import (
+	"fmt"
 	"maps"
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // addChain adds one commit for each of changes to the branch parent, whose tree is content. An empty text deletes its path.
@@ -72,4 +76,33 @@ func TestRebaseOntoACheckedRefSkipsNoCommitThatUndoesAnother(t *testing.T) {
 			assert.Equal(t, expected, requireResults(t, instance, newRequest(instance, repostate.ByRebase, branch))[0].Status, branch)
 		})
 	}
+}
+
+func TestRebaseOfCommitsWithOneIdentityAllocatesLinearly(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("requires TEST_LONG")
+	}
+	const sourceCount = 1000
+	measureAllocation := func(branchCount int) int64 {
+		history := newAgentHistory(0)
+		history.script.WriteString("reset refs/heads/topic\nfrom refs/heads/main\n")
+		for branch, count := range map[string]int{"main": branchCount, "topic": sourceCount} {
+			for index := range count {
+				fmt.Fprintf(&history.script, "commit refs/heads/%s\ncommitter Test <> 1 +0000\ndata 0\nM 644 inline %[1]s\ndata 5\n%05d\n", branch, index)
+			}
+		}
+		instance := startNode(t, exportBranches(t, history.createRepository(t))(t))
+		repo := instance.Repositories.Open(testRepository)
+		request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.ByRebase, IsDryRun: true, Sources: []merge.Source{{Repository: repo, Revision: "topic"}}}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		results, err := instance.Merger.MergeSources(t.Context(), repo, request)
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		require.Equal(t, repostate.Merged, results[0].Status)
+		return int64(after.TotalAlloc - before.TotalAlloc)
+	}
+	const addedCount, pointerSize = 5000, 8
+	// One pointer per pair of commits exceeds the limit by itself.
+	assert.Less(t, measureAllocation(100+addedCount)-measureAllocation(100), int64(addedCount*sourceCount*pointerSize))
 }

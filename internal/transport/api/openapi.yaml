@@ -615,7 +615,7 @@ paths:
       summary: Read the event feed
       parameters:
         - $ref: "#/components/parameters/after"
-        - &actor { name: actor, in: query, description: Only the events of this subject., schema: { type: string } }
+        - &actor { name: actor, in: query, description: "Only the events of this subject, or with one of its merges.", schema: { type: string } }
         - &eventRef { name: ref, in: query, description: Only the events that update a ref that matches this pattern., schema: { type: string } }
         - $ref: "#/components/parameters/limit"
       responses:
@@ -921,7 +921,7 @@ components:
         push_options: { $ref: "#/components/schemas/PushOptions" }
         merges:
           type: array
-          description: The commits that merge requests created, each with the actor of its request.
+          description: The value of the ref after each merged source, with the actor of its request.
           items: { type: object, required: [id, actor], properties: { id: { $ref: "#/components/schemas/ObjectID" }, actor: { type: string } } }
         default_branch: { type: string }
         protect: { $ref: "#/components/schemas/RefPatterns" }

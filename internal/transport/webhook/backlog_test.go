@@ -2,6 +2,7 @@ package webhook_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -146,5 +147,35 @@ func TestErasedSlotsHaveOneMessage(t *testing.T) {
 		expectedSlot := server.Sync(project).Slot
 		f.runSweeps(f.startServer(), 1)
 		require.Equal(t, []uint64{expectedSlot}, f.listDeliveredSlots())
+	})
+}
+
+func TestSweepReadsFewLargeSlotsAtOnce(t *testing.T) {
+	const slotCount, refCount = 8, 3000
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startServer()
+		command, commit := f.startCommand(), maintenancetest.NewCommit("main")
+		command.Push(project, "main", maintenancetest.Commit{}, commit)
+		random, name := rand.NewChaCha8([32]byte{}), make([]byte, 200)
+		for range slotCount {
+			push := new(repostate.Push)
+			for range refCount {
+				_, _ = random.Read(name)
+				push.Updates = append(push.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/tags/%x/%x", name[:100], name[100:]), New: commit.ID})
+			}
+			command.Submit(project, repostate.Operation{Push: push})
+		}
+		server, startedAt := f.startServer(), time.Now()
+		firstReadCount := 0
+		f.setResponder(func(slot uint64) int {
+			if slot > 1 && time.Since(startedAt) < 10*time.Second {
+				firstReadCount++
+			}
+			return statusNever // Each request keeps its memory until it times out.
+		})
+		_, err := server.Node.Webhooks.CatchUp(t.Context(), server.Open(project), command.Sync(project).Slot)
+		require.NoError(t, err)
+		require.Positive(t, firstReadCount)
+		require.LessOrEqual(t, firstReadCount, slotCount/2)
 	})
 }

@@ -1,0 +1,9 @@
+# A rebase restored a change that had been squashed and reverted
+
+- **Found by:** an independent model test with cases from public bug reports.
+- **Symptom:** `git rebase` skipped the commit, and packlog applied it again.
+- **Cause:** A commit counted as applied only with the same author, author time and subject, which a squash never has.
+- **Fix:** A commit with the same patch counts too. As in git, paths and modes are hashed first, and hunks without line numbers only where those match. Unlike
+  in git, whitespace counts, so that no change of indentation is dropped.
+- **Test:** `TestRebaseSkipsTheSamePatchOfAnotherAuthor` compares nine cases with git.
+- **Cost:** A rebase compares the trees of each commit that only the target has, up to 10,000, once per batch and 64 at a time.

@@ -1,0 +1,14 @@
+# A reservation rejected a push whose ref never changed
+
+- **Found by:** an independent model test of outages of the store.
+- **Symptom:** A merge could not store its pack, and kept its branch reserved. A push on a healthy instance was rejected as `stale` after 45 s, and the merge
+  failed too.
+- **Cause:** The wait for a reservation ended with a rejection.
+- **Fix:** A push waits until the reservations that it found first have ended, and the log then decides it. A holder that has lost no race stops renewing after
+  45 s. A push that holds contended memory proceeds after 45 s, because the merge may need that memory.
+- **Rejected:** Letting every push proceed after 45 s. Slower merges then never finish. No rule can bound the wait, accept the push and finish a longer attempt,
+  so `TestPushYieldsForLessThanTheTimeoutOfHAProxy` now gives the merge call the proxy's timeout too.
+- **Test:** `TestPushIsAcceptedAfterTheMergeThatDelayedItFails`, `TestPushThatWaitsForAReservationDoesNotKeepContendedMemory`,
+  `TestMergeThatOutlastsTheTimeoutOfHAProxyRejectsOnlyPushesThatItMakesStale`.
+- **Cost:** A write can wait as long as a merge call lasts. That exceeds a proxy's timeout only if the merge's caller bypasses the proxy. A merge whose attempt
+  takes over 45 s may lose one more attempt.
