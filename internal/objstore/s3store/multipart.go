@@ -58,7 +58,7 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 	if uploadID == "" { // A store could take a part without an ID for the whole object.
 		return fmt.Errorf("start multipart upload of %s: %w: the response has no UploadId", key, objstore.ErrTransient)
 	}
-	if !isFromMinIO(result.header) {
+	if !c.mayForgetUploads(result.header) {
 		return c.finishMultipart(ctx, key, uploadID, body)
 	}
 	record := uploadRecord{key: key, uploadID: uploadID}
@@ -69,6 +69,12 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 		_ = c.Delete(ctx, record.getRecordKey()) // AbortMultipartUploads deletes the records that remain.
 	}
 	return err
+}
+
+// mayForgetUploads reports whether the store is MinIO, which lists no multipart upload from before its restart. A proxy may hide its headers.
+func (c *client) mayForgetUploads(header http.Header) bool {
+	name := c.GetProfile().Name
+	return name == objstore.MinIOProfile.Name || name == objstore.PatchedMinIOProfile.Name || isFromMinIO(header)
 }
 
 // finishMultipart stores body through the multipart upload with uploadID.
@@ -194,7 +200,7 @@ func (c *client) listMultipartUploads(ctx context.Context, filter objstore.Uploa
 			}
 		}
 		if findText(result.body, "IsTruncated") != "true" {
-			return uploads, isFromMinIO(result.header), nil
+			return uploads, c.mayForgetUploads(result.header), nil
 		}
 		keyMarker := findText(result.body, "NextKeyMarker")
 		if keyMarker == "" {
