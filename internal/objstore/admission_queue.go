@@ -96,6 +96,7 @@ func (q *admissionQueue) tryAdmitNewRequestLocked(isExempt bool) bool {
 	}
 	q.newRequestTokens = max(q.newRequestTokens-1, 0)
 	q.rate.admittedCount++
+	q.rate.futility.admittedCount++
 	return true
 }
 
@@ -126,6 +127,7 @@ func (q *admissionQueue) admitBacklog() {
 		}
 		next, _ := element.Value.(*waitingRepository)
 		q.backlogTokens -= min(float64(next.requestCount), maxAdmissionCost)
+		q.rate.futility.admittedCount++
 		q.removeRepositoryLocked(next)
 	}
 	for q.backlog.Len() > 0 {

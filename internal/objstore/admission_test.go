@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,9 @@ type pushModel struct {
 	limiters []*objstore.Limiter
 	stores   []objstore.Store
 	pushes   sync.WaitGroup
+	// With toleratesFailures, a failed read only counts toward failedReadCount.
+	toleratesFailures bool
+	failedReadCount   atomic.Int64
 
 	mutex   sync.Mutex
 	random  *rand.Rand
@@ -80,7 +84,11 @@ func (m *pushModel) runPush(repository string) {
 		for range readsPerRound {
 			reads.Go(func() {
 				_, err := m.stores[index].Get(m.t.Context(), "log/"+repository+"/1", objstore.Range{})
-				assert.NoError(m.t, err)
+				if err != nil && m.toleratesFailures {
+					m.failedReadCount.Add(1)
+				} else {
+					assert.NoError(m.t, err)
+				}
 			})
 		}
 		reads.Wait()

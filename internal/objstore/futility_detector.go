@@ -12,6 +12,8 @@ const (
 	// 400 instances more. It is also at least minQuotaShareOfPeak of the highest rate under the limit, less minQuotaReadRate for the variance.
 	minQuotaShareOfPeak = 3.0 / 4
 	minQuotaReadRate    = 13
+	// A push takes about 40 reads. Above maxReadsPerAdmission, most come from work that needs no admission, such as the polls of event streams.
+	maxReadsPerAdmission = 80
 )
 
 // readCounts counts the attempts of reads.
@@ -34,6 +36,7 @@ type futilityDetector struct {
 
 	periodStart                time.Time
 	reads                      readCounts
+	admittedCount              float64
 	hasDeferred, hasQueuedRead bool
 }
 
@@ -52,7 +55,8 @@ func (d *futilityDetector) evaluatePeriod(now time.Time) {
 		d.peakReadRate = 0
 	}
 	isBelowQuota := d.hasDeferred && readRate < max(minQuotaReadRate, d.peakReadRate*minQuotaShareOfPeak-minQuotaReadRate)
-	isIneffective := (d.isFutile() || isBelowQuota) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare
+	hasOtherCause := d.hasDeferred && d.reads.total-d.reads.throttled > maxReadsPerAdmission*max(d.admittedCount, 1)
+	isIneffective := (d.isFutile() || isBelowQuota || hasOtherCause) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare
 	d.ineffectivePeriodCount = countConsecutive(d.ineffectivePeriodCount, isIneffective)
-	d.periodStart, d.reads, d.hasDeferred, d.hasQueuedRead = now, readCounts{}, false, false
+	d.periodStart, d.reads, d.admittedCount, d.hasDeferred, d.hasQueuedRead = now, readCounts{}, 0, false, false
 }

@@ -24,6 +24,9 @@ MinIO polls for a key's lock at intervals of up to 50 ms. The delay is now 100 m
 | 20 a second | 14.3 | 17.7 | 21.0 | 21.0 ± 0.7 |
 | 2 a second | 15.2 | 21.6 | 24.2 | 26.5 ± 1.5 |
 
+On real MinIO, three alternating runs of `burst-clones` had a push p99 of 1,100, 1,430 and 1,120 ms, against 816, 921 and 676 for 0.4.0. The median rose from 499-528 to 761-802 ms, and no push failed.
+The embedded store had 365-398 ms, against 379-441.
+
 **What remains.** A competing write that is delayed for longer than the read-back, as before.
 
 **Test.** `TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable`, whose four cases all failed on their first seed, and `TestPushToAnIdleLogAwaitsNoReadBackOfItsPredecessor`.

@@ -57,6 +57,8 @@ type storeModel struct {
 	slowFraction float64
 	// readQuota and writeQuota limit the requests per second under each prefix of uploads. S3 has 5,500 and 3,500.
 	readQuota, writeQuota int
+	// logReadQuota limits the reads per second under the prefix of the log.
+	logReadQuota int
 	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
 	listingServiceTime time.Duration
 	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
@@ -203,10 +205,14 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 	if elapsed := time.Since(s.loadStartAt); elapsed >= s.outage.start && elapsed < s.outage.end {
 		return objstore.ErrTransient
 	}
-	if quota == 0 || !strings.HasPrefix(request.Key, keys.UploadsRoot) {
+	isLogRead := strings.HasPrefix(request.Key, keys.LogRoot) && !isWrite
+	if isLogRead {
+		quota = s.logReadQuota
+	}
+	if quota == 0 || !isLogRead && !strings.HasPrefix(request.Key, keys.UploadsRoot) {
 		return nil
 	}
-	quotaName := fmt.Sprint(strings.Split(request.Key, "/")[2], isWrite)
+	quotaName := fmt.Sprint(strings.Split(request.Key, "/")[2], isWrite, isLogRead)
 	debt := max(0, time.Until(s.quotaPaidAt[quotaName])) + time.Second/time.Duration(quota)
 	if debt > time.Second {
 		return objstore.ErrThrottled
