@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/capture"
 	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -105,5 +106,27 @@ func TestLostListOfRevocationsIsReportedAndReplacedByTheOthers(t *testing.T) {
 
 		f.createSnapshot()
 		f.requireCurrentSnapshot()
+	})
+}
+
+func TestDamagedListOfRevocationsInTheStoreStopsNoSnapshot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.revokeSubject("early")
+		f.createSnapshot()
+		f.revokeSubject("late")
+		f.pushBranch(project, "main")
+		newestKey := maintenancetest.ListKeys(t, f.source, keys.RevocationsRoot)[0]
+		flipByte(t, f.source, newestKey)
+		problems := f.createDamagedSnapshot().Problems
+		require.Len(t, problems, 1)
+		assert.Contains(t, problems[0].Message, newestKey)
+
+		target, result := f.restoreDamagedSnapshot(0)
+		assert.NotEmpty(t, result.SourceError)
+		assert.Equal(t, problems, result.Problems)
+		assert.True(t, isRevoked(t, target, "early"))
+		requireSameLogs(t, f.source, target)
+		deletePrefix(t, f.source, newestKey)
+		f.createSnapshot()
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestChangeWithoutAMarkerIsFoundInASmallBucket(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.pushBranch(project, "main")
 		f.RequireCollect(project, zeroGrace)
 		f.createSnapshot()

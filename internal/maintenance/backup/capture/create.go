@@ -65,7 +65,7 @@ type attempt struct {
 	*command
 	// defersForcedCaptures means that the snapshot only records the forced captures, for its successor.
 	defersForcedCaptures bool
-	// parent and parentIndex describe the predecessor. The index is nil if the snapshot starts without entries.
+	// parent and parentIndex describe the predecessor. The index is nil if there is none, or it is lost.
 	parent      archive.Snapshot
 	parentIndex *archive.Index
 	sourceCheck sourceCheck
@@ -152,6 +152,10 @@ func (a *attempt) loadParent(ctx context.Context) (err error) {
 	}
 	if a.parentIndex == nil {
 		return a.planShards(ctx)
+	} else if a.parent.RepositoryCount == 0 {
+		err = a.planShards(ctx)
+		a.index.Revocations = a.parentIndex.Revocations
+		return err
 	}
 	a.Progress.TotalRepositoryCount.Store(a.parent.RepositoryCount)
 	a.index = new(*a.parentIndex)
@@ -163,7 +167,7 @@ func (a *attempt) readParent(ctx context.Context) (err error) {
 	if a.snapshot.Number == 1 {
 		return nil
 	}
-	if a.parent, err = a.backup.ReadSnapshot(ctx, a.snapshot.Number-1); err == nil && a.parent.RepositoryCount > 0 {
+	if a.parent, err = a.backup.ReadSnapshot(ctx, a.snapshot.Number-1); err == nil {
 		a.parentIndex, err = a.backup.ReadIndex(ctx, a.parent)
 	}
 	switch {
@@ -201,6 +205,7 @@ func (a *attempt) adoptNewestSnapshot(ctx context.Context) (err error) {
 
 func (a *attempt) describeResult(ctx context.Context) (Result, error) {
 	var problems archive.ProblemList
+	problems.Add("", a.index.RevocationsProblem)
 	locator := a.backup.NewLocator(a.index)
 	for _, shard := range a.index.Shards {
 		if shard.Totals.DamagedCount == 0 {

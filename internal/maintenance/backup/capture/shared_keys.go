@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -23,8 +24,17 @@ func (a *attempt) captureSharedKeys(ctx context.Context) error {
 			}
 		}
 	}
+	return a.captureRevocations(ctx)
+}
+
+// captureRevocations keeps the last captured list if that of the source is damaged.
+func (a *attempt) captureRevocations(ctx context.Context) error {
+	a.index.RevocationsProblem = ""
 	revocations, err := a.options.ExportRevocations(ctx, a.source)
-	if err != nil || len(revocations) == 0 {
+	if _, isReadError := errors.AsType[readError](err); err != nil && ctx.Err() == nil && (!isReadError || transfer.IsLost(err)) {
+		a.index.RevocationsProblem = "the snapshot lacks the newest revocations: " + err.Error()
+		return nil
+	} else if err != nil || len(revocations) == 0 {
 		return err
 	}
 	if sha256.Sum256(revocations) == a.index.Revocations.Hash {

@@ -53,6 +53,7 @@ func (c *checker) checkIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.problems.Add("", index.RevocationsProblem)
 	c.locator = c.backup.NewLocator(index)
 	err = parallel.ForEach(ctx, parallel.NewPool(archive.MaxConcurrentShards), index.Shards, c.checkShard)
 	if err == nil && !index.Revocations.IsZero() {

@@ -98,6 +98,7 @@ func shuffleElements[T any](elements []T) []T {
 
 func (w *worker) restoreShards(ctx context.Context, result *BucketResult) error {
 	var problems archive.ProblemList
+	problems.Add("", w.index.RevocationsProblem)
 	shardIndexes := shuffleElements(w.index.ListShardIndexes())
 	err := parallel.ForEach(ctx, parallel.NewPool(concurrentShardCount), shardIndexes, func(ctx context.Context, shardIndex int) error {
 		shardProblems, err := w.restoreShard(ctx, result.Number, shardIndex)
