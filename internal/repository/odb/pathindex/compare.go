@@ -14,7 +14,7 @@ import (
 // MaxPathsPerCommit is the most changed paths, directories included, of an indexed commit.
 const MaxPathsPerCommit = 16 << 10
 
-// errNotIndexable reports a commit with too many changes, or with an absent or malformed tree.
+// errNotIndexable reports a commit with too many changes or bytes of trees, or with an absent or malformed tree.
 var errNotIndexable = errors.New("the commit cannot be indexed")
 
 // changedPath is a path that differs from the first parent's.
@@ -35,6 +35,9 @@ type comparison struct {
 	isMerge bool
 	pending []changedDirectory
 	changes []changedPath
+	// readBytes is the size of the trees that the comparison has read. It is also subtracted from remainingGroupBytes.
+	readBytes           int64
+	remainingGroupBytes *int64
 }
 
 func (c *comparison) comparePending(access *blockcache.Access) error {
@@ -102,10 +105,15 @@ func (c *comparison) readTree(access *blockcache.Access, id object.ID) ([]byte, 
 	if err != nil || at == packlist.NoLocation || row.Type != object.TypeTree {
 		return nil, cmp.Or(err, errNotIndexable)
 	}
+	if *c.remainingGroupBytes < 0 {
+		return nil, errNotIndexable
+	}
 	content, err := c.reader.Contents.Read(access, at)
 	if err != nil {
 		return nil, err
 	}
+	c.readBytes += row.Size
+	*c.remainingGroupBytes -= row.Size
 	if content, err = object.NormalizeTree(c.reader.Packs.Format, content); err != nil {
 		return nil, errNotIndexable
 	}

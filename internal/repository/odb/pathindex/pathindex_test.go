@@ -3,6 +3,7 @@ package pathindex_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,5 +101,36 @@ func TestMergedPackIndexesItsLongestChainFromAllLivePacks(t *testing.T) {
 	for index, at := range locations {
 		_, isIndexed := search.FindEqualParent(at)
 		require.Equal(t, index < trailer.MinPathIndexCommits, isIndexed, index)
+	}
+}
+
+func TestComparedBytesFollowTheSizeOfTheStoredTrees(t *testing.T) {
+	t.Parallel()
+	for aliasCount, isFullyIndexed := range map[int]bool{1: true, 100: false} {
+		var objects repotest.Objects
+		var roots, trees []object.ID
+		files, aliases := make([]object.TreeEntry, 400), make([]object.TreeEntry, aliasCount)
+		for version := range 2 {
+			for index := range files {
+				files[index] = object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", index), ID: objects.AddObject(object.TypeBlob, nil)}
+			}
+			files[0].Mode = []object.Mode{object.ModeFile, object.ModeExecutable}[version]
+			directory := objects.AddTree(files...)
+			for index := range aliases {
+				aliases[index] = object.TreeEntry{Mode: object.ModeTree, Name: fmt.Appendf(nil, "%03d", index), ID: directory}
+			}
+			roots = append(roots, objects.AddTree(aliases...))
+		}
+		for index := range trailer.MinPathIndexCommits {
+			trees = append(trees, roots[index%2])
+		}
+		search, commits := searchHistory(t, &objects, len(trees), "000", trees...)
+
+		hasUnindexedCommit := slices.ContainsFunc(commits[1:], func(at packlist.Location) bool {
+			_, isIndexed := search.FindEqualParent(at)
+			return !isIndexed
+		})
+
+		require.Equal(t, isFullyIndexed, !hasUnindexedCommit, aliasCount)
 	}
 }

@@ -58,9 +58,17 @@ func (b *graphBuilder) buildPathIndex(ctx context.Context, reader *packreader.Re
 		indexed[index] = pathindex.Commit{ID: b.entries[commits[index]].ID, Position: commits[index], FirstParent: parents[0], Tree: trees[0], ParentTrees: trees[1:]}
 		return nil
 	})
-	if err == nil {
-		b.graph.PathIndex, err = pathindex.Build(ctx, reader, known, slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil }))
+	if err != nil {
+		return err
 	}
+	var treeBytes int64
+	for _, entry := range b.entries {
+		if entry.Type == object.TypeTree {
+			treeBytes += entry.Size
+		}
+	}
+	indexed = slices.DeleteFunc(indexed, func(commit pathindex.Commit) bool { return commit.ParentTrees == nil })
+	b.graph.PathIndex, err = pathindex.Build(ctx, reader, known, indexed, treeBytes)
 	return err
 }
 
