@@ -45,16 +45,52 @@ func Compile(pattern string, options Options) (*Matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > 2*maxPatternSize {
+	if !hasSmallProgram(parsed) {
 		return nil, fmt.Errorf("its repetitions exceed the limit of %d elements", 2*maxPatternSize)
 	}
 	expression, err := regexp.Compile(pattern)
 	return &Matcher{expression, newLiteralFilter(parsed)}, err
 }
 
-// FindLines yields the number, from 1, and the text of each matching line. It ends early if ctx is canceled.
-func (m *Matcher) FindLines(ctx context.Context, content []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
+// hasSmallProgram compiles pattern only if an estimate shows that this is cheap.
+func hasSmallProgram(pattern *syntax.Regexp) bool {
+	const maxOverestimate = 8
+	if estimateProgramSize(pattern) > maxOverestimate*2*maxPatternSize {
+		return false
+	}
+	program, err := syntax.Compile(pattern.Simplify())
+	return err == nil && len(program.Inst) <= 2*maxPatternSize
+}
+
+// estimateProgramSize returns the count of nodes and literal characters in node after its repetitions are expanded.
+func estimateProgramSize(node *syntax.Regexp) int {
+	size := 1
+	if node.Op == syntax.OpLiteral {
+		size = len(node.Rune)
+	}
+	for _, child := range node.Sub {
+		size += estimateProgramSize(child)
+	}
+	switch {
+	case node.Op != syntax.OpRepeat:
+		return size
+	case node.Max < 0:
+		return size * max(node.Min, 1)
+	default:
+		return size * node.Max
+	}
+}
+
+// Line is a line that was compared with the pattern. Number starts at 1.
+type Line struct {
+	Number  int
+	Text    []byte
+	IsMatch bool
+}
+
+// FindLines yields each line after the first skippedCount that may match, so the caller can stop between any two. It ends early if ctx is canceled.
+func (m *Matcher) FindLines(ctx context.Context, content []byte, skippedCount int) iter.Seq[Line] {
+	return func(yield func(Line) bool) {
 		m.filter.setText(content)
 		for start, number := 0, 1; start < len(content) && ctx.Err() == nil; number++ {
 			candidate := m.filter.findCandidate(start)
@@ -64,7 +100,7 @@ func (m *Matcher) FindLines(ctx context.Context, content []byte) iter.Seq2[int, 
 			skipped := content[start : start+bytes.LastIndexByte(content[start:candidate], '\n')+1]
 			number, start = number+bytes.Count(skipped, []byte("\n")), start+len(skipped)
 			line, _, _ := bytes.Cut(content[start:], []byte("\n"))
-			if start += len(line) + 1; m.matchesLine(ctx, line) && !yield(number, line) {
+			if start += len(line) + 1; number > skippedCount && !yield(Line{number, line, m.matchesLine(ctx, line)}) {
 				return
 			}
 		}

@@ -182,7 +182,7 @@ func (c *hintCollector) isRedundant(change Change) bool {
 }
 
 func (c *hintCollector) queueChange(ctx context.Context, change Change) error {
-	if len(change.Path) > maxPathLength {
+	if len(change.Path) > MaxPathLength {
 		return nil
 	}
 	c.pending, c.hasOldVersion[change.NewID] = appendChange(c.pending, change), change.OldMode.GetType() == change.NewMode.GetType()

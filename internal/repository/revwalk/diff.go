@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
-	maxPathLength = 4096
+	// MaxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
+	MaxPathLength = 4096
 	// A path counts once more for each pathLengthUnit bytes, so that a count also bounds memory.
 	pathLengthUnit = 128
 )
@@ -22,7 +22,8 @@ const (
 // ErrTooManyChanges reports that the changed paths of two trees are too many or too long.
 var ErrTooManyChanges = errors.New("too many changed paths")
 
-var errPathTooLong = fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, maxPathLength)
+// ErrPathTooLong is the ErrTooManyChanges of a path above MaxPathLength.
+var ErrPathTooLong = fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, MaxPathLength)
 
 // Change is a path that differs between two trees. The mode and ID of a side
 // that lacks the path are zero. The ID of a malformed submodule may be zero too.
@@ -42,14 +43,24 @@ func (c *Change) isTree() bool {
 // between two trees, sorted by path. The zero ID stands for the empty tree.
 // maxCount limits the changed paths, directories included; a long one counts as several.
 func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
+	return treeDiffer{objects: w.objects}.listChanges(ctx, oldTree, newTree, maxCount)
+}
+
+// ListDeletions is DiffTrees for the paths that newTree lacks. It reads no added directory.
+func (w *Walker) ListDeletions(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
+	isSkipped := func(change Change) bool { return change.OldMode == 0 || change.NewMode != 0 && !change.isTree() }
+	return treeDiffer{objects: w.objects, isSkipped: isSkipped}.listChanges(ctx, oldTree, newTree, maxCount)
+}
+
+func (d treeDiffer) listChanges(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
 	var changes []Change
 	count := 0
-	err := treeDiffer{objects: w.objects}.walkChanges(ctx, []Change{{OldMode: object.ModeTree, OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
+	err := d.walkChanges(ctx, []Change{{OldMode: object.ModeTree, OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
 		if count += 1 + len(change.Path)/pathLengthUnit; count > maxCount {
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
-		if len(change.Path) > maxPathLength {
-			return false, errPathTooLong
+		if len(change.Path) > MaxPathLength {
+			return false, ErrPathTooLong
 		}
 		if !change.isTree() {
 			changes = appendChange(changes, change)

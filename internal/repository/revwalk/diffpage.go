@@ -101,8 +101,8 @@ func (p *diffPage) visitChildren(ctx context.Context, directory Change, visit fu
 	}
 	var pathErr error
 	err := p.compareTrees(ctx, directory, minName, func(change Change, name []byte) bool {
-		if change.Path = joinPath(directory.Path, name); len(change.Path) > maxPathLength {
-			pathErr = errPathTooLong
+		if change.Path = joinPath(directory.Path, name); len(change.Path) > MaxPathLength {
+			pathErr = ErrPathTooLong
 			return false
 		}
 		return !change.isTree() && change.Path == p.after || visit(change)

@@ -219,10 +219,10 @@ func (a *patchApplication) readPatchedBlob(ctx context.Context, id object.ID, ex
 
 func (a *patchApplication) recordVersion(file *patch.File, version *patchedFile) (err error) {
 	if _, isWritten := a.changes[file.OldName]; !isWritten && !file.IsCopy && isFileMode(a.entries[file.OldName].Mode) {
-		a.changes[file.OldName] = commitbuilder.Change{Path: SplitPath(file.OldName), IsDelete: true}
+		a.changes[file.OldName] = commitbuilder.Change{Path: file.OldName, IsDelete: true}
 	}
 	if file.NewName != "" {
-		change := commitbuilder.Change{Path: SplitPath(file.NewName), Mode: version.mode, ID: version.id}
+		change := commitbuilder.Change{Path: file.NewName, Mode: version.mode, ID: version.id}
 		if version.mode != object.ModeSubmodule {
 			change.Content = []byte(version.content)
 		} else if version.id.IsZero() { // A suffix, such as "-dirty", describes the submodule's work tree.

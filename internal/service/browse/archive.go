@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const (
@@ -46,7 +47,7 @@ type Archive struct {
 // stores under prefix. It applies no .gitattributes rule, and omits the paths
 // that git refuses to check out.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
-	changes, err := r.listAllChanges(ctx, object.ID{}, directory.ID)
+	changes, err := r.listAllChanges(ctx, (*revwalk.Walker).DiffTrees, object.ID{}, directory.ID, "")
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +55,7 @@ func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory E
 		changes = nil
 	}
 	// The entries are relative to directory, so that their memory does not depend on the length of its path.
-	entries := slices.DeleteFunc(listNewEntries(Entry{}, changes), isUnsafeToExtract)
+	entries := slices.DeleteFunc(listNewEntries(changes), isUnsafeToExtract)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
 		return nil, err

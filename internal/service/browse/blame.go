@@ -143,11 +143,14 @@ func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, pare
 	if err != nil || version.isBlob() && version.Mode.IsRegularFile() == current.file.Mode.IsRegularFile() {
 		return version, err
 	}
-	changes, err := b.listAllChanges(ctx, parent.Tree, current.commit.Tree)
+	if version.Mode != 0 && version.Mode != object.ModeTree { // A change of the type is no rename.
+		return Entry{}, nil
+	}
+	changes, err := b.listAllChanges(ctx, (*revwalk.Walker).ListDeletions, parent.Tree, current.commit.Tree, "")
 	if err != nil {
 		return Entry{}, err
 	}
-	changes = slices.DeleteFunc(changes, func(change revwalk.Change) bool { return change.NewMode != 0 && change.Path != current.file.Path })
+	changes = append(changes, revwalk.Change{Path: current.file.Path, NewMode: current.file.Mode, NewID: current.file.ID})
 	paired, err := b.pairRenames(ctx, wrapChanges(changes))
 	for _, change := range paired {
 		if change.OldPath != "" {

@@ -3,7 +3,9 @@ package browse
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
@@ -27,14 +29,14 @@ type Change struct {
 	OldPath string
 }
 
-// ListChanges returns up to count changes whose paths are greater than after, sorted.
+// ListChanges returns up to count changes whose paths are greater than after, sorted. The caller must not modify them.
 func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) (changes []Change, err error) {
 	if comparison.DetectsRenames {
 		changes, err = r.pairRenamesOnce(ctx, comparison)
 	} else {
 		changes, err = r.compareTrees(ctx, comparison, after, count)
 	}
-	changes = slices.DeleteFunc(changes, func(change Change) bool { return change.Path <= after })
+	changes = changes[sort.Search(len(changes), func(index int) bool { return changes[index].Path > after }):]
 	return changes[:min(count, len(changes))], err
 }
 
@@ -51,23 +53,40 @@ func (r *Reader) compareTrees(ctx context.Context, comparison Comparison, after 
 	prefix := strings.TrimPrefix(newEntry.Path+"/", "/")
 	var changes []revwalk.Change
 	var err error
-	if comparison.DetectsRenames || pattern.hasWildcard() {
-		changes, err = r.listAllChanges(ctx, oldTree, newTree)
-	} else {
-		changes, err = revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after[min(len(prefix), len(after)):], count)
+	switch {
+	case comparison.DetectsRenames:
+		changes, err = r.listAllChanges(ctx, (*revwalk.Walker).DiffTrees, oldTree, newTree, prefix)
+	case pattern.hasWildcard():
+		changes, err = r.listMatchingChanges(ctx, oldTree, newTree, pattern, after, count)
+	default:
+		changes, err = r.listChangesAfter(ctx, oldTree, newTree, prefix, after, count)
 	}
 	if err != nil {
 		return nil, err
-	}
-	for index := range changes {
-		changes[index].Path = prefix + changes[index].Path
 	}
 	if oldFile != newFile {
 		changes = slices.Insert(changes, 0, revwalk.Change{
 			Path: newEntry.Path, OldMode: oldFile.Mode, OldID: oldFile.ID, NewMode: newFile.Mode, NewID: newFile.ID,
 		})
 	}
-	return wrapChanges(slices.DeleteFunc(changes, func(change revwalk.Change) bool { return !pattern.matchPath(change.Path) })), nil
+	return wrapChanges(pattern.selectChanges(changes)), nil
+}
+
+// listMatchingChanges is listChangesAfter for the changes that pattern selects. The trees are those of its root. It may return more than count.
+func (r *Reader) listMatchingChanges(ctx context.Context, oldTree, newTree object.ID, pattern pathPattern, after string, count int) (matches []revwalk.Change, _ error) {
+	const minListSize, maxListSize = 512, 4096
+	for listedCount, listSize := 0, max(count, minListSize); len(matches) < count; listSize = min(2*listSize, maxListSize) {
+		if listedCount-len(matches) > maxPathCount {
+			return nil, fmt.Errorf("%w: the limit is %d that do not match the pattern", revwalk.ErrTooManyChanges, maxPathCount)
+		}
+		changes, err := r.listChangesAfter(ctx, oldTree, newTree, strings.TrimPrefix(pattern.root+"/", "/"), after, listSize)
+		if err != nil || len(changes) < listSize {
+			return append(matches, pattern.selectChanges(changes)...), err
+		}
+		listedCount, after = listedCount+listSize, changes[listSize-1].Path
+		matches = append(matches, pattern.selectChanges(changes)...)
+	}
+	return matches, nil
 }
 
 func splitByType(entry Entry) (file Entry, tree object.ID) {

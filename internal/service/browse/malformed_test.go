@@ -201,7 +201,7 @@ func TestCommitOnMalformedTreesKeepsTheVisibleFiles(t *testing.T) {
 			if _, hasDotGit := kept[".git"]; hasDotGit {
 				_, err := commitbuilder.Build(t.Context(), objects, request)
 				require.ErrorContains(t, err, "delete it in the same commit")
-				request.Changes = []commitbuilder.Change{{Path: []string{".git"}, IsDelete: true}}
+				request.Changes = []commitbuilder.Change{{Path: ".git", IsDelete: true}}
 				delete(kept, ".git")
 			}
 			result, err := commitbuilder.Build(t.Context(), objects, request)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
@@ -16,6 +18,8 @@ const (
 	memoryPerCommitByte = 6
 	// memoryPerPath covers a path of an archive as a change, as an entry and in a lookup.
 	memoryPerPath = 512
+	// memoryPerObjectByte covers two versions of a tree, and the delta base of one.
+	memoryPerObjectByte = 3
 	// initialPathLimit is the first limit of listAllChanges.
 	initialPathLimit = 4096
 	// maxUnreservedMemory is covered by the estimate for any read.
@@ -51,18 +55,88 @@ func (r *Reader) reserveForComparisons(ctx context.Context, blobs []object.ID) e
 	return r.reserveUpperBound(ctx, byteCount)
 }
 
-// listAllChanges returns every change between two trees. Only the walk reveals their number,
-// so it starts again with a larger reservation, and holds no list while it waits for that.
-func (r *Reader) listAllChanges(ctx context.Context, oldTree, newTree object.ID) ([]revwalk.Change, error) {
-	for limit := initialPathLimit; ; limit = min(4*limit, maxPathCount) {
-		if err := r.reserveUpperBound(ctx, int64(limit)*memoryPerPath); err != nil {
-			return nil, err
+// reserveForObjects calls read, and repeats it with a larger reservation while it meets a tree or tag that
+// needs one. Their size cannot be told from that of the packs. It is safe for concurrent use; read must not call it.
+func (r *Reader) reserveForObjects(ctx context.Context, read func(context.Context) error) error {
+	err := read(packreader.WithContentLimit(ctx, packreader.MinContentLimit))
+	exceeded, isExceeded := errors.AsType[*packreader.ContentLimitError](err)
+	if !isExceeded {
+		return err
+	}
+	r.largeReadMutex.Lock()
+	defer r.largeReadMutex.Unlock()
+	for ; isExceeded; exceeded, isExceeded = errors.AsType[*packreader.ContentLimitError](err) {
+		maxSize := exceeded.Size + exceeded.Size/4 // Other versions of a directory have about its size.
+		if err = r.reserveIfLarge(exceeded.Size); err == nil {
+			err = r.reserveUpperBound(ctx, memoryPerObjectByte*maxSize)
 		}
-		changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, oldTree, newTree, limit)
-		if limit == maxPathCount || !errors.Is(err, revwalk.ErrTooManyChanges) {
-			return changes, err
+		if err == nil {
+			err = read(packreader.WithContentLimit(ctx, maxSize))
 		}
 	}
+	return err
+}
+
+// changeLister is Walker.DiffTrees or Walker.ListDeletions.
+type changeLister func(walker *revwalk.Walker, ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]revwalk.Change, error)
+
+// listAllChanges returns every change between two trees, with prefix before its path. Only the walk reveals
+// their number, so it starts again with a larger reservation, and holds no list while it waits for that.
+func (r *Reader) listAllChanges(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) (changes []revwalk.Change, err error) {
+	bytesPerPath := int64(memoryPerPath + len(prefix))
+	affordableCount := int(max(admission.ClampMemory(ctx, r.retainedBytes+maxPathCount*bytesPerPath)-r.retainedBytes, bytesPerPath) / bytesPerPath)
+	for limit := min(initialPathLimit, affordableCount); ; {
+		if err := r.reserveIfLarge(int64(limit) * bytesPerPath); err != nil {
+			return nil, err
+		}
+		err = r.reserveForObjects(ctx, func(ctx context.Context) (err error) {
+			changes, err = list(revwalk.NewWalker(r.objects), ctx, oldTree, newTree, limit)
+			return err
+		})
+		if limit == maxPathCount || !errors.Is(err, revwalk.ErrTooManyChanges) || errors.Is(err, revwalk.ErrPathTooLong) {
+			return prefixPaths(changes, prefix), err
+		}
+		if limit < affordableCount {
+			limit = min(4*limit, affordableCount)
+		} else {
+			limit = min(4*limit, maxPathCount) // The reservation is refused, with both sizes.
+		}
+	}
+}
+
+// listChangesAfter is Walker.DiffTreesAfter with prefix before each path, and before after unless that is empty.
+func (r *Reader) listChangesAfter(ctx context.Context, oldTree, newTree object.ID, prefix, after string, count int) (changes []revwalk.Change, err error) {
+	err = r.reserveForObjects(ctx, func(ctx context.Context) (err error) {
+		changes, err = revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after[min(len(prefix), len(after)):], count)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	byteCount := int64(len(changes) * len(prefix))
+	for _, change := range changes {
+		byteCount += int64(len(change.Path))
+	}
+	if err := r.reserveIfLarge(2 * byteCount); err != nil {
+		return nil, err
+	}
+	return prefixPaths(changes, prefix), nil
+}
+
+func prefixPaths(changes []revwalk.Change, prefix string) []revwalk.Change {
+	for index := range changes {
+		changes[index].Path = prefix + changes[index].Path
+	}
+	return changes
+}
+
+// estimateListMemory returns the heap bytes of changes.
+func estimateListMemory(changes []Change) int64 {
+	byteCount := cap(changes) * int(unsafe.Sizeof(Change{}))
+	for _, change := range changes {
+		byteCount += len(change.Path) + len(change.OldPath)
+	}
+	return int64(byteCount)
 }
 
 // retainMemory reserves byteCount for the rest of the Reader's life.

@@ -44,6 +44,9 @@ func (r *Reader) WritePatch(ctx context.Context, output io.Writer, comparison Co
 	}
 	for lastPath := ""; ; {
 		changes, err := r.ListChanges(ctx, comparison, lastPath, listSize)
+		if err == nil && len(changes) > patchPageSize {
+			err = r.reserveForPatch(ctx, changes)
+		}
 		if err != nil {
 			return err
 		}
@@ -57,6 +60,19 @@ func (r *Reader) WritePatch(ctx context.Context, output io.Writer, comparison Co
 		}
 		lastPath = changes[len(changes)-1].Path
 	}
+}
+
+// reserveForPatch reserves the memory of all of changes at once, because a later wait would hold the list without a reservation.
+func (r *Reader) reserveForPatch(ctx context.Context, changes []Change) error {
+	if err := r.retainMemory(estimateListMemory(changes)); err != nil {
+		return err
+	}
+	for page := range slices.Chunk(changes, 8*patchPageSize) {
+		if err := r.reserveForComparisons(ctx, listBlobs(page)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Reader) writeChanges(ctx context.Context, writer *patch.Writer, changes []Change) error {

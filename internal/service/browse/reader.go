@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -42,6 +43,8 @@ type Reader struct {
 	objects *odb.Snapshot
 	// retainedBytes is the memory of results that outlive the step that made them. Each later reservation includes it.
 	retainedBytes int64
+	// largeReadMutex is held by a read of reserveForObjects that needs a reservation.
+	largeReadMutex sync.Mutex
 }
 
 // NewReader returns a Reader of a state of log, whose objects are in objects.
@@ -130,7 +133,11 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostat
 }
 
 func (r *Reader) readTagTarget(ctx context.Context, id object.ID) (object.ID, error) {
-	_, content, err := r.objects.ReadObject(ctx, id)
+	var content []byte
+	err := r.reserveForObjects(ctx, func(ctx context.Context) (err error) {
+		_, content, err = r.objects.ReadObject(ctx, id)
+		return err
+	})
 	if err != nil {
 		return object.ID{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/renames"
@@ -14,7 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
-// pairRenamesOnce caches the result of pairRenames for the later pages of comparison. The caller may modify it.
+// pairRenamesOnce caches the result of pairRenames for the later pages of comparison. The caller must not modify it.
 func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison) ([]Change, error) {
 	if comparison.NewTree.IsZero() || comparison.NewTree == r.GetFormat().HashObject(object.TypeTree, nil) { // It need not be stored.
 		return r.compareTrees(ctx, comparison, "", 0)
@@ -27,7 +26,7 @@ func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison) ([]
 		key := packreader.NewDerivedKey(reader.Packs, locations[0], comparison)
 		paired, isCached := packreader.GetDerived[[]Change](reader.Derived, key)
 		if isCached {
-			return slices.Clone(paired), nil
+			return paired, nil
 		}
 		if paired, err = r.compareTrees(ctx, comparison, "", 0); err != nil {
 			return nil, err
@@ -35,12 +34,8 @@ func (r *Reader) pairRenamesOnce(ctx context.Context, comparison Comparison) ([]
 		if paired, err = r.pairRenames(ctx, paired); err != nil {
 			return nil, err
 		}
-		byteCount := len(comparison.Path) + cap(paired)*int(unsafe.Sizeof(Change{}))
-		for _, change := range paired {
-			byteCount += len(change.Path) + len(change.OldPath)
-		}
-		reader.Derived.Set(key, paired, byteCount)
-		return slices.Clone(paired), nil
+		reader.Derived.Set(key, paired, len(comparison.Path)+int(estimateListMemory(paired)))
+		return paired, nil
 	})
 }
 

@@ -13,6 +13,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
+const (
+	// maxRevisionLength is above the highest limit of a ref name, and any revision in a URL.
+	maxRevisionLength = 64 << 10
+	maxSuffixCount    = 1000
+)
+
 var (
 	suffixSyntax = regexp.MustCompile(`^(?:\^\{(?:commit)?\}|([~^])(\d*))`)
 	// unsupportedSyntax matches git's ranges, paths and reflog entries. No ref name matches it.
@@ -21,6 +27,9 @@ var (
 
 // parseRevision separates the suffixes of revision from the name that they follow.
 func parseRevision(revision string) (name string, steps []revwalk.ParentStep, _ error) {
+	if len(revision) > maxRevisionLength || strings.Count(revision, "~")+strings.Count(revision, "^") > maxSuffixCount {
+		return "", nil, fmt.Errorf("%w %.200q: it exceeds the limit of %d bytes or %d suffixes", ErrInvalidRevision, revision, maxRevisionLength, maxSuffixCount)
+	}
 	name = revision[:strings.IndexAny(revision+"~", "~^")]
 	suffixes := revision[len(name):]
 	for match := suffixSyntax.FindStringSubmatch(suffixes); match != nil; match = suffixSyntax.FindStringSubmatch(suffixes) {

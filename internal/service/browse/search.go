@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A page of a search ends with the file in which it reaches maxSearchedBytes or maxSearchTime.
+	// A page of a search ends with the file in which it reaches maxSearchedBytes, or with the line in which it reaches maxSearchTime.
 	maxSearchedBytes = 512 << 20
 	maxSearchTime    = 10 * time.Second
+	// bytesPerTimeCheck is the size of the lines that are matched between two checks of the time, and so the least progress of a page.
+	bytesPerTimeCheck = 64 << 10
 	// searchListSize is the number of files that a search lists at once.
 	searchListSize = 4096
 	// maxMatchTextSize is the length to which the line of a Match is cut.
@@ -95,11 +97,12 @@ func (s *search) searchList(ctx context.Context, changes []Change) error {
 	}
 	sizes, err := s.GetBlobSizes(ctx, files)
 	var count int
+	listMemory := 2 * estimateListMemory(changes) // files and sizes take about as much.
 	for ; err == nil && len(files) > 0; files, sizes = files[count:], sizes[count:] {
 		if count = countBatch(sizes); sizes[0] > linediff.MaxTextSize {
 			s.page.OversizedPaths = append(s.page.OversizedPaths, files[0].Path)
 			err = s.finishFile(files[0].Path)
-		} else if err = s.reserveIfLarge(2*slices.Max(sizes[:count]) + memoryPerPath*int64(len(changes))); err == nil {
+		} else if err = s.reserveIfLarge(2*slices.Max(sizes[:count]) + listMemory); err == nil {
 			err = s.objects.VisitInOrder(ctx, listBlobIDs(files[:count]), object.TypeBlob, func(index int, content []byte) error {
 				return s.searchFile(ctx, files[index].Path, content)
 			})
@@ -113,15 +116,22 @@ func (s *search) searchFile(ctx context.Context, path string, content []byte) er
 	if s.remainingBytes -= len(content); linediff.IsBinary(content) {
 		return s.finishFile(path)
 	}
-	for number, line := range s.query.Matcher.FindLines(ctx, content) {
-		if number <= s.page.Next.LineCount {
-			continue
-		} else if len(s.page.Matches) == s.query.Limit {
-			return errPageIsFull
+	uncheckedBytes := 0
+	for line := range s.query.Matcher.FindLines(ctx, content, s.page.Next.LineCount) {
+		if line.IsMatch {
+			if len(s.page.Matches) == s.query.Limit {
+				return errPageIsFull
+			}
+			text := line.Text[:min(len(line.Text), maxMatchTextSize)]
+			s.page.Matches = append(s.page.Matches, Match{Path: path, Text: string(text), LineNumber: line.Number, IsTruncated: len(text) < len(line.Text)})
 		}
-		text := line[:min(len(line), maxMatchTextSize)]
-		s.page.Matches = append(s.page.Matches, Match{Path: path, Text: string(text), LineNumber: number, IsTruncated: len(text) < len(line)})
-		s.page.Next.LineCount = number
+		s.page.Next.LineCount = line.Number
+		if uncheckedBytes += len(line.Text) + 1; uncheckedBytes >= bytesPerTimeCheck {
+			uncheckedBytes = 0
+			if admission.Yield(ctx); time.Now().After(s.deadline) {
+				return cmp.Or(ctx.Err(), errPageIsFull) // A canceled match has no result.
+			}
+		}
 	}
 	return cmp.Or(ctx.Err(), s.finishFile(path))
 }

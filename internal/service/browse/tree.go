@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -21,10 +20,25 @@ type Entry struct {
 
 func (e *Entry) isBlob() bool { return e.Mode.GetType() == object.TypeBlob }
 
-// SplitPath returns the components of text. It ignores repeated, leading and
-// trailing slashes, and "." components.
+// CleanPath returns text without repeated, leading and trailing slashes, and without "." components.
+func CleanPath(text string) string {
+	var cleaned strings.Builder
+	cleaned.Grow(len(text))
+	for name := range strings.SplitSeq(text, "/") {
+		if name == "" || name == "." {
+			continue
+		}
+		if cleaned.Len() > 0 {
+			cleaned.WriteByte('/')
+		}
+		cleaned.WriteString(name)
+	}
+	return cleaned.String()
+}
+
+// SplitPath returns the components of CleanPath(text). They need up to 8 bytes for each of text, so its length must be limited.
 func SplitPath(text string) []string {
-	return slices.DeleteFunc(strings.Split(text, "/"), func(name string) bool { return name == "" || name == "." })
+	return strings.FieldsFunc(CleanPath(text), func(character rune) bool { return character == '/' })
 }
 
 // FindEntry returns the entry of the given type at entryPath in commit. The empty path is the root.
@@ -46,11 +60,13 @@ func (r *Reader) findPath(ctx context.Context, tree object.ID, entryPath string)
 	if !tree.IsZero() {
 		entry = Entry{Mode: object.ModeTree, ID: tree}
 	}
-	names := SplitPath(entryPath)
-	for index := 0; err == nil && index < len(names) && entry.Mode != 0; index++ {
-		err = r.descendEntries(ctx, []*Entry{&entry}, names[index])
+	entryPath = CleanPath(entryPath)
+	for rest := entryPath; err == nil && rest != "" && entry.Mode != 0; {
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		err = r.descendEntries(ctx, []*Entry{&entry}, name)
 	}
-	entry.Path = strings.Join(names, "/")
+	entry.Path = entryPath
 	return entry, err
 }
 
@@ -65,11 +81,13 @@ func (r *Reader) descendEntries(ctx context.Context, entries []*Entry, name stri
 		}
 	}
 	children := make([]Entry, len(trees))
-	err := r.objects.VisitObjects(ctx, trees, object.TypeTree, func(index int, content []byte) error {
-		if child := object.FindTreeEntry(r.state.Format, content, name); child.Name != nil {
-			children[index] = Entry{Mode: child.Mode.Canonicalize(), ID: child.ID}
-		}
-		return nil
+	err := r.reserveForObjects(ctx, func(ctx context.Context) error {
+		return r.objects.VisitObjects(ctx, trees, object.TypeTree, func(index int, content []byte) error {
+			if child := object.FindTreeEntry(r.state.Format, content, name); child.Name != nil {
+				children[index] = Entry{Mode: child.Mode.Canonicalize(), ID: child.ID}
+			}
+			return nil
+		})
 	})
 	for _, entry := range entries {
 		if entry.Mode == object.ModeTree {
@@ -83,17 +101,31 @@ func (r *Reader) descendEntries(ctx context.Context, entries []*Entry, name stri
 
 // ListDirectory returns up to count children of directory in git's order, after the one whose path is after.
 func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
-	content, err := r.objects.ReadDirectory(ctx, directory.ID)
+	var content []byte
+	err := r.reserveForObjects(ctx, func(ctx context.Context) (err error) {
+		content, err = r.objects.ReadDirectory(ctx, directory.ID)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	var entries []Entry
+	var pathBytes, reservedBytes int64
 	isSkipping, afterName := after != "", path.Base(after)
 	scanner := object.NewTreeScanner(r.state.Format, content)
 	for len(entries) < count && scanner.Scan() {
 		if entry := &scanner.Entry; isSkipping {
 			isSkipping = string(entry.Name) != afterName
 		} else {
+			if len(entry.Name) > revwalk.MaxPathLength {
+				return nil, revwalk.ErrPathTooLong
+			}
+			if pathBytes += int64(len(directory.Path) + len(entry.Name)); pathBytes > reservedBytes {
+				reservedBytes = 2 * pathBytes
+				if err := r.reserveIfLarge(reservedBytes); err != nil {
+					return nil, err
+				}
+			}
 			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode.Canonicalize(), ID: entry.ID})
 		}
 	}
@@ -102,14 +134,14 @@ func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after strin
 
 // ListFiles is ListDirectory for everything below directory except directories, sorted by path.
 func (r *Reader) ListFiles(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
-	changes, err := revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, object.ID{}, directory.ID, strings.TrimPrefix(after, directory.Path+"/"), count)
-	return listNewEntries(directory, changes), err
+	changes, err := r.listChangesAfter(ctx, object.ID{}, directory.ID, strings.TrimPrefix(directory.Path+"/", "/"), after, count)
+	return listNewEntries(changes), err
 }
 
-func listNewEntries(directory Entry, changes []revwalk.Change) []Entry {
-	entries, prefix := make([]Entry, len(changes)), strings.TrimPrefix(directory.Path+"/", "/")
+func listNewEntries(changes []revwalk.Change) []Entry {
+	entries := make([]Entry, len(changes))
 	for index, change := range changes {
-		entries[index] = Entry{Path: prefix + change.Path, Mode: change.NewMode, ID: change.NewID}
+		entries[index] = Entry{Path: change.Path, Mode: change.NewMode, ID: change.NewID}
 	}
 	return entries
 }

@@ -20,8 +20,8 @@ var ErrInvalidChange = errors.New("invalid change")
 
 // Change writes or deletes one path.
 type Change struct {
-	// Path holds the components of the path.
-	Path []string
+	// Path has no empty component.
+	Path string
 	// IsDelete removes the file, or the directory with everything in it.
 	IsDelete bool
 	// Mode, if zero, is that of the existing file or, with an ID, submodule, or else object.ModeFile.

@@ -41,12 +41,12 @@ func planEdits(changes []Change, allowance *memoryAllowance) (*edit, error) {
 	root := &edit{}
 	for index := range changes {
 		change := &changes[index]
-		path := strings.Join(change.Path, "/")
+		path := change.Path
 		if path == "" || len(path) > maxPathLength {
 			return nil, newChangeError(path, fmt.Sprintf("must have 1 to %d bytes", maxPathLength))
 		}
 		node, end := root, -1
-		for _, name := range change.Path {
+		for name := range strings.SplitSeq(path, "/") {
 			end += len(name) + 1
 			if node.children[name] == nil {
 				if err := allowance.chargeMemory(memoryPerEdit); err != nil {

@@ -163,7 +163,7 @@ func newBuiltCommitRequest(key string, parent maintenancetest.Commit) request {
 		signature := object.Signature{Name: "author", Email: "author@example.com", Time: time.Unix(copyCount.Add(1), 0)}
 		built, err := commitbuilder.Build(ctx, repo.OpenObjects(i.Sync(sourceName)), commitbuilder.Request{
 			Parents: []object.ID{parent.ID}, Author: signature, Committer: signature, Message: "message",
-			Changes: []commitbuilder.Change{{Path: []string{"added"}, Content: []byte(key)}},
+			Changes: []commitbuilder.Change{{Path: "added", Content: []byte(key)}},
 		})
 		var encodedPack bytes.Buffer
 		if err == nil {

@@ -18,6 +18,8 @@ import (
 // maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
 const maxSmallWriteMemory = 8 << 20
 
+var errRestartRequired = errors.New("the read must start again with more memory")
+
 // serveWithinBudget gives a read priority Low. It receives the body of a write, whose size then decides its priority.
 func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 	defer c.reservation.Release()
@@ -34,7 +36,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 			}
 			defer release()
 		}
-		return serve(c)
+		return c.serveRead(serve)
 	}
 	if response, isLimited := c.response.(interface{ AdmitResponse() error }); isLimited {
 		if err := response.AdmitResponse(); err != nil {
@@ -58,6 +60,20 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 		c.ctx = admission.Demote(c.ctx)
 	}
 	return serve(c)
+}
+
+// serveRead starts serve again whenever it must wait for more memory, so that it holds nothing during that wait.
+func (c *call) serveRead(serve func(*call) error) error {
+	for c.isRestartable = true; ; {
+		if err := serve(c); err == nil || !c.needsRestart {
+			return err
+		}
+		c.needsRestart = false
+		c.reservation.Release()
+		if err := c.reservation.Reserve(c.ctx, c.reservedMemory, admission.None); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *call) receiveBody() (err error) {
@@ -104,12 +120,15 @@ func (c *call) decodeBodyWithFiles(target any, files *fileSpool) error {
 // withAdmission queues a route whose cost depends on the size of the repository or of the request.
 func withAdmission(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
+		if c.isRestartable && c.reservedMemory > 0 { // serveRead has reserved it.
+			return serve(c)
+		}
 		memory := c.repo.EstimateReadMemory()
 		if admission.GetPriority(c.ctx) == admission.High {
 			memory = min(memory, maxSmallWriteMemory)
 		}
-		if c.body != nil {
-			memory += c.estimateBodyMemory()
+		if c.body != nil { // The estimate for a read is an upper bound, so only the body can cause a refusal.
+			memory = max(c.estimateBodyMemory(), admission.ClampMemory(c.ctx, memory+c.estimateBodyMemory()))
 		}
 		c.reservedMemory = memory
 		if err := c.reserveInQueue(memory, admission.APIRequests); err != nil {
@@ -126,11 +145,25 @@ func (c *call) reserveInQueue(memory int64, resource admission.Resource) error {
 }
 
 // raiseReservation waits until the call has at least byteCount of memory. It then no longer counts as small.
+// A read that has sent nothing returns errRestartRequired instead of waiting.
 func (c *call) raiseReservation(byteCount int64) error {
+	if c.needsRestart {
+		return errRestartRequired
+	}
 	if byteCount <= c.reservedMemory {
 		return nil
 	}
-	c.reservedMemory = byteCount
+	previousMemory := c.reservedMemory
+	if c.reservedMemory = byteCount; c.isRestartable {
+		c.reservation.ReleaseCount()
+		isAllowed := admission.ClampMemory(c.ctx, byteCount) == byteCount
+		if isAllowed && c.reservation.IsHeld() && c.reservation.TryGrow(min(byteCount, admission.GetMaxAmount(c.ctx, admission.Memory))) {
+			return nil
+		}
+		c.reservedMemory = max(byteCount, admission.ClampMemory(c.ctx, 2*previousMemory)) // Doubling bounds the count of restarts.
+		c.needsRestart = true
+		return errRestartRequired
+	}
 	c.reservation.Release()
 	return c.reservation.Reserve(admission.WithPriority(c.ctx, admission.Low), byteCount, admission.None)
 }

@@ -44,6 +44,8 @@ type call struct {
 	reservation  admission.Reservation
 	// reservedMemory is the amount that withAdmission or raiseReservation has reserved.
 	reservedMemory int64
+	// isRestartable is set for a read until it sends a byte, and needsRestart while it returns to serveRead for reservedMemory.
+	isRestartable, needsRestart bool
 	// eventPageReads is that of the Handler.
 	eventPageReads *singleflight.Group
 }

@@ -219,7 +219,7 @@ func (s signatureBody) applyDefaults(actor string, now time.Time) object.Signatu
 }
 
 func (f *fileChange) parseChange(format object.Format) (change commitbuilder.Change, err error) {
-	change = commitbuilder.Change{Path: browse.SplitPath(f.Path), IsDelete: f.Delete}
+	change = commitbuilder.Change{Path: browse.CleanPath(f.Path), IsDelete: f.Delete}
 	if countTrue(f.Content != nil, f.ContentBase64 != nil, f.ID != "", f.Delete) != 1 {
 		return change, errors.New("expected exactly one of content, content_base64, id and delete")
 	}

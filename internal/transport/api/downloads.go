@@ -48,6 +48,7 @@ func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writ
 // streamBody sends the output of writeBody, and releases the reservation. It returns an error only if it has sent nothing.
 func (c *call) streamBody(writeBody func(io.Writer) error) error {
 	sendStatus := sync.OnceFunc(func() {
+		c.isRestartable = false
 		if c.response.Header().Get("Content-Range") != "" {
 			c.response.WriteHeader(http.StatusPartialContent)
 		}

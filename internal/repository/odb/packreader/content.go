@@ -122,6 +122,9 @@ func (c *ContentReader) Visit(access *blockcache.Access, at packlist.Location, v
 // readChain may return memory of buffers if isTransient is set.
 func (c *ContentReader) readChain(access *blockcache.Access, at packlist.Location, buffers *chainBuffers, isTransient bool) ([]byte, error) {
 	chain, err := c.loadChain(access, at, buffers)
+	if err == nil {
+		err = chain.checkContentLimit(access.GetContext())
+	}
 	if err != nil {
 		return nil, err
 	}

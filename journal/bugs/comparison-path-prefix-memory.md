@@ -1,0 +1,7 @@
+# A comparison below a long path did not reserve that path
+
+- **Found by** an independent model test of hangs and memory.
+- **Symptom.** One page of changes with `renames=true` or a wildcard, below a directory of 3,764 bytes with 250,000 files, took 1.1 GiB.
+- **Cause.** The reservation counted relative paths, and the directory was then prepended to each.
+- **Fix.** One function reserves and prepends the directory, for whole lists and for pages. With a wildcard the request gets its page; with renames it is [refused](many-changes-memory.md) if it cannot fit.
+- **Test.** `TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit`.
