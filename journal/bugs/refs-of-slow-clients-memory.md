@@ -10,7 +10,7 @@
   A few that are always busy would do the same. A fixed cap of 2 MiB left all refs above about 30,000 uncounted.
 - **The rule now.** A repository is charged its refs and Git LFS entries, up to 1/32 of the limit, and at once after a listing has loaded them. So only 14 or more can block a namespace's loads.
   A stream is admitted again whenever its state has grown by a quarter, and ends if it is refused.
-- **Still open.** The part of a state above that cap stays uncharged.
+- **Still open.** The part of a state above that cap stays uncharged. `TestRefsOfSlowClientsStayWithinTheMemoryLimit` is expected to fail.
 - **Rejected.** Dropping the state before each wait for a client. A paused response, a negotiation and an idle SSH session still need theirs, so a bound is needed anyway.
   Unloading the blocks of a state in use, by reading: states share them, and a view that finds one unloaded panics.
 - **Test.** `TestLongRequestBlocksNoLoad`, `TestColdReadWaitsWhileRefsInUseExceedTheirShare`.

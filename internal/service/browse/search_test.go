@@ -1,12 +1,15 @@
 package browse_test
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/grep"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
@@ -39,5 +42,33 @@ func TestSearchPageEndsInsideAFileAfterItsTimeLimit(t *testing.T) {
 		}
 		require.Equal(t, []int{1, 102, 203}, lineNumbers)
 		require.InDelta(t, 6, pageCount, 1)
+	})
+}
+
+// slowContext simulates an expensive pattern: each check for cancellation takes delay.
+type slowContext struct {
+	context.Context //nolint:containedctx // It is a context itself.
+	delay           time.Duration
+}
+
+func (c slowContext) Err() error {
+	time.Sleep(c.delay)
+	return c.Context.Err()
+}
+
+func TestSearchPageEndsInsideALineAfterItsTimeLimit(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, fixture *odbtest.Fixture) {
+		tip := fixture.AddCommit(map[string]object.ID{"file": fixture.AddObject(object.TypeBlob, "file", []byte(strings.Repeat("a", 2<<20)))})
+		fixture.AddPack(fixture.ListReachable([]object.ID{tip}), nil)
+		matcher, err := grep.Compile(`\d`, grep.Options{})
+		require.NoError(t, err)
+
+		reader, startedAt := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot()), time.Now()
+		_, err = reader.SearchFiles(slowContext{t.Context(), 100 * time.Millisecond}, browse.SearchQuery{Tree: fixture.GetTree(tip), Matcher: matcher, Limit: 100})
+		require.NoError(t, err)
+		if elapsed := time.Since(startedAt); elapsed > 20*time.Second {
+			err = fmt.Errorf("the page took %v", elapsed)
+		}
+		knownbug.ExpectFailure(t, err, "the page took")
 	})
 }

@@ -1,0 +1,56 @@
+package httpserver_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+func TestRefsOfSlowClientsStayWithinTheMemoryLimit(t *testing.T) {
+	const memoryLimit, repositoryCount = 16 << 20, 8
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		writer, reader := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		ctx, heldBytes := newContextWithHeldRefs(t, memoryLimit/2, 0), int64(0)
+		for repositoryIndex := range repositoryCount {
+			name, request := reponame.Name(fmt.Sprint("acme/app-", repositoryIndex)), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
+			for index := range 13_000 {
+				request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d-%0160d", index, 0), New: baseCommit.ID})
+			}
+			_, err := writer.Node.Ingester.Push(t.Context(), writer.Open(name), request)
+			require.NoError(t, err)
+
+			requestContext, cancel := context.WithTimeout(admission.WithRepository(ctx, string(name)), time.Minute)
+			defer cancel()
+			repo := reader.Open(name)
+			release, err := repo.Account.AdmitRead(requestContext)
+			if err != nil {
+				require.Error(t, requestContext.Err(), "expected a wait, got %v", err)
+				break
+			}
+			defer release() // The client stalls until the end of the test.
+			var memory admission.Reservation
+			state, err := repo.SyncWithinBudget(requestContext, &memory, repo.SyncExisting)
+			require.NoError(t, err)
+			heldBytes += state.Refs.EstimateSize()
+		}
+		var violation error
+		if heldBytes > memoryLimit {
+			violation = fmt.Errorf("admitted reads hold %d bytes of refs under a limit of %d", heldBytes, memoryLimit)
+		}
+		knownbug.ExpectFailure(t, violation, "admitted reads hold")
+	})
+}
