@@ -82,8 +82,7 @@ func TestRebaseOfCommitsWithOneIdentityAllocatesLinearly(t *testing.T) {
 	if os.Getenv("TEST_LONG") == "" {
 		t.Skip("requires TEST_LONG")
 	}
-	const sourceCount = 1000
-	measureAllocation := func(branchCount int) int64 {
+	measureAllocation := func(branchCount, sourceCount int) int64 {
 		history := newAgentHistory(0)
 		history.script.WriteString("reset refs/heads/topic\nfrom refs/heads/main\n")
 		for branch, count := range map[string]int{"main": branchCount, "topic": sourceCount} {
@@ -102,7 +101,12 @@ func TestRebaseOfCommitsWithOneIdentityAllocatesLinearly(t *testing.T) {
 		require.Equal(t, repostate.Merged, results[0].Status)
 		return int64(after.TotalAlloc - before.TotalAlloc)
 	}
-	const addedCount, pointerSize = 5000, 8
-	// One pointer per pair of commits exceeds the limit by itself.
-	assert.Less(t, measureAllocation(100+addedCount)-measureAllocation(100), int64(addedCount*sourceCount*pointerSize))
+	const baseCount, addedBranchCount, addedSourceCount, pointerSize = 20, 5000, 980, 8
+	measureGrowth := func(sourceCount int) int64 {
+		return measureAllocation(baseCount+addedBranchCount, sourceCount) - measureAllocation(baseCount, sourceCount)
+	}
+	// The costs per commit cancel out. One pointer per pair of commits exceeds the limit by itself.
+	pairBytes := measureGrowth(baseCount+addedSourceCount) - measureGrowth(baseCount)
+	t.Logf("%d bytes depend on both counts", pairBytes)
+	assert.Less(t, pairBytes, int64(addedBranchCount*addedSourceCount*pointerSize))
 }
