@@ -109,7 +109,7 @@ func (c *collectorFlags) runCollector(
 		return newNotFoundError(name)
 	case errors.Is(err, purge.ErrNoUnfinishedPurge):
 		return withExitCode(exitcode.NotFound, err)
-	case errors.Is(err, purge.ErrObjectFormat):
+	case errors.Is(err, purge.ErrObjectFormat), errors.Is(err, purge.ErrNoDeletion):
 		return withExitCode(exitcode.Usage, err)
 	case errors.Is(err, maintenance.ErrReachable):
 		return withExitCode(exitcode.Conflict, err)

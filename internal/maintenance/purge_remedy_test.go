@@ -2,12 +2,15 @@ package maintenance_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -44,5 +47,37 @@ func TestRemedyForAHolderDestroysNothingElse(t *testing.T) {
 		_, err = c.Node.Admin.Restore(t.Context(), "tester", fork, repoadmin.RestoreOptions{Slot: earlierSlot, IncludesFormerRepositories: true})
 		require.NoError(t, err)
 		assert.True(t, c.HasObject(fork, cleanCommit.ID))
+	})
+}
+
+func TestPurgeOfOneDeletionChangesNothingElse(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(expiringName, "topic", noCommit, maintenancetest.NewCommit("topic"))
+		deleteRepository(c, expiringName)
+		slot := c.Sync(expiringName).DeletedSlot
+		startWithExpiringBranches(t, c.store, "main", "agent")
+		time.Sleep(48 * time.Hour)
+		purgeDeletion := func(slot uint64) error {
+			_, err := c.RunPurge(t.Context(), expiringName, purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{slot}}, maintenance.Observer{})
+			return err
+		}
+		require.ErrorContains(t, purgeDeletion(slot+1), "deleted no repository")
+		require.NotEmpty(t, c.listPacksWithSecret())
+		for range 2 {
+			require.NoError(t, purgeDeletion(slot))
+		}
+		assert.Empty(t, c.listPacksWithSecret())
+		assert.Len(t, listExpiringBranches(c.Instance), 2)
+	})
+}
+
+func TestPurgeDeletesItsRecentOrphanUnderAReusedFormerName(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		crashPush(c, topicCommit)
+		time.Sleep(10 * time.Minute)
+		renameRepository(c, project, renamed)
+		c.Submit(project, repostate.Operation{Create: &repostate.Create{}})
+		assert.Empty(t, c.purge(renamed))
+		assert.Empty(t, c.listPacksWithSecret())
 	})
 }

@@ -22,7 +22,8 @@ func (c *garbageRemover) omitUnselectedUploads(ctx context.Context, objects []st
 		return nil, err
 	}
 	recent := slices.DeleteFunc(listUnprotected(objects, c.GetState()), func(stored storedObject) bool {
-		return !stored.isUpload || !stored.isExpired || stored.size == 0 && !stored.isManifest || job.HasElapsed(defaults.Grace, stored.modifiedAt, c.Clock.ReadTime())
+		isOfEarlierRepository := !stored.isManifest && stored.base < c.GetState().DeletedSlot
+		return !stored.isUpload || !stored.isExpired || isOfEarlierRepository || stored.size == 0 && !stored.isManifest || job.HasElapsed(defaults.Grace, stored.modifiedAt, c.Clock.ReadTime())
 	})
 	selections, err := job.MapConcurrently(ctx, c.CollectionConcurrency, recent, func(ctx context.Context, stored storedObject) (bool, error) {
 		operation, err := c.Repository.Log.Writer.ReadAnnouncement(ctx, stored.key)

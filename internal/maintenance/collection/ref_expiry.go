@@ -16,7 +16,7 @@ const expiryBatchSize = 1000
 // one if any of its refs was updated meanwhile, and the next collection deletes the others.
 // A purge, and a run without retention, leave them to a sweep: they would destroy the objects at once.
 func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.State) error {
-	if !state.HasExpiringRefs() || c.Policy.IsPurge() || c.Policy.Retention == 0 {
+	if !state.HasExpiringRefs() || c.Policy.IsPurge() || len(c.Policy.PurgedDeletionSlots) > 0 || c.Policy.Retention == 0 {
 		return nil
 	}
 	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -19,13 +21,16 @@ import (
 // ErrObjectFormat reports an object ID that no repository of the purged name can hold.
 var ErrObjectFormat = errors.New("has another object format than the repository")
 
+// ErrNoDeletion reports an invalid element of Request.DeletionSlots.
+var ErrNoDeletion = errors.New("deleted no repository")
+
 // ErrNoUnfinishedPurge is the error of ListUnfinishedObjects for a name without a record.
 var ErrNoUnfinishedPurge = errors.New("no unfinished purge searches for git objects")
 
 // prepareTarget plans what this purge and the unfinished earlier ones must remove, and records that.
 func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, network []reponame.Name) (err error) {
 	name := target.initial.Name
-	if err := p.checkObjectFormats(ctx, target.initial, network); err != nil {
+	if err := cmp.Or(p.checkObjectFormats(ctx, target.initial, network), p.request.checkDeletionSlots(ctx, target.initial)); err != nil {
 		return err
 	}
 	var earlier inventory.Record
@@ -60,6 +65,20 @@ func (r Request) checkUnreachable(name reponame.Name, unreachableIDs inventory.O
 	for _, id := range r.ObjectIDs {
 		if !unreachableIDs.Contains(id) {
 			return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
+		}
+	}
+	return nil
+}
+
+// checkDeletionSlots accepts a deletion whose repository is already gone, so that a purge can be repeated.
+func (r Request) checkDeletionSlots(ctx context.Context, repo lineage.SyncedRepository) error {
+	for _, slot := range r.DeletionSlots {
+		incarnations, err := repo.NameHistory.LoadIncarnations(ctx, repo.State)
+		if err != nil {
+			return err
+		}
+		if slot == 0 || !slices.ContainsFunc(incarnations, func(i repository.Incarnation) bool { return i.DeletedSlot == slot && i.Rename.Target == "" }) {
+			return fmt.Errorf("slot %d of %s %w; see: packlog log %[2]s", slot, repo.Name, ErrNoDeletion)
 		}
 	}
 	return nil

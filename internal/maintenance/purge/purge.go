@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/logreader"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -78,7 +79,7 @@ type Request struct {
 	ObservedSlots map[reponame.Name]uint64
 	// IgnoresOtherNamespaces does not attribute to a deleted fork the objects that a source in another namespace stores or has dropped.
 	IgnoresOtherNamespaces bool
-	// Concurrency, if it exceeds CollectionConcurrency, is the number of names that are processed at once.
+	// Concurrency is the number of names that are processed at once. The default is CollectionConcurrency.
 	Concurrency int
 }
 
@@ -112,7 +113,8 @@ type NameResult struct {
 
 // PurgeStores is PurgeStore for each of names. Its requests grow linearly with the count of related names.
 func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request Request, observer job.Observer) []NameResult {
-	batch := purgeRun{Purger: p, request: request, observer: observer}
+	concurrency := cmp.Or(request.Concurrency, p.CollectionConcurrency)
+	batch := purgeRun{Purger: p, request: request, observer: observer, pool: parallel.NewPool(concurrency)}
 	for _, name := range names {
 		batch.targets = append(batch.targets, &purgeTarget{initial: lineage.SyncedRepository{Repository: p.OpenRepository(name)}})
 	}
@@ -131,19 +133,17 @@ func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		runsByRoot[root] = cmp.Or(runsByRoot[root], &purgeRun{Purger: p, request: request, observer: observer})
+		runsByRoot[root] = cmp.Or(runsByRoot[root], &purgeRun{Purger: p, request: request, observer: observer, pool: batch.pool})
 		runsByRoot[root].targets = append(runsByRoot[root].targets, target)
 		return nil
 	})
-	runs := slices.Collect(maps.Values(runsByRoot))
-	runErrors, panicErr := job.MapConcurrently(ctx, batch.getConcurrency(), runs, func(ctx context.Context, run *purgeRun) (runErr, _ error) {
-		return run.runSteps(ctx), nil
-	})
-	for index, run := range runs {
-		for _, target := range run.listActiveTargets() {
-			target.Err = errors.Join(runErrors[index], panicErr)
+	batch.failActiveTargets(parallel.ForEach(ctx, parallel.NewPool(concurrency), slices.Collect(maps.Values(runsByRoot)), func(ctx context.Context, run *purgeRun) error {
+		run.failActiveTargets(run.runSteps(ctx))
+		for _, target := range run.targets {
+			target.initial, target.plan = lineage.SyncedRepository{}, purgePlan{} // A namespace may have millions of names.
 		}
-	}
+		return nil
+	}))
 	results := make([]NameResult, len(names))
 	for index, target := range batch.targets {
 		results[index] = target.NameResult

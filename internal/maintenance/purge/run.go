@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -29,6 +30,8 @@ type purgeRun struct {
 	targets  []*purgeTarget
 	request  Request
 	observer job.Observer
+	// pool bounds the names that all runs of one call process at once.
+	pool parallel.Pool
 }
 
 // runSteps returns the error that concerns every target without one of its own.
@@ -77,15 +80,19 @@ func (p *purgeRun) listActiveTargets() []*purgeTarget {
 
 func (p *purgeRun) runForEachTarget(ctx context.Context, step func(context.Context, *purgeTarget) error) {
 	targets := p.listActiveTargets()
-	stepErrors, panicErr := job.MapConcurrently(ctx, p.getConcurrency(), targets, func(ctx context.Context, target *purgeTarget) (stepErr, _ error) {
-		return step(ctx, target), nil
+	err := parallel.ForEach(ctx, p.pool, targets, func(ctx context.Context, target *purgeTarget) error {
+		target.Err = step(ctx, target)
+		return nil
 	})
-	for index, target := range targets {
-		target.Err = errors.Join(stepErrors[index], panicErr)
-	}
+	p.failActiveTargets(err)
 }
 
-func (p *purgeRun) getConcurrency() int { return max(p.request.Concurrency, p.CollectionConcurrency) }
+// failActiveTargets does nothing if err is nil.
+func (p *purgeRun) failActiveTargets(err error) {
+	for _, target := range p.listActiveTargets() {
+		target.Err = err
+	}
+}
 
 // removeObjects repeats the purge of single objects if it was superseded. A collection
 // that retires the condemned packs first rescues every retained value, also a purged one.
@@ -191,7 +198,7 @@ func (p *purgeRun) searchThenCollect(ctx context.Context, names []reponame.Name)
 	if search.links, err = p.collector.PrepareCollections(ctx); err != nil {
 		return err
 	}
-	_, err = job.MapConcurrently(ctx, p.getConcurrency(), search.network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
+	_, err = parallel.Map(ctx, p.pool, search.network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
 		return p.deleteCopies(ctx, member, search)
 	})
 	return err
@@ -203,7 +210,7 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 		return nil, err
 	}
 	targets := p.listActiveTargets()
-	scopes, err := job.MapConcurrently(ctx, p.getConcurrency(), targets, p.loadSearchScope)
+	scopes, err := parallel.Map(ctx, p.pool, targets, p.loadSearchScope)
 	if err != nil {
 		return nil, err
 	}
