@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -37,6 +38,8 @@ type Options struct {
 	MaxBytes, MaxPackBytes int64
 	// MaxHistoryBytes limits the inflated size of the objects of Plan.FormerHeads.
 	MaxHistoryBytes int64
+	// DeltaSource, unless nil, replaces the objects of Build in the search for similar blobs. Layers show no similarity.
+	DeltaSource *odb.Snapshot
 }
 
 // Build passes each pack of the layer of plan to storePack, which must not retain it.
@@ -74,6 +77,9 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	staged := pack.NewSpool(options.SpoolDirectory)
 	defer staged.Close()
 	if err := stageMembers(ctx, objects, members, staged, options.MaxBytes); err != nil {
+		return err
+	}
+	if members, err = omitSimilarBlobs(ctx, cmp.Or(options.DeltaSource, objects), members); err != nil {
 		return err
 	}
 	for len(members) > 0 {

@@ -79,6 +79,9 @@ func (r *snapshotRefresh) buildPacks(ctx context.Context, plan *layers.Plan) (pa
 		MaxPackBytes:    min(maxLayerPackBytes, admission.GetMaxAmount(ctx, admission.Disk)/4),
 		MaxHistoryBytes: min(job.SumSizes(r.state.Packs)/layerHistoryShare, r.getMaxBytes()/layerHistoryShare, maxLayerHistoryBytes),
 	}
+	if plan.IsBase() {
+		options.DeltaSource = r.repo.OpenObjects(r.state)
+	}
 	err = layers.Build(ctx, objects, plan, options, func(output *repack.Result) error {
 		packs = append(packs, output.Pack)
 		return r.storePack(ctx, output.Pack, output.NewReader())

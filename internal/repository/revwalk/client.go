@@ -16,6 +16,8 @@ const (
 	// A search may visit minSearchedObjectCount objects, and searchedObjectRatio more for each candidate.
 	minSearchedObjectCount = 4096
 	searchedObjectRatio    = 8
+	// maxUnsearchedBlobBytes is the size of the blobs up to which a shallow fetch does not search the client's whole trees for them.
+	maxUnsearchedBlobBytes = 16 << 10
 )
 
 // findClientObjects returns objects of the client that are likely to be among candidates, or to be their delta
@@ -54,6 +56,24 @@ func (s objectSelector) findClientObjects(ctx context.Context, query *Query, his
 		return nil, err
 	}
 	return objects, objects.Add(ctx, slices.Collect(maps.Keys(search.isFound))...)
+}
+
+// subtractClientTrees moves to clientObjects the members of objects that a shallow client has at any path, as git does. They are copies of unchanged files.
+func (s objectSelector) subtractClientTrees(ctx context.Context, query *Query, history *missingHistory, objects, clientObjects *reach.Set) error {
+	if !query.isShallow() || query.Filter != (Filter{}) || len(history.clientCommits) == 0 {
+		return nil
+	}
+	blobBytes, err := objects.SumBlobSizes(ctx)
+	if err != nil || blobBytes <= maxUnsearchedBlobBytes {
+		return err
+	}
+	wholeTrees := reach.NewSet(s.objects)
+	if err := wholeTrees.AddTrees(ctx, getTreeIDs(history.clientCommits[:min(len(history.clientCommits), maxExaminedHaves)]), nil); err != nil {
+		return err
+	}
+	clientObjects.AddSet(wholeTrees)
+	objects.Subtract(wholeTrees)
+	return nil
 }
 
 // clientSearch collects the client's objects during a pathWalk.

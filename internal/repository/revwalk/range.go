@@ -1,7 +1,9 @@
 package revwalk
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -42,7 +44,7 @@ func (w *Walker) walkRange(ctx context.Context, bounds commitRange) ([]*Commit, 
 	if err != nil {
 		return nil, err
 	}
-	walk := &rangeWalk{walker: w, bounds: bounds, queue: commitQueue{compare: compareByGeneration}}
+	walk := &rangeWalk{walker: w, bounds: bounds, queue: commitQueue{compare: compareByGeneration}, minUnorderedTime: math.MaxInt64}
 	for _, tip := range tips[:len(bounds.excluded)] {
 		walk.states.set(tip, rangeState{isExcluded: true})
 	}
@@ -73,6 +75,8 @@ type rangeWalk struct {
 	lowestCandidate *Commit
 	// hasUnorderedCandidate reports that a candidate has no generation number.
 	hasUnorderedCandidate bool
+	// minUnorderedTime is the time of the oldest such candidate.
+	minUnorderedTime int64
 	// extraStepCount counts the steps taken to allow for wrong commit times.
 	extraStepCount int
 	// excludedStepCount counts the visits of excluded commits that have a generation number.
@@ -138,12 +142,29 @@ func (r *rangeWalk) isFinished() bool {
 	case compareByGeneration(r.queue.peekCommit(), r.lowestCandidate) >= 0, r.bounds.isExact && r.hasUnorderedCandidate:
 		return false
 	case r.queue.peekCommit().hasGeneration():
-		return true
+		return !r.mayReachUnorderedCandidate()
 	}
 	// Only commit times say that the walk is complete. Spend as many further
 	// steps as there are commits that they could still exclude.
 	r.extraStepCount++
 	return r.extraStepCount >= len(r.candidates)
+}
+
+// mayReachUnorderedCandidate reports whether a queued commit with a generation number may descend from a candidate without one.
+// That needs a pack that is older than an optimized one but not optimized, such as one that a fork has inherited.
+func (r *rangeWalk) mayReachUnorderedCandidate() bool {
+	if !slices.ContainsFunc(r.queue.commits, func(queued *Commit) bool { return queued.Time > r.minUnorderedTime }) {
+		return false
+	}
+	var lastOptimized, firstUnoptimized uint64 = 0, math.MaxUint64
+	for _, pack := range r.walker.objects.GetReader().Packs.Ordered {
+		if odb.IsOptimized(pack) {
+			lastOptimized = max(lastOptimized, cmp.Or(pack.Contents.Last, pack.AddedAt))
+		} else {
+			firstUnoptimized = min(firstUnoptimized, cmp.Or(pack.Contents.First, pack.AddedAt))
+		}
+	}
+	return firstUnoptimized <= lastOptimized
 }
 
 func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
@@ -164,7 +185,9 @@ func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
 		return nil
 	}
 	r.candidates = append(r.candidates, commit)
-	r.hasUnorderedCandidate = r.hasUnorderedCandidate || !commit.hasGeneration()
+	if !commit.hasGeneration() {
+		r.hasUnorderedCandidate, r.minUnorderedTime = true, min(r.minUnorderedTime, commit.Time)
+	}
 	if r.lowestCandidate == nil || compareByGeneration(commit, r.lowestCandidate) < 0 {
 		r.lowestCandidate = commit
 	}

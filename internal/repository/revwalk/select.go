@@ -104,6 +104,9 @@ func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selectio
 		return Selection{}, err
 	}
 	objects.Subtract(clientObjects)
+	if err := s.subtractClientTrees(ctx, query, history, objects, clientObjects); err != nil {
+		return Selection{}, err
+	}
 	if err := applyFilter(ctx, objects, query, history.tips); err != nil {
 		return Selection{}, err
 	}

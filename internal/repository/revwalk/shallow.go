@@ -23,7 +23,7 @@ type HistoryLimit struct {
 	IsRelative bool
 	// Since excludes commits that are older than this Unix time.
 	Since int64
-	// Excluded holds commits that are excluded together with their ancestors.
+	// Excluded holds commits that are excluded together with their ancestors. If it is empty but not nil, the limit is the whole history.
 	Excluded []object.ID
 }
 
@@ -47,7 +47,7 @@ func (w *Walker) FindShallowUpdate(ctx context.Context, tips, clientShallow []ob
 		boundary, err = w.findRelativeBoundary(ctx, tips, clientShallow, limit.Depth)
 	case limit.Depth > 0:
 		boundary, err = w.findDepthBoundary(ctx, tips, limit.Depth)
-	case limit.Since > 0 || len(limit.Excluded) > 0:
+	case limit.Since > 0 || limit.Excluded != nil:
 		boundary, err = w.findRangeBoundary(ctx, commitRange{included: tips, excluded: limit.Excluded, minTime: limit.Since, isExact: true})
 	}
 	isClientShallow := newIDSet(clientShallow)

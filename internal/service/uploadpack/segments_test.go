@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/layers"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repotest"
@@ -40,7 +41,12 @@ func storeSegmentsAndSnapshot(t *testing.T, history *repotest.History) objstore.
 		refs[name] = history.ResolveRevision(t, name)
 	}
 	repotest.CreateRefs(t, repo, history.Git, refs)
+	storeSnapshot(t, store, repo)
+	require.NotNil(t, repo.OpenRecentTrees(t.Context(), repo.Log.NewCursor().State))
+	return store
+}
 
+func storeSnapshot(t *testing.T, store objstore.Store, repo *repository.Repository) {
 	state := repo.Log.NewCursor().State
 	plan := layers.NewPlan(state, 0, time.Now())
 	layer, options := plan.Layer, layers.Options{Options: repack.Options{Format: state.Format}, MaxBytes: 1 << 30, MaxPackBytes: 1 << 30}
@@ -51,6 +57,5 @@ func storeSegmentsAndSnapshot(t *testing.T, history *repotest.History) objstore.
 	}))
 	result, err := repo.Log.Writer.SubmitDurable(t.Context(), plan.NewOperation(&layer), nil)
 	require.NoError(t, err)
-	require.NotNil(t, repo.OpenRecentTrees(t.Context(), result.State))
-	return store
+	require.True(t, repository.HasSnapshot(result.State))
 }

@@ -86,10 +86,7 @@ func (f *fetch) resolveExcludedRefs(ctx context.Context) ([]object.ID, error) {
 		ids[i] = matches[0]
 	}
 	roots, err := f.walker.ResolveRoots(ctx, ids)
-	if err == nil && len(roots.Commits) == 0 && f.request.limit.Since == 0 {
-		return nil, newRequestError("deepen-not names no commit")
-	}
-	return roots.Commits, err
+	return append([]object.ID{}, roots.Commits...), err // The tag of a tree or blob excludes nothing.
 }
 
 // refNamePatterns holds the rules of gitrevisions(7) for abbreviated ref names.

@@ -102,6 +102,17 @@ func (s *Set) Filter(ctx context.Context, keep func(odb.Info) bool) error {
 	return err
 }
 
+// SumBlobSizes returns the inflated size of the members that are blobs.
+func (s *Set) SumBlobSizes(ctx context.Context) (byteCount int64, err error) {
+	err = s.visitRows(ctx, func(_ packlist.Location, row *storedpack.Row) error {
+		if row.Type == object.TypeBlob {
+			byteCount += row.Size
+		}
+		return nil
+	})
+	return byteCount, err
+}
+
 // ListIDs returns the members in stored order.
 func (s *Set) ListIDs(ctx context.Context) ([]object.ID, error) {
 	if s.err != nil {
