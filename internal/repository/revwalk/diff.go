@@ -39,6 +39,9 @@ func (c *Change) isTree() bool {
 	return max(c.OldMode, c.NewMode).GetType() == object.TypeTree
 }
 
+// GetPathWeight returns how often path counts towards a limit of paths.
+func GetPathWeight(path string) int { return 1 + len(path)/pathLengthUnit }
+
 // DiffTrees returns the files, symbolic links and submodules that differ
 // between two trees, sorted by path. The zero ID stands for the empty tree.
 // maxCount limits the changed paths, directories included; a long one counts as several.
@@ -56,7 +59,7 @@ func (d treeDiffer) listChanges(ctx context.Context, oldTree, newTree object.ID,
 	var changes []Change
 	count := 0
 	err := d.walkChanges(ctx, []Change{{OldMode: object.ModeTree, OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
-		if count += 1 + len(change.Path)/pathLengthUnit; count > maxCount {
+		if count += GetPathWeight(change.Path); count > maxCount {
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
 		if len(change.Path) > MaxPathLength {

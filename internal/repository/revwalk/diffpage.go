@@ -83,7 +83,7 @@ func (p *diffPage) expandFrontier(ctx context.Context, frontier []Change, count 
 
 // getWeight estimates the number of files that c stands for. A long path counts as several.
 func (c *Change) getWeight() int {
-	weight := 1 + len(c.Path)/pathLengthUnit
+	weight := GetPathWeight(c.Path)
 	if c.isTree() && (c.OldID.IsZero() || c.NewID.IsZero()) {
 		return max(weight, wholeDirectoryWeight)
 	}

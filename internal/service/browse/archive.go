@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -39,37 +40,70 @@ type Archive struct {
 	// lastDirectory is the directory of the last entry, with a trailing slash. The archive has it and its ancestors.
 	lastDirectory string
 	modifiedAt    time.Time
-	entries       []Entry
-	sizes         []int64
+	// tree is zero unless files would exceed the memory of a request. Write then lists it in pages.
+	tree  object.ID
+	files archivedFiles
+}
+
+// archivedFiles holds entries and their sizes. Their paths are relative to the archived directory, so that their memory does not depend on its path.
+type archivedFiles struct {
+	entries []Entry
+	sizes   []int64
 }
 
 // PrepareArchive lists the files below directory in commit, which the archive
 // stores under prefix. It applies no .gitattributes rule, and omits the paths
 // that git refuses to check out.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
-	changes, err := r.listAllChanges(ctx, (*revwalk.Walker).DiffTrees, object.ID{}, directory.ID, "")
-	if err != nil {
-		return nil, err
+	archive := &Archive{
+		reader: r, commitID: commit.ID, prefix: path.Join(prefix, directory.Path), userPrefix: prefix, modifiedAt: time.Unix(commit.GetCommitTime(), 0),
 	}
 	if directory.Path != "" && isUnsafeToExtract(directory) {
-		changes = nil
+		return archive, nil
 	}
-	// The entries are relative to directory, so that their memory does not depend on the length of its path.
+	changes, err := r.listChangesWithinMemory(ctx, (*revwalk.Walker).DiffTrees, object.ID{}, directory.ID, "")
+	if errors.Is(err, errListExceedsMemory) {
+		archive.tree = directory.ID
+		err = archive.visitPages(ctx, func([]revwalk.Change) error { return nil }) // A refusal must precede the first byte.
+	} else if err == nil {
+		archive.files, err = r.selectArchivedFiles(ctx, changes)
+	}
+	return archive, err
+}
+
+func (r *Reader) selectArchivedFiles(ctx context.Context, changes []revwalk.Change) (archivedFiles, error) {
 	entries := slices.DeleteFunc(listNewEntries(changes), isUnsafeToExtract)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
-		return nil, err
+		return archivedFiles{}, err
 	}
-	archive := &Archive{
-		reader: r, commitID: commit.ID, prefix: path.Join(prefix, directory.Path), userPrefix: prefix,
-		modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries[:0], sizes: sizes[:0],
-	}
+	files := archivedFiles{entries[:0], sizes[:0]}
 	for index, entry := range entries {
 		if entry.Mode != object.ModeSymlink || sizes[index] <= maxLinkTargetSize {
-			archive.entries, archive.sizes = append(archive.entries, entry), append(archive.sizes, sizes[index])
+			files.entries, files.sizes = append(files.entries, entry), append(files.sizes, sizes[index])
 		}
 	}
-	return archive, nil
+	return files, nil
+}
+
+// visitPages passes the files of a.tree to visit, in order.
+func (a *Archive) visitPages(ctx context.Context, visit func([]revwalk.Change) error) error {
+	for after, pathCount := "", 0; ; {
+		changes, err := a.reader.listChangesAfter(ctx, object.ID{}, a.tree, "", after, initialPathLimit)
+		if err != nil || len(changes) == 0 {
+			return err
+		}
+		for _, change := range changes {
+			pathCount += revwalk.GetPathWeight(change.Path)
+		}
+		if pathCount > maxPathCount {
+			return fmt.Errorf("%w: the limit is %d", revwalk.ErrTooManyChanges, maxPathCount)
+		}
+		if err := visit(changes); err != nil {
+			return err
+		}
+		after = changes[len(changes)-1].Path
+	}
 }
 
 // Write streams the archive to output.
@@ -83,14 +117,28 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	if err := cmp.Or(archive.WriteHeader(comment), a.writeDirectories(archive, a.userPrefix+"/")); err != nil {
 		return err
 	}
-	for first := 0; first < len(a.entries); {
-		end := first + countBatch(a.sizes[first:])
-		if err := a.writeBatch(ctx, archive, a.entries[first:end]); err != nil {
-			return fmt.Errorf("archive %q to %q: %w", a.entries[first].Path, a.entries[end-1].Path, err)
+	err := a.writeFiles(ctx, archive, a.files)
+	if !a.tree.IsZero() {
+		err = a.visitPages(ctx, func(changes []revwalk.Change) error {
+			files, err := a.reader.selectArchivedFiles(ctx, changes)
+			return cmp.Or(err, a.writeFiles(ctx, archive, files))
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
+}
+
+func (a *Archive) writeFiles(ctx context.Context, archive *tar.Writer, files archivedFiles) error {
+	for first := 0; first < len(files.entries); {
+		end := first + countBatch(files.sizes[first:])
+		if err := a.writeBatch(ctx, archive, files.entries[first:end]); err != nil {
+			return fmt.Errorf("archive %q to %q: %w", files.entries[first].Path, files.entries[end-1].Path, err)
 		}
 		first = end
 	}
-	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
+	return nil
 }
 
 // countBatch returns how many of the files with sizes, at least one, are loaded together.

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,12 +81,24 @@ func (r *Reader) reserveForObjects(ctx context.Context, read func(context.Contex
 // changeLister is Walker.DiffTrees or Walker.ListDeletions.
 type changeLister func(walker *revwalk.Walker, ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]revwalk.Change, error)
 
-// listAllChanges returns every change between two trees, with prefix before its path. Only the walk reveals
-// their number, so it starts again with a larger reservation, and holds no list while it waits for that.
-func (r *Reader) listAllChanges(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) (changes []revwalk.Change, err error) {
+// errListExceedsMemory reports changes that are within maxPathCount so far, but need more memory than a request can get.
+var errListExceedsMemory = errors.New("the list of changes exceeds the memory of a request")
+
+// listAllChanges returns every change between two trees, with prefix before its path.
+func (r *Reader) listAllChanges(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) ([]revwalk.Change, error) {
+	changes, err := r.listChangesWithinMemory(ctx, list, oldTree, newTree, prefix)
+	if errors.Is(err, errListExceedsMemory) { // The refusal of the reservation has both sizes.
+		err = cmp.Or(r.reserveIfLarge(maxPathCount*int64(memoryPerPath+len(prefix))), err)
+	}
+	return changes, err
+}
+
+// listChangesWithinMemory is listAllChanges that fails with errListExceedsMemory. Only the walk reveals the number
+// of changes, so it starts again with a larger reservation, and holds no list while it waits for that.
+func (r *Reader) listChangesWithinMemory(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) (changes []revwalk.Change, err error) {
 	bytesPerPath := int64(memoryPerPath + len(prefix))
-	affordableCount := int(max(admission.ClampMemory(ctx, r.retainedBytes+maxPathCount*bytesPerPath)-r.retainedBytes, bytesPerPath) / bytesPerPath)
-	for limit := min(initialPathLimit, affordableCount); ; {
+	maxCount := int(max(admission.ClampMemory(ctx, r.retainedBytes+maxPathCount*bytesPerPath)-r.retainedBytes, bytesPerPath) / bytesPerPath)
+	for limit := min(initialPathLimit, maxCount); ; limit = min(4*limit, maxCount) {
 		if err := r.reserveIfLarge(int64(limit) * bytesPerPath); err != nil {
 			return nil, err
 		}
@@ -95,11 +108,8 @@ func (r *Reader) listAllChanges(ctx context.Context, list changeLister, oldTree,
 		})
 		if limit == maxPathCount || !errors.Is(err, revwalk.ErrTooManyChanges) || errors.Is(err, revwalk.ErrPathTooLong) {
 			return prefixPaths(changes, prefix), err
-		}
-		if limit < affordableCount {
-			limit = min(4*limit, affordableCount)
-		} else {
-			limit = min(4*limit, maxPathCount) // The reservation is refused, with both sizes.
+		} else if limit == maxCount {
+			return nil, errListExceedsMemory
 		}
 	}
 }

@@ -49,7 +49,6 @@ func TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit(t *testing.T) {
 		h.createBranch(t, "deep", entries)
 		for path, expectedStatus := range map[string]int{
 			"/changes?renames&to=many":                   http.StatusRequestEntityTooLarge,
-			"/archive?revision=many":                     http.StatusRequestEntityTooLarge,
 			"/changes?renames&to=deep&path=" + directory: http.StatusRequestEntityTooLarge,
 			"/changes?renames&to=fewer":                  http.StatusOK,
 			"/changes?to=many&path=*099/199.go":          http.StatusOK,
@@ -59,6 +58,23 @@ func TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit(t *testing.T) {
 			assert.Equal(t, expectedStatus, response.Code, "%.60s", path)
 			assert.Equal(t, expectedStatus != http.StatusOK, strings.Contains(response.Body.String(), "the limit is 8.0 MiB"), "%.60s", path)
 		}
+	})
+}
+
+func TestArchiveAboveTheMemoryLimitIsListedInPages(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		link := formatEntry(object.ModeSymlink, "long-link", h.addObject(object.TypeBlob, strings.Repeat("x", 5000)))
+		h.createBranch(t, "main", formatEntry(object.ModeTree, "src", h.addObject(object.TypeTree, h.addFileGrid(45)+link)))
+		const path = "/archive?path=src&prefix=out"
+		expected := sendRequest(t.Context(), h.Instance, http.MethodGet, path, "")
+		actual := sendRequest(newLimitedContext(t, 2<<20), h.Instance, http.MethodGet, path, "")
+		require.Equal(t, http.StatusOK, actual.Code)
+		assert.Equal(t, computeETag(expected.Body.Bytes()), computeETag(actual.Body.Bytes()))
+
+		entries, _ := h.nestEntries(h.addFileGrid(200), 19) // Each path counts 30 times.
+		h.createBranch(t, "deep", entries)
+		response := sendRequest(newLimitedContext(t, 64<<20), h.Instance, http.MethodGet, "/archive?revision=deep", "")
+		assert.Contains(t, response.Body.String(), "the limit is 1000000")
 	})
 }
 
