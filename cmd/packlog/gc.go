@@ -65,7 +65,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 	}
 	c.isReadOnly, c.memoryLimit = c.DryRun, int64(c.MaintenanceMemory)
 	if policy.IsPurge() && !c.DryRun {
-		return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids}, "")
+		return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids})
 	}
 	return c.runCollector(ctx, output, c.Name, &gcSummary{DryRun: c.DryRun}, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
 		if c.Name == "" {

@@ -48,14 +48,13 @@ func (c *purgeCommand) Run(ctx context.Context, output *console) error {
 		return withExitCode(exitcode.Usage, err)
 	}
 	c.memoryLimit = int64(c.MaintenanceMemory)
-	request := purge.Request{ObjectIDs: ids, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
-	return c.runPurge(ctx, output, c.Name, request, c.ObjectsOf)
+	request := purge.Request{ObjectIDs: ids, ObjectsOf: c.ObjectsOf, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
+	return c.runPurge(ctx, output, c.Name, request)
 }
 
-// runPurge takes the objects from the unfinished purge of objectsOf, unless that is empty.
-func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request, objectsOf reponame.Name) error {
-	summary := &gcSummary{objectFlags: " --objects-of " + string(cmp.Or(objectsOf, name))}
-	if request.KeepsOtherObjects && objectsOf == "" {
+func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request) error {
+	summary := &gcSummary{objectFlags: " --objects-of " + string(cmp.Or(request.ObjectsOf, name))}
+	if request.KeepsOtherObjects && len(request.ObjectIDs) > 0 {
 		var flags strings.Builder
 		for _, id := range request.ObjectIDs {
 			fmt.Fprintf(&flags, " --object %s", id)
@@ -63,13 +62,6 @@ func (c *collectorFlags) runPurge(ctx context.Context, output *console, name rep
 		summary.objectFlags = flags.String()
 	}
 	return c.runCollector(ctx, output, name, summary, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
-		if objectsOf != "" {
-			ids, err := maintainer.ListUnfinishedObjects(ctx, objectsOf)
-			if err != nil {
-				return 0, err
-			}
-			request.ObjectIDs, request.AllowsOtherFormats = ids, true
-		}
 		result, err := maintainer.RunPurge(ctx, name, request, observer)
 		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
 		return result.AbortedUploadCount, err

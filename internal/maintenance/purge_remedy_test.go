@@ -10,6 +10,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -32,9 +34,7 @@ func TestRemedyForAHolderDestroysNothingElse(t *testing.T) {
 		require.Len(t, result.Holders, 1)
 		require.Equal(t, expectedSlots, result.Holders[0].DeletionSlots)
 
-		ids, err := c.ListUnfinishedObjects(t.Context(), project)
-		require.NoError(t, err)
-		result, err = c.RunPurge(t.Context(), fork, purge.Request{ObjectIDs: ids, KeepsOtherObjects: true, DeletionSlots: expectedSlots}, maintenance.Observer{})
+		result, err = c.RunPurge(t.Context(), fork, purge.Request{ObjectsOf: project, KeepsOtherObjects: true, DeletionSlots: expectedSlots}, maintenance.Observer{})
 		require.NoError(t, err)
 
 		assert.Empty(t, result.Holders)
@@ -79,5 +79,62 @@ func TestPurgeDeletesItsRecentOrphanUnderAReusedFormerName(t *testing.T) {
 		c.Submit(project, repostate.Operation{Create: &repostate.Create{}})
 		assert.Empty(t, c.purge(renamed))
 		assert.Empty(t, c.listPacksWithSecret())
+	})
+}
+
+func TestPurgeOfOneDeletionReportsItsForks(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		addLargeObject(c, project)
+		c.forkRepository(project, fork)
+		deleteRepository(c, project)
+		request := purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(project).DeletedSlot}}
+		c.Push(project, "main", noCommit, maintenancetest.NewCommit("later"))
+		for range 2 {
+			result, err := c.RunPurge(t.Context(), project, request, maintenance.Observer{})
+			require.NoError(t, err)
+			require.Len(t, result.Holders, 1)
+			assert.Equal(t, []any{fork, 3, true}, []any{result.Holders[0].Repository, result.Holders[0].ObjectCount, result.Holders[0].HasLFSObjects})
+		}
+	})
+}
+
+func TestFinalPurgeOfOneObjectSearchesItsFormerHolders(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		discardTopic(c)
+		key := c.Push(fork, "topic", noCommit, topicCommit).Pack.Key
+		content := c.readBucket()[key]
+		deleteRepository(c, fork)
+		request := oneObjectRequest
+		request.DeletionSlots = c.purgeOneObject(project)[0].DeletionSlots
+		_, err := c.RunPurge(t.Context(), fork, request, maintenance.Observer{})
+		require.NoError(t, err)
+		time.AfterFunc(5*time.Minute, func() { assert.NoError(t, c.store.Put(t.Context(), key, objstore.NewBody(content))) })
+
+		request.DeletionSlots, request.AwaitsDelayedUploads = nil, true
+		result, err := c.RunPurge(t.Context(), project, request, maintenance.Observer{})
+
+		require.NoError(t, err)
+		assert.True(t, result.IsFinal)
+		assert.Empty(t, c.listPacksWithSecret())
+	})
+}
+
+func TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(project, "other", noCommit, unrelatedCommit)
+		c.forkRepository(project, fork)
+		c.Push(project, "other", unrelatedCommit, noCommit)
+		for _, name := range []reponame.Name{project, fork} {
+			c.Push(name, "topic", topicCommit, noCommit)
+		}
+		require.Equal(t, []string{"team/fork"}, c.purge(project))
+
+		_, err := c.RunPurge(t.Context(), fork, purge.Request{ObjectsOf: project, KeepsOtherObjects: true}, maintenance.Observer{})
+
+		require.ErrorIs(t, err, purge.ErrReachable)
+		assert.Empty(t, c.listPacksWithSecret())
+		c.requireIntact(fork)
 	})
 }

@@ -11,3 +11,5 @@
 **Test.** `TestPurgeOfAForkKeepsTheRecentUploadsOfItsSource`, `TestPurgeOfAForkDeletesTheRecentOrphanOfItsSourceThatHasTheObject`.
 
 **Cost.** A purge reads the manifest and the index of each such upload.
+
+**Bug of the first fix.** It also spared the purged repository's own uploads under a former name that was reused. Uploads from before a name's last deletion are never spared: `TestPurgeDeletesItsRecentOrphanUnderAReusedFormerName`.

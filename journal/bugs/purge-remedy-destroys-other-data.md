@@ -14,3 +14,6 @@
 **Test.** `TestRemedyForAHolderDestroysNothingElse`.
 
 **Cost.** Two flags. The JSON of a holder gains `deletion_slots`.
+
+**Bugs of the first fix**, found by a model test of the change. `--deletion` accepted any slot, and searched no fork: `TestPurgeOfOneDeletionChangesNothingElse`, `TestPurgeOfOneDeletionReportsItsForks`.
+`--objects-of` removed nothing if a ref of the holder reached one object, such as an empty file. It now removes the others: `TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach`.

@@ -49,11 +49,11 @@ func StorePurgeRecord(ctx context.Context, env *job.Environment, name reponame.N
 	return env.Store.Put(ctx, keys.GetPurgeKey(name, data), objstore.NewBody(data))
 }
 
-// AddUnfinishedPurges returns the union of record and the records of the unfinished purges of name, and the keys of those.
-func AddUnfinishedPurges(ctx context.Context, env *job.Environment, name reponame.Name, record Record) (_ Record, recordKeys []string, _ error) {
+// LoadUnfinishedPurges returns the union of the records of the unfinished purges of name, and their keys. With omitsObjects it skips those that have objects.
+func LoadUnfinishedPurges(ctx context.Context, env *job.Environment, name reponame.Name, omitsObjects bool) (record Record, recordKeys []string, _ error) {
 	records, err := LoadPurgeRecords(ctx, env, name)
 	for key, stored := range records {
-		if stored.Slot == 0 {
+		if stored.Slot == 0 && (!omitsObjects || len(stored.ObjectIDs) == 0) {
 			record.ObjectIDs, record.Names = NewObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
 			recordKeys = append(recordKeys, key)
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
-	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -22,22 +21,21 @@ import (
 var ErrObjectFormat = errors.New("has another object format than the repository")
 
 // ErrNoDeletion reports an invalid element of Request.DeletionSlots.
-var ErrNoDeletion = errors.New("deleted no repository")
+var ErrNoDeletion = errors.New("deleted no repository, or one that was restored since")
 
 // ErrNoUnfinishedPurge is the error of ListUnfinishedObjects for a name without a record.
 var ErrNoUnfinishedPurge = errors.New("no unfinished purge searches for git objects")
 
 // prepareTarget plans what this purge and the unfinished earlier ones must remove, and records that.
-func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, network []reponame.Name) (err error) {
+func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, network []reponame.Name) error {
 	name := target.initial.Name
 	if err := cmp.Or(p.checkObjectFormats(ctx, target.initial, network), p.request.checkDeletionSlots(ctx, target.initial)); err != nil {
 		return err
 	}
-	var earlier inventory.Record
-	if !p.request.KeepsOtherObjects { // Otherwise the caller states the same objects again.
-		if earlier, target.recordKeys, err = inventory.AddUnfinishedPurges(ctx, p.Environment, name, earlier); err != nil {
-			return err
-		}
+	// The caller states the same objects again, so such a purge continues only the records without objects.
+	earlier, recordKeys, err := inventory.LoadUnfinishedPurges(ctx, p.Environment, name, p.request.hasOnlyStatedObjects())
+	if target.recordKeys = recordKeys; err != nil {
+		return err
 	}
 	target.plan, err = job.RetrySuperseded(func() (purgePlan, error) { return p.planPurge(ctx, name, p.request, earlier, len(network) > 1) })
 	if err != nil {
@@ -50,7 +48,7 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	if record.Names = append(record.Names, name); len(p.targets) == 1 { // The records of several targets would grow with the square of their count.
 		record.Names = append(record.Names, network...)
 	}
-	if record.Names = slices.Compact(slices.Sorted(slices.Values(record.Names))); p.request.KeepsOtherObjects || max(len(record.Names), len(network)) == 1 {
+	if record.Names = slices.Compact(slices.Sorted(slices.Values(record.Names))); p.request.hasOnlyStatedObjects() || max(len(record.Names), len(network)) == 1 {
 		return nil
 	}
 	if err := inventory.StorePurgeRecord(ctx, p.Environment, name, *record); err != nil {
@@ -77,7 +75,8 @@ func (r Request) checkDeletionSlots(ctx context.Context, repo lineage.SyncedRepo
 		if err != nil {
 			return err
 		}
-		if slot == 0 || !slices.ContainsFunc(incarnations, func(i repository.Incarnation) bool { return i.DeletedSlot == slot && i.Rename.Target == "" }) {
+		deleted, _ := incarnations.FindBySlot(slot - 1) // A deletion has observed an earlier slot with the repository.
+		if latest, _ := incarnations.FindLatest(deleted.RepositoryID); slot == 0 || latest.DeletedSlot != slot || latest.Rename.Target != "" {
 			return fmt.Errorf("slot %d of %s %w; see: packlog log %[2]s", slot, repo.Name, ErrNoDeletion)
 		}
 	}
@@ -86,7 +85,7 @@ func (r Request) checkDeletionSlots(ctx context.Context, repo lineage.SyncedRepo
 
 // checkObjectFormats compares the stated IDs with the packs of repo or, if it has none, with those of its relatives.
 func (p *purgeRun) checkObjectFormats(ctx context.Context, repo lineage.SyncedRepository, network []reponame.Name) error {
-	if len(p.request.ObjectIDs) == 0 || p.request.AllowsOtherFormats {
+	if len(p.request.ObjectIDs) == 0 || p.request.ObjectsOf != "" {
 		return nil
 	}
 	formats := listObjectFormats(repo.State)
@@ -122,19 +121,40 @@ func listObjectFormats(state *repostate.State) (formats []object.Format) {
 
 // ListUnfinishedObjects returns the objects for which a purge of every unreachable object of name has found holders.
 func (p *Purger) ListUnfinishedObjects(ctx context.Context, name reponame.Name) ([]object.ID, error) {
-	record, _, err := inventory.AddUnfinishedPurges(ctx, p.Environment, name, inventory.Record{})
+	record, _, err := inventory.LoadUnfinishedPurges(ctx, p.Environment, name, false)
 	if err != nil {
 		return nil, err
 	}
-	ids, err := job.RetrySuperseded(func() (inventory.ObjectIDs, error) {
-		current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
-		if err != nil {
-			return nil, err
-		}
-		return inventory.ExcludeReachable(ctx, current, record.ObjectIDs)
-	})
+	ids, err := p.excludeReachableObjects(ctx, name, record.ObjectIDs)
 	if err == nil && len(ids) == 0 {
 		err = fmt.Errorf("%w of %s", ErrNoUnfinishedPurge, name)
 	}
 	return ids, err
+}
+
+// excludeReachableObjects returns those of ids that no ref of the last repository of name reaches.
+func (p *Purger) excludeReachableObjects(ctx context.Context, name reponame.Name, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+	return job.RetrySuperseded(func() (inventory.ObjectIDs, error) {
+		current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
+		if err != nil {
+			return nil, err
+		}
+		return inventory.ExcludeReachable(ctx, current, ids)
+	})
+}
+
+// updateRecords ends the purge of target. The remedy for a holder may remove its pin, so the next purge of the
+// same objects needs its name in order to find a delayed upload there.
+func (p *purgeRun) updateRecords(ctx context.Context, target *purgeTarget) error {
+	var record inventory.Record
+	for _, holder := range target.Holders {
+		record.Names = append(record.Names, holder.Repository)
+	}
+	switch isRemedy := len(p.request.DeletionSlots) > 0 || p.request.ObjectsOf != ""; {
+	case !p.request.hasOnlyStatedObjects() && len(target.Holders) > 0, p.request.hasOnlyStatedObjects() && isRemedy:
+		return nil
+	case len(target.Holders) > 0:
+		return inventory.StorePurgeRecord(ctx, p.Environment, target.initial.Name, record)
+	}
+	return p.Store.Delete(ctx, target.recordKeys...)
 }

@@ -66,11 +66,12 @@ const MaxUploadDelay = 16 * time.Minute
 type Request struct {
 	// ObjectIDs must be gone afterwards. They take the place of the objects that format version 1 has pruned.
 	ObjectIDs []object.ID
-	// AllowsOtherFormats accepts ObjectIDs that come from another repository, whose object format may differ.
-	AllowsOtherFormats bool
+	// ObjectsOf, in RunPurge, takes ObjectIDs from the unfinished purge of that name. It removes those that no ref reaches.
+	ObjectsOf reponame.Name
 	// KeepsOtherObjects removes only ObjectIDs, what reaches them, and the repositories that were deleted in DeletionSlots.
 	KeepsOtherObjects bool
-	DeletionSlots     []uint64
+	// DeletionSlots, without ObjectIDs, also makes the purge search for every object of those repositories.
+	DeletionSlots []uint64
 	// AwaitsDelayedUploads repeats the search after MaxUploadDelay. Otherwise a sweep deletes such an upload.
 	AwaitsDelayedUploads bool
 	// RequiresUnusedName changes nothing if a repository of the name exists or can be restored.
@@ -83,6 +84,11 @@ type Request struct {
 	Concurrency int
 }
 
+// hasOnlyStatedObjects reports whether the purge searches for nothing but ObjectIDs.
+func (r Request) hasOnlyStatedObjects() bool {
+	return r.KeepsOtherObjects && (len(r.ObjectIDs) > 0 || r.ObjectsOf != "")
+}
+
 // Purge is RunPurge of every unreachable object, without the wait for delayed uploads.
 func (p *Purger) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer job.Observer) (Result, error) {
 	return p.RunPurge(ctx, name, Request{ObjectIDs: statedIDs}, observer)
@@ -90,11 +96,28 @@ func (p *Purger) Purge(ctx context.Context, name reponame.Name, statedIDs []obje
 
 // RunPurge is PurgeStore, and returns only once no instance serves the objects from its cache.
 func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (Result, error) {
-	result, err := p.PurgeStore(ctx, name, request, observer)
-	if err != nil || len(result.Holders) > 0 || result.IsFinal {
-		return result, err
+	var reachableErr error
+	if request.ObjectsOf != "" {
+		ids, err := p.ListUnfinishedObjects(ctx, request.ObjectsOf)
+		if err == nil {
+			request.ObjectIDs, err = p.excludeReachableObjects(ctx, name, ids)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+		if reachableErr = (Request{ObjectIDs: ids}).checkUnreachable(name, request.ObjectIDs); len(request.ObjectIDs)+len(request.DeletionSlots) == 0 {
+			return Result{}, reachableErr
+		} else if reachableErr != nil {
+			reachableErr = fmt.Errorf("%d of %d objects were removed from %s, but %w", len(request.ObjectIDs), len(ids), name, reachableErr)
+		}
 	}
-	return result, AwaitCachedStates(ctx, name, observer)
+	result, err := p.PurgeStore(ctx, name, request, observer)
+	if err != nil || len(result.Holders) > 0 {
+		return result, err
+	} else if !result.IsFinal {
+		err = AwaitCachedStates(ctx, name, observer)
+	}
+	return result, cmp.Or(err, reachableErr)
 }
 
 // PurgeStore removes the objects that no ref of the repository reaches, and then searches its

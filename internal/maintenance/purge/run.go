@@ -49,7 +49,7 @@ func (p *purgeRun) runSteps(ctx context.Context) error {
 	if err := p.removeObjects(ctx, network); err != nil {
 		return err
 	}
-	if len(p.request.ObjectIDs) == 0 && !p.request.KeepsOtherObjects {
+	if len(p.request.ObjectIDs) == 0 && !p.request.hasOnlyStatedObjects() {
 		p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) (err error) {
 			target.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, target.initial.Name, histories)
 			return err
@@ -60,12 +60,7 @@ func (p *purgeRun) runSteps(ctx context.Context) error {
 			return err
 		}
 	}
-	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
-		if len(target.Holders) > 0 {
-			return nil
-		}
-		return p.Store.Delete(ctx, target.recordKeys...)
-	})
+	p.runForEachTarget(ctx, p.updateRecords)
 	return nil
 }
 
@@ -173,7 +168,7 @@ func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name)
 	}
 	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
 		isPruned := func(holder Holder) bool {
-			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!holder.IsDeleted || !p.request.KeepsOtherObjects)
+			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.ObjectIDs) > 0)
 		}
 		switch err := p.checkSameRepository(ctx, target.initial); {
 		case err != nil:

@@ -18,7 +18,9 @@ import (
 type purgedRepository struct {
 	// segments holds the repository under each of its names, and sources the repositories from which it descends by a fork.
 	segments, sources []lineage.LogSegment
-	isDeleted         bool
+	// own is the element of segments under the purged name.
+	own       lineage.LogSegment
+	isDeleted bool
 }
 
 // loadPurgeScope returns the last repository of name, wherever that is now, and the earlier ones that were deleted under name.
@@ -55,7 +57,7 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	if err != nil {
 		return purged, err
 	}
-	purged.segments, purged.isDeleted = append(purged.segments, segment), successor.Repository == nil
+	purged.own, purged.segments, purged.isDeleted = segment, append(purged.segments, segment), successor.Repository == nil
 	for _, target := range successor.Targets {
 		incarnations, err := target.Repository.NameHistory.LoadRepositoryIDs(ctx, target.State)
 		if err != nil {
@@ -94,8 +96,12 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
 		}
+		isSelected, err := request.selectsRepository(ctx, purged.own)
+		if err != nil {
+			return plan, err
+		}
 		// Without relatives, nothing needs the IDs of a deleted repository, which may be millions.
-		if request.KeepsOtherObjects || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
+		if !isSelected || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
 		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
@@ -114,6 +120,16 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
 	return plan, err
+}
+
+// selectsRepository reports whether the purge searches for every unreachable object of the repository of segment.
+func (r Request) selectsRepository(ctx context.Context, segment lineage.LogSegment) (bool, error) {
+	if !r.KeepsOtherObjects || r.hasOnlyStatedObjects() {
+		return !r.KeepsOtherObjects, nil
+	}
+	incarnations, err := segment.NameHistory.LoadIncarnations(ctx, segment.State)
+	latest, _ := incarnations.FindLatest(segment.Incarnation.RepositoryID)
+	return slices.Contains(r.DeletionSlots, latest.DeletedSlot), err
 }
 
 // addLFSPrefixes adds each prefix under which the repository may have stored Git LFS objects.

@@ -84,15 +84,25 @@ func (p *Plan) planRemainingLog(ctx context.Context, logs *repolog.Client, remai
 	} else if err != nil {
 		return nil, err
 	}
-	for _, pack := range plan.state.Packs {
-		if _, err := p.store.Get(ctx, pack.Key, objstore.Range{Length: 1}); errors.Is(err, objstore.ErrNotFound) {
-			return nil, p.newRestoreError("pack " + pack.Key + " is absent")
-		} else if err != nil {
-			return nil, err
-		}
+	if key, err := plan.findAbsentPack(ctx); err != nil {
+		return nil, err
+	} else if key != "" {
+		return nil, p.newRestoreError("pack " + key + " is absent")
 	}
 	plan.appendEmptyRecords(p.stored.head)
 	return plan, nil
+}
+
+// findAbsentPack returns the key of a live pack that the store lacks, or "".
+func (p *Plan) findAbsentPack(ctx context.Context) (string, error) {
+	for _, pack := range p.state.Packs {
+		if _, err := p.store.Get(ctx, pack.Key, objstore.Range{Length: 1}); errors.Is(err, objstore.ErrNotFound) {
+			return pack.Key, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
 }
 
 // findDiscardedRecords sets plan.DiscardedRecords. If plan keeps the last replacement, they
