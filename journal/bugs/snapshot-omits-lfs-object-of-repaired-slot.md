@@ -8,6 +8,8 @@
 
 **Fix.** After a reset it collects them again from the repaired history. `verify` and `restore` use the same list, so they also check deleted and renamed repositories.
 
+**Wrong guess.** That a protected prefix needs every object that the log has ever registered under it. The seeded test renamed a recovered repository back, and `verify` expected an object that the recovery had dropped. Only registrations since the prefix became live count.
+
 **Cost.** The backup's copy of the log is read once after each repair.
 
-**Test.** `TestSnapshotHasTheLargeObjectThatARebuiltSlotRegistered`.
+**Test.** `TestSnapshotHasTheLargeObjectThatARebuiltSlotRegistered`, `TestLargeObjectThatARecoveryHasDroppedIsNotExpectedWhenItsPrefixReturns`.

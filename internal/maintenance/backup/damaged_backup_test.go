@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/capture"
 	"github.com/veltrane/packlog/internal/maintenance/backup/check"
 	"github.com/veltrane/packlog/internal/maintenance/backup/prune"
+	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -121,4 +122,34 @@ func TestRepositoryIsRestoredWithoutItsLostLargeObject(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepeatedRestoreReadsTheBlobsThatWereUnreadableUntilThePrefixIsServed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.populateBucket()
+		snapshot := f.createSnapshot().Snapshot
+		indexKey := archive.Open(f.backup).OpenIndex().GetKey(snapshot.Index)
+		for _, key := range maintenancetest.ListKeys(t, f.backup, "") {
+			if key == indexKey || key == archive.GetSnapshotKey(snapshot.Number) {
+				continue
+			}
+			target, result := f.withCorruptBackupKey(key).restoreDamagedSnapshot(0)
+			require.NotEmpty(t, result.Problems, key)
+			served := cloneStore(t, target)
+			result, err := restore.RestoreBucket(t.Context(), f.backup, target, f.newRestoreOptions(0))
+			require.NoError(t, err)
+			require.Empty(t, result.Problems, key)
+			requireSameLogs(t, f.source, target)
+			requireAllIntact(t, target)
+
+			if _, isData := keys.ParseRepository(key); isData {
+				require.NoError(t, served.Create(t.Context(), keys.GetLocationKey("s3://restored"), nil))
+				expectedKeys := maintenancetest.ListKeys(t, served, "")
+				result, err = restore.RestoreBucket(t.Context(), f.backup, served, f.newRestoreOptions(0))
+				require.NoError(t, err)
+				require.Equal(t, expectedKeys, maintenancetest.ListKeys(t, served, ""))
+				require.NotEmpty(t, result.Problems, key)
+			}
+		}
+	})
 }

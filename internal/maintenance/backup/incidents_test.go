@@ -234,6 +234,8 @@ func (s *scenario) failOver() {
 	for _, key := range maintenancetest.ListKeys(s.t, s.source, "") {
 		if s.random.IntN(8) > 0 {
 			require.NoError(s.t, replica.Put(s.t.Context(), key, objstore.NewBody(readObject(s.t, s.source, key))))
+		} else {
+			s.lostKeys = append(s.lostKeys, key)
 		}
 	}
 	s.recoverBucket(replica)

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -203,4 +204,22 @@ func findBlobKey(t *testing.T, backup objstore.Store, content []byte) string {
 	}
 	require.FailNow(t, "the backup has no blob with that content")
 	return ""
+}
+
+func TestLargeObjectThatARecoveryHasDroppedIsNotExpectedWhenItsPrefixReturns(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		f.addLargeObject(project, "kept")
+		f.addLargeObject(project, "lost")
+		f.renameRepository(project, renamed)
+		recovered := f.newColdCopy()
+		deletePrefix(t, recovered.source, fmt.Sprintf("%s%x", keys.GetLFSPrefix(project, 1), sha256.Sum256([]byte("lost"))))
+		maintenancetest.RequireRecover(t, recovered.source, recovery.Options{})
+		recovered.createSnapshot()
+		recovered.renameRepository(renamed, project)
+		recovered.deleteRepository(project)
+		recovered.createSnapshot()
+		require.Empty(t, recovered.verifySnapshot(check.Options{}))
+		newFixture(t, recovered.restoreSnapshot(0), nil).requireLargeObjects(project, 1)
+	})
 }

@@ -59,3 +59,21 @@ func TestFinishedRestoreDoesNotPassForOneOfANewerSnapshot(t *testing.T) {
 		require.ErrorIs(t, err, restore.ErrTargetInUse)
 	})
 }
+
+func TestFinishedRestoreUnderTheSameNameDoesNotPassForOneOfItsLaterState(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		f.createSnapshot()
+		f.deleteRepository(project)
+		for range 2 { // The repetition finds the restored repository in the newest snapshot.
+			_, err := f.restoreRepository(t.Context(), project, project)
+			require.NoError(t, err)
+			f.createSnapshot()
+		}
+		later := f.pushBranch(project, "later")
+		f.createSnapshot()
+		f.Push(project, "later", later, noCommit)
+		_, err := f.restoreRepository(t.Context(), project, project)
+		require.ErrorIs(t, err, restore.ErrTargetInUse)
+	})
+}

@@ -336,9 +336,8 @@ func (f *fixture) failReads(key string) {
 
 func TestRecentDamagedFileCountsAsMissing(t *testing.T) {
 	for kind, damage := range map[string]func(*fixture, string){
-		"empty":      func(f *fixture, key string) { f.replaceContent(key, func([]byte) []byte { return nil }) },
-		"corrupt":    func(f *fixture, key string) { f.replaceContent(key, flipByte) },
-		"unreadable": (*fixture).failReads,
+		"empty":   func(f *fixture, key string) { f.replaceContent(key, func([]byte) []byte { return nil }) },
+		"corrupt": func(f *fixture, key string) { f.replaceContent(key, flipByte) },
 	} {
 		for subject, addKey := range map[string]func(*fixture) string{
 			"pack":       func(f *fixture) string { return f.pushBranch(web, "topic") },
@@ -356,6 +355,27 @@ func TestRecentDamagedFileCountsAsMissing(t *testing.T) {
 				f.requireBranches(site, "main")
 			})
 		}
+	}
+}
+
+func TestUnreadableFileIsReportedAndNotDiscarded(t *testing.T) {
+	for subject, addKey := range map[string]func(*fixture) string{
+		"pack":       func(f *fixture) string { return f.pushBranch(web, "topic") },
+		"LFS object": func(f *fixture) string { f.pushBranch(web, "topic"); return f.addLargeObject(web) },
+	} {
+		runWithFixture(t, subject, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			key, intact := addKey(f), f.store
+			f.renameRepository(web, site)
+			f.pushBranch(site, "later")
+			f.failReads(key)
+			damagedNames, lostRefs := f.recoverBucket()
+			assert.Equal(t, []reponame.Name{site}, damagedNames)
+			assert.Empty(t, lostRefs)
+			f.store = intact
+			f.deleteKeys()
+			f.requireBranches(site, "main", "topic", "later")
+		})
 	}
 }
 

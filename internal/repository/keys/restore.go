@@ -19,6 +19,9 @@ func GetRestoredShardKey(shardIndex int) string {
 	return fmt.Sprintf("%sshards/%x", RestoreRoot, shardIndex)
 }
 
+// GetUnreadShardKey returns the key that takes the place of that one if the backup's store has failed the reads of a blob.
+func GetUnreadShardKey(shardIndex int) string { return GetRestoredShardKey(shardIndex) + ".unread" }
+
 // GetRestoredLogKey returns the key that records that a log of an earlier format version, which gets no checkpoint, is restored.
 func GetRestoredLogKey(repository reponame.Name) string {
 	return GetPrefix(RestoreRoot+"logs/", repository) + "finished"

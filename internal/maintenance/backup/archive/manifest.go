@@ -3,10 +3,12 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 )
 
@@ -59,12 +61,16 @@ func (m *Manifest) VisitBlobs(ctx context.Context, visit func(context.Context, F
 	if err != nil {
 		return nil, err
 	}
+	var unread error
 	for index, loss := range losses {
+		if errors.Is(loss, objstore.ErrCorrupt) { // It takes precedence, since only it may end.
+			unread = loss
+		}
 		if loss != nil {
 			lostKeys = append(lostKeys, m.Files[index].Key)
 		}
 	}
-	return lostKeys, cmp.Or(losses...)
+	return lostKeys, cmp.Or(unread, cmp.Or(losses...))
 }
 
 // ListLostKeys returns the keys of the files that the source had lost.

@@ -2,10 +2,13 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -21,8 +24,9 @@ type Problem struct {
 
 // ProblemList collects the first 1,000 problems. It is safe for concurrent use.
 type ProblemList struct {
-	mutex    sync.Mutex
-	problems []Problem
+	mutex         sync.Mutex
+	problems      []Problem
+	hasUnreadBlob atomic.Bool
 }
 
 // Add records a problem of the repository name, unless message is empty.
@@ -45,9 +49,15 @@ func (l *ProblemList) AddLoss(name reponame.Name, err error) error {
 	if !transfer.IsLost(err) {
 		return err
 	}
+	if errors.Is(err, objstore.ErrCorrupt) {
+		l.hasUnreadBlob.Store(true)
+	}
 	l.Add(name, "the backup is damaged: "+err.Error())
 	return nil
 }
+
+// HasUnreadBlob reports whether a loss was only that the store fails the reads of a blob, which may be intact.
+func (l *ProblemList) HasUnreadBlob() bool { return l.hasUnreadBlob.Load() }
 
 // ListSorted returns the distinct problems by repository. The result is not nil.
 func (l *ProblemList) ListSorted() []Problem {

@@ -9,12 +9,14 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// LargeObjectSizes holds the sizes of registered Git LFS objects by their keys.
+// LargeObjectSizes holds the registered Git LFS objects by their keys.
 // Only the log has those of a deleted or renamed repository, whose state keeps just their prefixes.
-type LargeObjectSizes map[string]int64
+type LargeObjectSizes map[string]Registration
 
-func (s LargeObjectSizes) addObject(largeObject repostate.LargeObject) {
-	s[largeObject.LFSPrefix+largeObject.OID] = largeObject.Size
+// Registration describes a Git LFS object, and the last slot that has registered it.
+type Registration struct {
+	Size int64
+	Slot uint64
 }
 
 // AddRecord adds the objects that the accepted operations of record register.
@@ -33,7 +35,8 @@ func (s LargeObjectSizes) AddRecord(record *repostate.Record) {
 			}
 		}
 		for _, largeObject := range largeObjects {
-			s.addObject(largeObject)
+			key := largeObject.LFSPrefix + largeObject.OID
+			s[key] = Registration{largeObject.Size, max(s[key].Slot, record.Slot)}
 		}
 	}
 }
@@ -89,9 +92,11 @@ func (s LargeObjectSizes) ListProtectedFiles(state *repostate.State) (files []Pr
 			files = append(files, ProtectedFile{protected.Key, protected.Size, protected})
 		}
 	}
-	for key, size := range s {
+	for key, registration := range s {
 		for _, lfsPrefix := range lfsPrefixes[path.Dir(key)+"/"] {
-			files = append(files, ProtectedFile{key, size, lfsPrefix})
+			if registration.Slot >= lfsPrefix.Slot { // A prefix can return to its name without the objects of an earlier repository.
+				files = append(files, ProtectedFile{key, registration.Size, lfsPrefix})
+			}
 		}
 	}
 	return files

@@ -67,9 +67,10 @@ func (a *attempt) captureChanges(ctx context.Context) (err error) {
 }
 
 // readShardUnlessLost returns no entry if the backup has lost a segment, so that the shard's repositories are copied again.
+// A segment whose reads the store fails may be intact, so only Full gives it up.
 func (a *attempt) readShardUnlessLost(ctx context.Context, shard archive.Shard) (archive.Entries, error) {
 	entries, err := a.backup.ReadShard(ctx, shard)
-	if !transfer.IsLost(err) {
+	if !transfer.IsLost(err) || errors.Is(err, objstore.ErrCorrupt) && !a.options.Full {
 		return entries, err
 	}
 	a.warnings.Add("", fmt.Sprintf("%d repositories with names after %q are copied again: %v", shard.Totals.RepositoryCount, shard.Range.After, err))

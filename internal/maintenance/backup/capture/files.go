@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,7 @@ func newFileSet(
 	}
 	for _, file := range files {
 		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
-			s.largeObjectSizes[file.Key] = file.Blob.Size
+			s.largeObjectSizes[file.Key] = archive.Registration{Size: file.Blob.Size, Slot: math.MaxUint64}
 		}
 	}
 	return s

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
@@ -46,6 +47,8 @@ type worker struct {
 	plan    plan
 	index   *archive.Index
 	locator *archive.Locator
+	// hasRepeatedShard means that this call has tried a shard again, which may add links.
+	hasRepeatedShard atomic.Bool
 }
 
 // RestoreBucket fills target with a snapshot, and returns once that is complete. Any number of calls may run at
@@ -80,8 +83,8 @@ func (w *worker) repeatWithoutSnapshot(ctx context.Context, pruneErr error) (Buc
 	}
 	result := BucketResult{Snapshot: archive.Snapshot{Number: w.plan.SnapshotNumber, Source: archive.Source(w.plan.Sources[0])}, Problems: []archive.Problem{}}
 	for shardIndex := 0; ; shardIndex++ {
-		var recorded []archive.Problem
-		if isFound, err := readRecord(ctx, w.target, keys.GetRestoredShardKey(shardIndex), &recorded); err != nil {
+		recorded, isFound, _, err := w.readShardRecord(ctx, shardIndex)
+		if err != nil {
 			return result, err
 		} else if !isFound {
 			err := w.restoreRevocations(ctx, &result)
@@ -111,10 +114,34 @@ func (w *worker) restoreShards(ctx context.Context, result *BucketResult) error 
 	return err
 }
 
+// readShardRecord returns the recorded problems of a shard. Unless isFinal, some are of blobs whose reads the store has failed.
+func (w *worker) readShardRecord(ctx context.Context, shardIndex int) (recorded []archive.Problem, isFound, isFinal bool, err error) {
+	if isFinal, err = readRecord(ctx, w.target, keys.GetRestoredShardKey(shardIndex), &recorded); isFinal || err != nil {
+		return recorded, isFinal, isFinal, err
+	}
+	isFound, err = readRecord(ctx, w.target, keys.GetUnreadShardKey(shardIndex), &recorded)
+	return recorded, isFound, false, err
+}
+
+// hasServedTarget reports whether an instance has started on the target, whose logs a worker must then leave alone.
+func (w *worker) hasServedTarget(ctx context.Context) (bool, error) {
+	for _, err := range objstore.ListAll(ctx, objstore.ConfirmListings(w.target), objstore.ListQuery{Prefix: keys.LocationRoot}) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // restoreShard records the problems of a shard with its completion, so that every worker reports them.
-func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardIndex int) (recorded []archive.Problem, _ error) {
+// A blob whose reads the store fails may be intact, so a later call tries its shard again unless the target is served.
+func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardIndex int) ([]archive.Problem, error) {
 	shard, key := w.index.Shards[shardIndex], keys.GetRestoredShardKey(shardIndex)
-	if isDone, err := readRecord(ctx, w.target, key, &recorded); isDone || err != nil {
+	recorded, isFound, isDone, err := w.readShardRecord(ctx, shardIndex)
+	if err == nil && isFound && !isDone {
+		if isDone, err = w.hasServedTarget(ctx); !isDone {
+			w.hasRepeatedShard.Store(true)
+		}
+	}
+	if isDone || err != nil {
 		w.Progress.RepositoryCount.Add(shard.Totals.RepositoryCount)
 		return recorded, err
 	}
@@ -139,13 +166,15 @@ func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardI
 	if err != nil {
 		return nil, err
 	}
-	recorded = problems.ListSorted()
+	if recorded = problems.ListSorted(); problems.HasUnreadBlob() {
+		key = keys.GetUnreadShardKey(shardIndex)
+	}
 	return recorded, createRecord(ctx, w.target, key, recorded)
 }
 
 // restoreSharedKeys writes what belongs to no single repository of the snapshot, except the revocations.
 func (w *worker) restoreSharedKeys(ctx context.Context, result *BucketResult) error {
-	if _, err := CheckFinished(ctx, w.target); !errors.Is(err, ErrUnfinished) {
+	if _, err := CheckFinished(ctx, w.target); !errors.Is(err, ErrUnfinished) && (err != nil || !w.hasRepeatedShard.Load()) {
 		return err // An operator may have deleted one since.
 	}
 	err := parallel.ForEach(ctx, transfer.NewRequestPool(), w.index.EmptyKeys, func(ctx context.Context, key string) error {

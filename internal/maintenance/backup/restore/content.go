@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
@@ -65,4 +66,10 @@ func (c *content) listUnregisteredObjects(target *repostate.State) (largeObjects
 		}
 	}
 	return largeObjects
+}
+
+// hasRefs reports whether the repository has exactly the names and values of refs.
+func (c *content) hasRefs(refs iter.Seq[repostate.Ref]) bool {
+	isSame := func(left, right repostate.Ref) bool { return left.Name == right.Name && left.ID == right.ID }
+	return slices.EqualFunc(slices.Collect(refs), slices.Collect(c.state.MustViewRefs().All()), isSame)
 }

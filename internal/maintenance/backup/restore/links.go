@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,7 +55,9 @@ func (w *worker) fenceLinkedOwners(ctx context.Context, snapshot archive.Snapsho
 	}
 	return parallel.ForEach(ctx, w.Repositories, slices.Collect(maps.Keys(links)), func(ctx context.Context, name reponame.Name) error {
 		owner, err := w.locator.LoadRepository(ctx, name)
-		if err = w.backup.ExplainLoss(ctx, snapshot.Number, err); transfer.IsLost(err) {
+		if err = w.backup.ExplainLoss(ctx, snapshot.Number, err); errors.Is(err, objstore.ErrCorrupt) {
+			return nil // A repetition may still restore its slots.
+		} else if transfer.IsLost(err) {
 			owner.State = new(repostate.State)
 		} else if err != nil || owner.Entry.Problem == "" {
 			return err

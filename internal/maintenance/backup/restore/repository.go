@@ -153,8 +153,7 @@ func (i *importer) checkRefsUnchanged(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return err
 	}
-	isSame := func(left, right repostate.Ref) bool { return left.Name == right.Name && left.ID == right.ID }
-	if !slices.EqualFunc(slices.Collect(refs.All()), slices.Collect(i.content.state.MustViewRefs().All()), isSame) {
+	if !i.content.hasRefs(refs.All()) {
 		return fmt.Errorf("%w: repository %s was restored earlier, and its refs have changed since; choose a free name with --as",
 			ErrTargetInUse, i.options.Target.Name)
 	}

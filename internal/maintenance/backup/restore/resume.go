@@ -50,9 +50,9 @@ func (i *importer) selectContent(ctx context.Context) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	// If the newest snapshot has the target itself, it is no newer version to restore.
+	// If the newest snapshot has the target itself with the restored refs, it is no newer version to restore.
 	hasTarget := selectionErr == nil && i.options.Name == i.options.Target.Name && selected.state.CreatedSlot == state.CreatedSlot
-	if earlier != nil && (hasTarget || len(earlier.listUnregisteredObjects(state)) > 0) {
+	if earlier != nil && (hasTarget && earlier.hasRefs(selected.state.MustViewRefs().All()) || len(earlier.listUnregisteredObjects(state)) > 0) {
 		return earlier, nil
 	}
 	return selected, selectionErr
