@@ -23,7 +23,12 @@ const (
 
 // IsText reports whether content can be compared by line.
 func IsText(content []byte) bool {
-	return len(content) <= MaxTextSize && !IsBinary(content) && bytes.Count(content, []byte{'\n'}) <= maxLineCount
+	return !IsBinary(content) && IsWithinLimits(content)
+}
+
+// IsWithinLimits reports whether the size and the line count of content allow a comparison by line.
+func IsWithinLimits(content []byte) bool {
+	return len(content) <= MaxTextSize && bytes.Count(content, []byte{'\n'}) <= maxLineCount
 }
 
 // IsBinary reports whether git takes content for binary data.

@@ -17,7 +17,8 @@ func (w *Walker) NewChangeFinder(filter PathFilter) *ChangeFinder {
 	return &ChangeFinder{w, w.newHistorySimplifier(filter)}
 }
 
-// FindLastChange returns the first commit of "git log ID -- PATH". The path must exist in id.
+// FindLastChange returns the first commit of "git log ID -- PATH", or a merge before it in which the path differs from
+// its first parent: that may be only in the mode, which "git blame" ignores. The path must exist in id.
 func (f *ChangeFinder) FindLastChange(ctx context.Context, id object.ID) (*Commit, error) {
 	for commit := f.walker.graph.getOrAddNode(id); ; {
 		err := f.walker.graph.readNode(ctx, commit)
@@ -28,7 +29,7 @@ func (f *ChangeFinder) FindLastChange(ctx context.Context, id object.ID) (*Commi
 			return nil, err
 		}
 		parents, isHidden, err := f.simplifier.selectParents(ctx, f.walker, commit)
-		if !isHidden || len(parents) == 0 {
+		if !isHidden || len(parents) == 0 || parents[0] != commit.parents[0] {
 			return commit, err
 		}
 		commit = parents[0]

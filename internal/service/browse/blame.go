@@ -100,23 +100,18 @@ func (b *blamer) addSuspect(ctx context.Context, commit object.ID, file Entry, r
 
 func (b *blamer) examineSuspect(ctx context.Context, current *suspect) error {
 	admission.Yield(ctx)
-	versions := make([]Entry, len(current.commit.Parents))
-	for index, parent := range current.commit.Parents {
-		var err error
-		if versions[index], err = b.findPreviousVersion(ctx, current, parent); err != nil {
-			return err
-		}
-		if versions[index].ID == current.file.ID {
-			return b.addSuspect(ctx, parent, versions[index], current.ranges)
-		}
+	versions, equalIndex, err := b.listPreviousVersions(ctx, current)
+	if err != nil {
+		return err
+	} else if equalIndex >= 0 {
+		return b.addSuspect(ctx, current.commit.Parents[equalIndex], versions[equalIndex], current.ranges)
 	}
 	for index, version := range versions {
 		if version.Mode == 0 || len(current.ranges) == 0 {
 			continue
 		}
-		before, _, oldErr := b.readText(ctx, version.ID)
-		after, _, newErr := b.readText(ctx, current.file.ID)
-		if err := cmp.Or(oldErr, newErr, ctx.Err()); err != nil {
+		before, after, err := b.readVersions(ctx, version, current.file)
+		if err != nil {
 			return err
 		}
 		var inherited []BlameRange
@@ -133,8 +128,8 @@ func (b *blamer) examineSuspect(ctx context.Context, current *suspect) error {
 	return nil
 }
 
-// findPreviousVersion returns the file of current in parent, under its path or the one before a rename, or the zero Entry.
-func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, parentID object.ID) (Entry, error) {
+// findPreviousVersion returns the file of current in parent, under its path or, with followsRenames, the one before a rename, or the zero Entry.
+func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, parentID object.ID, followsRenames bool) (Entry, error) {
 	parent, err := b.readCommit(ctx, parentID)
 	if err != nil {
 		return Entry{}, err
@@ -143,7 +138,7 @@ func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, pare
 	if err != nil || version.isBlob() && version.Mode.IsRegularFile() == current.file.Mode.IsRegularFile() {
 		return version, err
 	}
-	if version.Mode != 0 && version.Mode != object.ModeTree { // A change of the type is no rename.
+	if !followsRenames || version.Mode != 0 && version.Mode != object.ModeTree { // A change of the type is no rename.
 		return Entry{}, nil
 	}
 	changes, err := b.listAllChanges(ctx, (*revwalk.Walker).ListDeletions, parent.Tree, current.commit.Tree, "")

@@ -4,10 +4,9 @@ import (
 	"bytes"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/ianaindex"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/textencoding"
 )
 
 // parseCommitAsUTF8 converts the identities and the message from the encoding that the commit declares, as git log does.
@@ -27,7 +26,7 @@ func ConvertCommitToUTF8(commit *object.Commit) (isConverted bool) {
 		case "committer":
 			commit.Committer = value
 		case "encoding":
-			declared = findEncoding(string(value))
+			declared = textencoding.FindEncoding(string(value))
 		}
 	}
 	if declared == nil {
@@ -39,13 +38,4 @@ func ConvertCommitToUTF8(commit *object.Commit) (isConverted bool) {
 		}
 	}
 	return true
-}
-
-// findEncoding returns nil for an unknown name. The HTML index adds aliases such as "cp1251" and "sjis".
-func findEncoding(name string) encoding.Encoding {
-	found, _ := ianaindex.IANA.Encoding(name)
-	if found == nil {
-		found, _ = htmlindex.Get(name)
-	}
-	return found
 }

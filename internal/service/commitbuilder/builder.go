@@ -85,7 +85,7 @@ func (s *Stage) buildTree(ctx context.Context, request Request, allowance *memor
 		return tree, err
 	}
 	// The attributes are those of the new tree, since the commit may change them.
-	contents := converter{stage: s, attributes: gitattributes.NewTree(attributeReader{s, allowance}, tree)}
+	contents := converter{stage: s, allowance: allowance, attributes: gitattributes.NewTree(attributeReader{s, allowance}, tree)}
 	if err = contents.convertDirectory(ctx, root); err != nil || !contents.hasChanges {
 		return tree, err
 	}

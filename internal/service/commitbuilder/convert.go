@@ -15,6 +15,7 @@ import (
 type converter struct {
 	stage      *Stage
 	attributes *gitattributes.Tree
+	allowance  *memoryAllowance
 	// hasChanges means that a content was converted.
 	hasChanges bool
 }
@@ -36,7 +37,10 @@ func (c *converter) convertDirectory(ctx context.Context, node *edit) error {
 }
 
 func (c *converter) convertFile(ctx context.Context, file *edit, replaced object.TreeEntry) error {
-	values, err := c.attributes.ReadValues(ctx, file.path, "filter", "text", "crlf", "eol")
+	values, err := c.attributes.ReadValues(ctx, file.path, "filter", "text", "crlf", "eol", encodingAttribute)
+	if err == nil {
+		err = c.convertEncoding(file, values[encodingAttribute].Text)
+	}
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,10 @@ func blameFile(c *call) error {
 	if err != nil {
 		return err
 	}
+	identities, err := reader.ReadMailmap(c.ctx)
+	if err != nil {
+		return err
+	}
 	commits := browse.ListBlamedCommits(ranges)
 	return c.writePage(pageLink{}, func(w *jsonWriter) error {
 		w.addID("commit", commit.ID)
@@ -83,7 +87,10 @@ func blameFile(c *call) error {
 		})
 		w.openContainer("commits", '[')
 		defer w.closeContainer(']')
-		return reader.VisitCommits(c.ctx, commits, w.addCommit)
+		return reader.VisitCommits(c.ctx, commits, func(origin *browse.Commit) {
+			origin.Author, origin.Committer = identities.MapSignature(origin.Author), identities.MapSignature(origin.Committer)
+			w.addCommit(origin)
+		})
 	})
 }
 

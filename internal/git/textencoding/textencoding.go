@@ -1,0 +1,80 @@
+// Package textencoding resolves the encodings that commits and the attribute working-tree-encoding name.
+package textencoding
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/ianaindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
+)
+
+// MemoryPerByte bounds the memory of ConvertWorkingTreeFile by the size of its input.
+const MemoryPerByte = 12
+
+const byteOrderMark = "\ufeff"
+
+var unicodeNameSyntax = regexp.MustCompile(`^UTF-?(16|32)(LE|BE)?(?:-BOM)?$`)
+
+// FindEncoding returns nil for an unknown name. The HTML index adds aliases such as "cp1251" and "sjis".
+func FindEncoding(name string) encoding.Encoding {
+	found, _ := ianaindex.IANA.Encoding(name)
+	if found == nil {
+		found, _ = htmlindex.Get(name)
+	}
+	return found
+}
+
+// ConvertWorkingTreeFile returns the UTF-8 form that git stores for a file with working-tree-encoding=name. content is
+// that form if it is valid UTF-8 without NUL, and otherwise the bytes of a work tree. It fails if a checkout could not encode the result.
+func ConvertWorkingTreeFile(name string, content []byte) ([]byte, error) {
+	declared, isStoredForm := FindEncoding(name), utf8.Valid(content) && !bytes.Contains(content, []byte{0})
+	match := unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name))
+	switch {
+	case declared == unicode.UTF8, isStoredForm && (declared == nil || match != nil):
+		return content, nil
+	case isStoredForm:
+		if _, err := declared.NewEncoder().Bytes(content); err != nil {
+			return nil, errors.New("the content has a character that this encoding lacks")
+		}
+		return content, nil
+	case match != nil:
+		return decodeUnicode(match[1], match[2], content)
+	case declared == nil:
+		return nil, errors.New("the server does not know this encoding; send the content as UTF-8")
+	default:
+		return decodeExactly(declared, content)
+	}
+}
+
+// decodeUnicode takes the byte order from a byte order mark if byteOrder is empty, and removes that mark.
+func decodeUnicode(unitSize, byteOrder string, content []byte) ([]byte, error) {
+	encodingByOrder := map[string]encoding.Encoding{"LE": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), "BE": unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)}
+	if unitSize == "32" {
+		encodingByOrder = map[string]encoding.Encoding{"LE": utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM), "BE": utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM)}
+	}
+	for order, candidate := range encodingByOrder {
+		mark, _ := candidate.NewEncoder().Bytes([]byte(byteOrderMark))
+		if text, hasMark := bytes.CutPrefix(content, mark); order == byteOrder || byteOrder == "" && hasMark {
+			return decodeExactly(candidate, text)
+		}
+	}
+	return nil, fmt.Errorf("the content is not UTF-8, and lacks the byte order mark of UTF-%s", unitSize)
+}
+
+// decodeExactly fails where the decoder has replaced invalid input.
+func decodeExactly(declared encoding.Encoding, content []byte) ([]byte, error) {
+	decoded, decodeErr := declared.NewDecoder().Bytes(content)
+	encoded, encodeErr := declared.NewEncoder().Bytes(decoded)
+	if decodeErr != nil || encodeErr != nil || !bytes.Equal(encoded, content) {
+		return nil, errors.New("the content is neither in this encoding nor UTF-8")
+	}
+	return decoded, nil
+}

@@ -1,0 +1,8 @@
+# Blame stopped at an earlier version with a NUL byte
+
+- **Found by:** an independent model test of cases from public bug reports.
+- **Symptom:** Every line was attributed to the commit that removed one NUL byte.
+- **Cause:** A version that is not text was compared as an empty file. So was one above 16 MiB or 500,000 lines.
+- **Fix:** Binary versions are compared by line. An oversized one is streamed: if it has no line of its successor, as before a move to Git LFS, the answer is exact, and otherwise the request gets 400 with the limit.
+- **Cost:** An oversized earlier version is read once.
+- **Test:** `TestBlameChoosesTheParentAndTheLinesThatGitDoes`.
