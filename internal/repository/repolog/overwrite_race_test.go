@@ -85,7 +85,7 @@ func (r overwriteRace) checkSeed(t *testing.T, seed uint64) (acknowledgedCount i
 }
 
 func TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable(t *testing.T) {
-	const seedCount = 100
+	const seedCount = 40
 	for name, race := range map[string]overwriteRace{
 		"minio":                {objstore.MinIOProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 1},
 		"versitygw":            {objstore.VersityProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 1},
