@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -97,11 +98,17 @@ func resolveAndCopySources(ctx context.Context, target *target, repo *repository
 }
 
 func resolveCommits(ctx context.Context, repo *repository.Repository, state *repostate.State, sources []*repostate.MergeSource) error {
-	reader := browse.NewReader(repo.Log, state, repo.OpenObjects(state))
+	objects := repo.OpenObjects(state)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, source := range sources {
 		group.Go(panicguard.Wrap(func() (err error) {
+			var memory admission.Reservation
+			defer memory.Release()
+			reader := browse.NewReader(repo.Log, state, objects)
+			reader.ReserveMemory = func(byteCount int64) error {
+				return memory.Reserve(admission.WithPriority(ctx, admission.Low), byteCount, admission.None)
+			}
 			if source.Commit, err = reader.ResolveCommitID(ctx, source.Label); err == nil {
 				source.Ref, err = findSourceRef(ctx, repo, state, source.Label)
 			}
