@@ -14,7 +14,7 @@ import (
 const (
 	// maxComparedCommitCount bounds the commits of the branch in which a rebase looks for copies of the source's.
 	maxComparedCommitCount = 10_000
-	// maxCandidateCount bounds the trial merges for one commit of the source.
+	// maxCandidateCount bounds the trial merges for one commit of the source, by identity and by patch each.
 	maxCandidateCount = 16
 )
 
@@ -31,7 +31,7 @@ func newCommitChange(commit object.Commit, parentTree object.ID) commitChange {
 	return commitChange{treePair{oldTree: parentTree, newTree: commit.Tree}, identity}
 }
 
-// markAppliedCommits sets isApplied in each of commits that the branch has as the same patch, or as a copy with the same identity.
+// markAppliedCommits sets isApplied in each of commits of which the branch has a copy with the same identity or patch.
 // onlyOurs holds the stored commits of the branch that the source lacks.
 func (b *batch) markAppliedCommits(ctx context.Context, commits []*rebasedCommit, onlyOurs []*revwalk.Commit) error {
 	changes := slices.Clone(b.head.newChanges)
@@ -44,31 +44,58 @@ func (b *batch) markAppliedCommits(ctx context.Context, commits []*rebasedCommit
 		return err
 	}
 	var ours, theirs []treePair
-	candidates := map[uint64][]treePair{}
 	for _, change := range changes {
-		if ours = append(ours, change.treePair); len(candidates[change.identity]) < maxCandidateCount {
-			candidates[change.identity] = append(candidates[change.identity], change.treePair)
-		}
+		ours = append(ours, change.treePair)
 	}
 	for _, commit := range commits {
 		theirs = append(theirs, commit.change.treePair)
 	}
-	isShared, err := b.findSharedPatches(ctx, ours, theirs)
-	for index := 0; err == nil && index < len(commits); index++ {
-		commit := commits[index]
-		if commit.isApplied = isShared[commit.change.treePair]; !commit.isApplied {
-			commit.isApplied, err = b.hasCopy(ctx, commit, candidates[commit.change.identity])
+	patchHashes, err := b.hashSharedPatches(ctx, ours, theirs)
+	if err != nil {
+		return err
+	}
+	byPatch, byIdentity := map[uint64][]*copyCandidate{}, map[uint64][]*copyCandidate{}
+	for _, change := range changes {
+		candidate := &copyCandidate{treePair: change.treePair}
+		byIdentity[change.identity] = append(byIdentity[change.identity], candidate)
+		if hash, isShared := patchHashes[change.treePair]; isShared {
+			byPatch[hash] = append(byPatch[hash], candidate)
+		}
+	}
+	for _, commit := range commits {
+		for _, candidates := range [][]*copyCandidate{byIdentity[commit.change.identity], byPatch[patchHashes[commit.change.treePair]]} {
+			if err == nil && !commit.isApplied {
+				commit.isApplied, err = b.matchCopy(ctx, commit, candidates)
+			}
 		}
 	}
 	return err
 }
 
-// hasCopy reports whether one of candidates makes exactly the change of commit, at the same paths. The context lines may differ.
-func (b *batch) hasCopy(ctx context.Context, commit *rebasedCommit, candidates []treePair) (bool, error) {
+// copyCandidate is a commit of the branch. It counts as the copy of at most one commit of the source, which may revert and repeat a change.
+type copyCandidate struct {
+	treePair
+	isMatched bool
+}
+
+// matchCopy looks among the first unmatched candidates for one that makes exactly the change of commit, at the
+// same paths and lines. An equal patch does not prove that, because a file can have several equal blocks.
+func (b *batch) matchCopy(ctx context.Context, commit *rebasedCommit, candidates []*copyCandidate) (isFound bool, _ error) {
+	trialCount := 0
 	for _, candidate := range candidates {
+		if candidate.isMatched {
+			continue
+		}
+		if trialCount++; trialCount > maxCandidateCount {
+			break
+		}
 		picked, isEmpty, err := b.applyChange(ctx, commit.id, commit.Parents[0], treemerge.Input{Ours: candidate.oldTree, IgnoresRenames: true})
-		if err != nil || picked.tree == candidate.newTree && isEmpty == (candidate.newTree == candidate.oldTree) {
-			return err == nil, err
+		if err != nil {
+			return false, err
+		}
+		if picked.tree == candidate.newTree && isEmpty == (candidate.newTree == candidate.oldTree) {
+			candidate.isMatched = true
+			return true, nil
 		}
 	}
 	return false, nil

@@ -33,9 +33,9 @@ type patchQuery struct {
 	hasContent bool
 }
 
-// findSharedPatches returns the elements of theirs whose patch is that of an element of ours. As for "git patch-id", line numbers
+// hashSharedPatches returns the hash, never 0, of each patch that both ours and theirs have. As for "git patch-id", line numbers
 // do not count, but whitespace does. An empty patch equals no other. It reads the files only of patches with the same paths.
-func (b *batch) findSharedPatches(ctx context.Context, ours, theirs []treePair) (map[treePair]bool, error) {
+func (b *batch) hashSharedPatches(ctx context.Context, ours, theirs []treePair) (map[treePair]uint64, error) {
 	for _, hasContent := range []bool{false, true} {
 		if err := b.hashPatches(ctx, slices.Concat(ours, theirs), hasContent); err != nil {
 			return nil, err
@@ -43,11 +43,11 @@ func (b *batch) findSharedPatches(ctx context.Context, ours, theirs []treePair) 
 		theirs = b.selectMatches(theirs, ours, hasContent)
 		ours = b.selectMatches(ours, theirs, hasContent)
 	}
-	isShared := map[treePair]bool{}
-	for _, pair := range theirs {
-		isShared[pair] = true
+	hashes := map[treePair]uint64{}
+	for _, pair := range slices.Concat(ours, theirs) {
+		hashes[pair] = b.patchHashes[patchQuery{pair, true}]
 	}
-	return isShared, nil
+	return hashes, nil
 }
 
 // selectMatches keeps the elements of pairs whose hash is that of an element of others.

@@ -110,3 +110,28 @@ func TestRebaseOfCommitsWithOneIdentityAllocatesLinearly(t *testing.T) {
 	t.Logf("%d bytes depend on both counts", pairBytes)
 	assert.Less(t, pairBytes, int64(addedBranchCount*addedSourceCount*pointerSize))
 }
+
+func TestRebaseSkipsNoCommitWhoseEditTheBranchLacks(t *testing.T) {
+	formatBlocks := func(first, second string) string {
+		const margin = "a\nb\nc\n"
+		return "first\n" + margin + first + "\n" + margin + "second\n" + margin + second + "\n" + margin
+	}
+	history, base := &historyWriter{}, files{"blocks": formatBlocks("1", "1"), "flag": "off"}
+	history.addCommit("base", base)
+	history.addChain("main", "base", base, files{"blocks": formatBlocks("3", "1")}, files{"flag": "on"})
+	history.timeOffset++ // No commit of a source has the identity of one of main.
+	history.addChain("other-block", "base", base, files{"blocks": formatBlocks("1", "3")})
+	history.addChain("repetition", "base", base, files{"flag": "on"}, files{"flag": "off"}, files{"flag": "on"})
+	history.addChain("other-block-expected", "base", base, files{"blocks": formatBlocks("3", "3"), "flag": "on"})
+	history.addChain("repetition-expected", "base", base, files{"blocks": formatBlocks("3", "1"), "flag": "on"})
+	git := history.createRepository(t)
+	newStore := exportBranches(t, git)
+	for _, branch := range []string{"other-block", "repetition"} {
+		expectedTree := git.ResolveRevision(t, branch+"-expected^{tree}")
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, newStore(t))
+			assert.Equal(t, repostate.Merged, requireResults(t, instance, newRequest(instance, repostate.ByRebase, branch))[0].Status, branch)
+			assert.Equal(t, expectedTree, readMainTree(t, instance), branch)
+		})
+	}
+}
