@@ -17,3 +17,4 @@
   `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`.
 - **Cost:** One sync of each fork per attempt, and each source's name once more in the slot. Release 0.4.0 ignores the new field, and decides such a push as
   before.
+  Its `verify` reports a push that the new field has rejected as damage.

@@ -4,6 +4,7 @@
 - **Symptom:** The rejection named a check for the ID of the tag object.
 - **Cause:** The rule used the new value, and not its peeled value, which validation also had not yet computed at its first evaluation.
 - **Fix:** The checks of the commit suffice, and those of the tag object still do. Validation repeats such a rejection after it has peeled the tags.
-- **Test:** `TestAnnotatedTagNeedsTheCheckOfItsCommit`.
-- **Cost:** While release 0.4.0 runs too, an instance of it that writes the slot still rejects the tag. Readers and `verify` take the stored verdict, so the
-  format is unchanged.
+- **Wrong guess:** That only `repair` decides stored operations again. `verify` does too, and an independent model test of this fix made it report a tag that release 0.4.0
+  had rejected as damage. The push now selects the rule by a field, which that release drops from the slots that it writes.
+- **Test:** `TestAnnotatedTagNeedsTheCheckOfItsCommit`, `TestVerdictOnAnAnnotatedTagFollowsFromItsStoredPush`.
+- **Cost:** An instance of release 0.4.0 that writes the slot still rejects the tag, and that release's `verify` reports an accepted one as damage.

@@ -71,7 +71,7 @@ func (o *Operation) fitsPushForm() bool {
 		return false
 	}
 	pack := o.Pack
-	return len(o.Push.Options)+len(o.Push.RetainedIDs) == 0 && o.Push.Configure == nil && !o.Push.DependsOnSettings &&
+	return len(o.Push.Options)+len(o.Push.RetainedIDs) == 0 && o.Push.Configure == nil && !o.Push.DependsOnSettings && !o.Push.ChecksPeeledTags &&
 		*o == Operation{
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,

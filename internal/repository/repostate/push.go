@@ -44,6 +44,8 @@ type Push struct {
 	RefQuota *RefQuota `cbor:"6,keyasint,omitempty"`
 	// RetainedIDs holds the heads of an import's batches. They count as ref values that this slot discards.
 	RetainedIDs []object.ID `cbor:"7,keyasint,omitempty"`
+	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags. Release 0.4.0 drops the field, and decides the push without it.
+	ChecksPeeledTags bool `cbor:"20,keyasint,omitempty"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -102,7 +104,7 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 		update := &p.Updates[index]
 		verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead)
 		if verdict.IsAccepted() {
-			verdict = state.checkRequiredChecks(update, operation.Merges)
+			verdict = state.checkRequiredChecks(update, operation)
 		}
 		if !verdict.IsAccepted() {
 			verdict.Ref = update.Name

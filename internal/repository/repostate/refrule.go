@@ -132,15 +132,15 @@ func (v RefView) MayHaveChangedChecks(name string, commit object.ID, afterSlot u
 }
 
 // checkRequiredChecks covers the new value of a ref or, since a merge creates that commit, each merged source.
-// For an annotated tag, the checks of its commit suffice too.
-func (s *State) checkRequiredChecks(update *RefUpdate, merges *MergeBatch) Verdict {
+// With Push.ChecksPeeledTags, the checks of the commit of an annotated tag suffice too.
+func (s *State) checkRequiredChecks(update *RefUpdate, operation *Operation) Verdict {
 	if len(s.RefRules) == 0 || update.New.IsZero() || update.New == update.Old {
 		return Verdict{}
 	}
 	commits := []object.ID{update.New}
-	if merges != nil {
-		commits = merges.listMergedCommits()
-	} else if !update.Peeled.IsZero() && len((RefView{s}).ListMissingChecks(update.Name, update.New)) > 0 {
+	if operation.Merges != nil {
+		commits = operation.Merges.listMergedCommits()
+	} else if operation.Push.ChecksPeeledTags && !update.Peeled.IsZero() && len((RefView{s}).ListMissingChecks(update.Name, update.New)) > 0 {
 		commits[0] = update.Peeled
 	}
 	for _, commit := range commits {

@@ -68,6 +68,7 @@ func (p *pendingPush) buildOperation() repostate.Operation {
 		Push: &repostate.Push{
 			Format: p.request.Format, Updates: p.request.Updates, Options: p.request.Options, Configure: p.request.Configure,
 			DependsOnSettings: p.request.DependsOnSettings, RefQuota: p.getRefQuota(), RetainedIDs: p.request.RetainedIDs,
+			ChecksPeeledTags: p.mayNeedChecksOfTags(),
 		},
 	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -12,4 +13,9 @@ import (
 func mayConcernAnnotatedTag(err error) bool {
 	rejection, found := errors.AsType[*rejectionError](err)
 	return found && rejection.verdict.Code == repostate.Protected && !strings.HasPrefix(rejection.verdict.Ref, "refs/heads/")
+}
+
+// mayNeedChecksOfTags is false for most pushes, which so keep their compact stored form.
+func (p *pendingPush) mayNeedChecksOfTags() bool {
+	return len(p.basis.state.RefRules) > 0 && slices.ContainsFunc(p.request.Updates, func(update repostate.RefUpdate) bool { return !update.Peeled.IsZero() })
 }
