@@ -39,7 +39,8 @@ type Repository struct {
 	openOther    func(reponame.Name) *Repository
 	knownCommits atomic.Pointer[knownCommits]
 	// knownBase is nil until a push has used an optimized pack.
-	knownBase atomic.Pointer[basePack]
+	knownBase      atomic.Pointer[basePack]
+	inheritedHeads inheritedHeadsCache
 	// finishRename is Options.FinishRename.
 	finishRename    func(context.Context, Rename) error
 	renameSemaphore chan struct{}

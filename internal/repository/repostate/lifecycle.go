@@ -22,6 +22,9 @@ type Create struct {
 	RestoredPinID uint64 `cbor:"6,keyasint,omitempty"`
 	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable.
 	HasDiscards bool `cbor:"7,keyasint,omitempty"`
+	// InheritedHeads concatenates the HeadHistory.FormerIDs of a renamed repository and the value of its default branch.
+	// It has no effect on the state, so a release that ignores or drops it computes the same checkpoints.
+	InheritedHeads []byte `cbor:"8,keyasint,omitempty"`
 }
 
 // NewCopy returns the operation, without settings, that creates a fork or a renamed

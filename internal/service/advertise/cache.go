@@ -64,11 +64,11 @@ func (c *Cache) getSegment(refs repostate.RefRun, style lineStyle, isCompressed 
 
 // getFormerHeadSegment returns the lines that keep a shallow client, whose base the default
 // branch has left, from sending its whole tree. See journal/former-heads.md.
-func (c *Cache) getFormerHeadSegment(listing *Listing, isCompressed bool) segment {
-	source := &listing.formerHeads[0]
+func (c *Cache) getFormerHeadSegment(ids []byte, idSize int, isCompressed bool) segment {
+	source := &ids[0]
 	return getOrEncodeSegment(c, cacheKey{formerHeads: weak.Make(source), isCompressed: isCompressed}, source, func() segment {
 		var text []byte
-		for id := range slices.Chunk(listing.formerHeads, listing.idSize) {
+		for id := range slices.Chunk(ids, idSize) {
 			text = appendRefLine(text, id, haveName, "")
 		}
 		return newSegment(text, isCompressed)

@@ -21,7 +21,9 @@ type Listing struct {
 	maxRefCount int
 	// formerHeads concatenates the IDs of the ".have" lines that follow text.
 	formerHeads []byte
-	idSize      int
+	// InheritedHeads, which is immutable, precedes formerHeads in a push advertisement.
+	InheritedHeads []byte
+	idSize         int
 }
 
 type section struct {

@@ -46,8 +46,11 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 	if err != nil {
 		return nil, err
 	}
+	inheritedHeads := repo.ReadInheritedHeads(ctx, state)
 	return s.advertisements.BuildResponse(ctx, repo, state, &memory, func(refs repostate.RefView) *advertise.Listing {
-		return advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
+		listing := advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
+		listing.InheritedHeads = refs.SelectInheritedHeads(inheritedHeads)
+		return listing
 	})
 }
 

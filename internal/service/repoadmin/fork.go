@@ -116,7 +116,9 @@ func (p *repositoryPair) createCopy(
 			return nil, err
 		}
 		create := refs.NewCopy(p.source.Name)
-		create.Settings = getSettings(pinned)
+		if create.Settings = getSettings(pinned); create.Settings.RenamedFrom != "" {
+			create.InheritedHeads = pinned.NewInheritedHeads(p.source.ReadInheritedHeads(ctx, pinned))
+		}
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
 		created, err := p.commitCreation(ctx, targetState, freeSlot, operation)
 		if err == nil {
