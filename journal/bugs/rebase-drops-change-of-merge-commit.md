@@ -9,5 +9,7 @@
   copied one, so for a ref with required checks the test also runs then, with the skipped commits first.
 - **Wrong guess:** That the random histories of `TestRebaseEqualsGitRebase` had ordinary merges. Each discarded its second parent's changes. That test now has
   ordinary ones, and the first test above has the former ones.
+- **Missed at first:** With two merge bases the second test started from one of them, and so accepted a merge commit that discarded the other. An independent model test of
+  this fix found that. Only the first test applies there now: `TestRebaseWithTwoMergeBasesLosesNoChangeOfAMergeCommit`.
 - **Test:** `TestRebaseDropsNoChangeOfAMergeCommit`, `TestRebaseOntoACheckedRefSkipsNoCommitThatUndoesAnother`.
 - **Cost:** One more merge for such a source, and rarely a second pass over its commits. Such a source conflicts where `git rebase` silently succeeds.

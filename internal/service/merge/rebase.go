@@ -162,10 +162,10 @@ func (b *batch) checkDroppedCommits(ctx context.Context, oldHead mergeHead, sour
 	return newConflict(skippedCommitReason), nil
 }
 
-// reproducesSource reports whether commits, applied in their order to the merge base of head and source, give the tree of source.
+// reproducesSource reports whether commits, applied in their order to the only merge base of head and source, give the tree of source.
 func (b *batch) reproducesSource(ctx context.Context, head mergeHead, source object.ID, commits []*rebasedCommit) (bool, error) {
 	bases, err := b.walker.FindMergeBases(ctx, head.chain, source)
-	if err != nil || len(bases) == 0 {
+	if err != nil || len(bases) != 1 {
 		return false, err
 	}
 	chains, err := b.objects.ReadCommits(ctx, []object.ID{bases[0], source}, 0)

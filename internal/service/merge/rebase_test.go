@@ -135,3 +135,22 @@ func TestRebaseSkipsNoCommitWhoseEditTheBranchLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestRebaseWithTwoMergeBasesLosesNoChangeOfAMergeCommit(t *testing.T) {
+	history := &historyWriter{}
+	history.addCommit("base", files{"shared": "base"})
+	history.addCommit("a", files{"shared": "base", "a": "a"}, "base")
+	history.addCommit("b", files{"shared": "base", "b": "b"}, "base")
+	history.addCommit("main", files{"shared": "base", "a": "a", "b": "b"}, "a", "b")
+	history.addCommit("keeps-a", files{"shared": "base", "a": "a"}, "a", "b")
+	history.addCommit("keeps-b", files{"shared": "base", "b": "b"}, "b", "a")
+	history.addCommit("keeps-both", files{"shared": "base", "a": "a", "b": "b"}, "b", "a")
+	newStore := exportBranches(t, history.createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		results := requireResults(t, instance, newRequest(instance, repostate.ByRebase, "keeps-a", "keeps-b", "keeps-both"))
+		for index, expected := range []repostate.MergeStatus{repostate.Conflict, repostate.Conflict, repostate.UpToDate} {
+			assert.Equal(t, expected, results[index].Status, index)
+		}
+	})
+}
