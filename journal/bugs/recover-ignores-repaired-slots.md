@@ -7,10 +7,10 @@
 **Cause.** Its replay jumped from a placeholder to the reset, so it knew no state, rename or verdict between them. It also read superseded slots.
 
 **Fix.** It replays the substitutes. To return to such a state it deletes no slot through the reset, which is the only copy of the substitutes, and appends another that supersedes the undone slots with empty ones.
-A gap without a substitute ends the replay, as in any log. A name with an unreadable key is reported as damaged.
+A gap without a substitute ends the replay, as in any log. One before an erasure, which a later test of this fix found unreported too, is filled with an erasure. A name with an unreadable key is reported as damaged.
 
 **Wrong guesses.** Truncating the log and then appending the new reset is simpler, but a crash between the two loses the substitutes.
 
 **Cost.** One more GET for each name.
 
-**Test.** `TestRenameInRepairedSlotsIsCompleted`, `TestRollbackKeepsTheRepairedSlotsBeforeTheMissingPack`, `TestGapBeforeAResetIsNoWholeLog`, `TestUnreadableSlotStopsNoOtherRepository`.
+**Test.** `TestRenameInRepairedSlotsIsCompleted`, `TestRollbackKeepsTheRepairedSlotsBeforeTheMissingPack`, `TestGapBeforeAResetIsNoWholeLog`, `TestGapBeforeAnErasureIsFilled`, `TestUnreadableSlotStopsNoOtherRepository`.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -320,6 +321,29 @@ func TestGapBeforeAResetIsNoWholeLog(t *testing.T) {
 		assert.Equal(t, []string{"refs/heads/fifth"}, lostRefs)
 		f.requireBranches(web, "main", "rebuilt", "third")
 	})
+}
+
+func TestGapBeforeAnErasureIsFilled(t *testing.T) {
+	for kind, damage := range map[string]func(*fixture, string){
+		"lost":    func(f *fixture, key string) { f.deleteKeys(key) },
+		"corrupt": func(f *fixture, key string) { f.replaceContent(key, flipByte) },
+	} {
+		runWithFixture(t, kind, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "erased")
+			_, err := f.Node.Admin.Delete(t.Context(), "tester", web)
+			require.NoError(t, err)
+			_, err = f.PurgeStore(t.Context(), web, purge.Request{}, maintenance.Observer{})
+			require.NoError(t, err)
+			require.NoError(t, f.EraseLog(t.Context(), web))
+			f.pushBranch(web, "main")
+			damage(f, keys.GetSlotKey(web, 2))
+			damagedNames, lostRefs := f.recoverBucket()
+			assert.Empty(t, damagedNames)
+			assert.Empty(t, lostRefs)
+			require.Empty(t, maintenancetest.RequireRecover(t, f.store, recovery.Options{DryRun: true}))
+			f.requireBranches(web, "main")
+		})
+	}
 }
 
 // failReads makes the store answer the reads of key with a server error, as MinIO does for a corrupt object.

@@ -33,6 +33,7 @@ func (p *planner) executePlan(ctx context.Context) error {
 		p.storeDueMarker,
 		p.storeHeadMarker,
 		p.truncateLog,
+		p.fillErasedGaps,
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[:d.releaseIndex]) },
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[d.releaseIndex:]) },
 		func(ctx context.Context, d *draft) error { return p.deleteKeys(ctx, d.garbageKeys) },
@@ -104,6 +105,17 @@ func (p *planner) truncateLog(ctx context.Context, d *draft) error {
 		return err
 	}
 	return p.deleteKeys(ctx, slotKeys)
+}
+
+// fillErasedGaps stores an erasure in each of those slots. It follows any state, and no later slot depends on it.
+func (p *planner) fillErasedGaps(ctx context.Context, d *draft) error {
+	for _, slot := range d.erasedGaps {
+		erasure := d.state.EraseRecord(&repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: d.state.Time}})
+		if err := p.Store.Put(ctx, keys.GetSlotKey(d.name, slot), objstore.NewBody(erasure.Encode())); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *planner) createSlots(ctx context.Context, d *draft, records []*repostate.Record) error {

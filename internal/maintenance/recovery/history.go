@@ -30,6 +30,8 @@ type history struct {
 	// keyTimes holds the time at which each pack and Git LFS object first became live in this log.
 	keyTimes   map[string]repostate.Timestamp
 	lastFreeze repository.Rename
+	// erasedGaps holds the missing and damaged slots before the last erasure.
+	erasedGaps []uint64
 	// lastServedAt is the time of the last operation that recovery did not append.
 	lastServedAt time.Time
 }
@@ -89,6 +91,9 @@ func (p *planner) replayLog(ctx context.Context, listed *listing, lastSlot uint6
 				slot == h.state.Slot+1 && (record.FollowsState(h.state) || reset.SupersedesSlot(slot) || reset.SupersedesSlot(slot-1)))
 			if !follows && !reset.ErasesSlot(slot) { // An erasure needs no earlier slot.
 				return h, nil
+			}
+			if err != nil {
+				h.erasedGaps = append(h.erasedGaps, slot)
 			}
 			if slot++; !follows {
 				continue

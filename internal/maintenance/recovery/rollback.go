@@ -52,7 +52,9 @@ func (p *planner) draftCompleteState(ctx context.Context, name reponame.Name) (*
 			return nil, err
 		}
 	}
-	result.head = &head
+	if result.head = &head; len(result.erasedGaps) > 0 {
+		result.report.addAction("write the erased slots %v again", result.erasedGaps)
+	}
 	result.unsubstitutedKeys = slices.DeleteFunc(slices.Clone(missingKeys), func(key string) bool { return slices.Contains(result.substitutedKeys, key) })
 	latestSlot, err := p.readLatestSlot(ctx, listed)
 	if result.report.LastKnownSlot = max(listed.findLastKnownSlot(), latestSlot); result.report.LastKnownSlot > head.state.Slot {
