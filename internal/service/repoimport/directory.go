@@ -129,9 +129,12 @@ func (r localRepository) runGit(ctx context.Context, input string, output io.Wri
 // mappingLimits bounds the part of the source's packs that git keeps resident.
 var mappingLimits = []string{"-c", "core.packedGitLimit=192m", "-c", "core.multiPackIndex=false", "-c", "core.packedGitWindowSize=4m"}
 
+// bareRepositorySetting overrides "explicit": the operator has named the source, and checkIsRepository excludes an enclosing one.
+var bareRepositorySetting = []string{"-c", "safe.bareRepository=all"}
+
 func (r localRepository) pipeThroughGit(ctx context.Context, input io.Reader, output io.Writer, arguments ...string) (warnings string, err error) {
 	var diagnostics strings.Builder
-	command := exec.CommandContext(ctx, "git", slices.Concat(mappingLimits, arguments)...)
+	command := exec.CommandContext(ctx, "git", slices.Concat(mappingLimits, bareRepositorySetting, arguments)...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = string(r), input, output, &diagnostics
 	// The repository of a calling hook must not take the place of r.
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {

@@ -161,3 +161,13 @@ func TestInterruptedGitCommandReportsTheCancellation(t *testing.T) {
 	})
 	require.ErrorIs(t, source.writePack(ctx, slices.Collect(maps.Values(source.refs)), nil, output), context.Canceled)
 }
+
+func TestMirrorIsImportedAlthoughGitRequiresAnExplicitBareRepository(t *testing.T) {
+	git := createWorkTree(t)
+	git.Run(t, "", "clone", "--mirror", ".", "mirror.git")
+	writeFile(t, git, "global-config", "[safe]\nbareRepository = explicit\n")
+	t.Setenv("GIT_CONFIG_GLOBAL", filepath.Join(git.Directory, "global-config"))
+	source, err := OpenSource(t.Context(), filepath.Join(git.Directory, "mirror.git"))
+	require.NoError(t, err)
+	assert.Len(t, source.refs, 2)
+}
