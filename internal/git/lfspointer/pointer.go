@@ -27,6 +27,16 @@ func ParseOID(content []byte) string {
 	return ""
 }
 
+// ParseSize returns the size in a pointer for which ParseOID has a result, or -1 if that overflows.
+func ParseSize(content []byte) int64 {
+	fields := strings.Fields(string(content))
+	size, err := strconv.ParseInt(fields[len(fields)-1], 10, 64)
+	if err != nil {
+		return -1
+	}
+	return size
+}
+
 // ListSpellings returns the pointer that git-lfs writes for an object without extensions, and its variants with other line endings.
 func ListSpellings(oid string, size int64) []string {
 	canonical := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size)
@@ -40,8 +50,7 @@ func ParseUnusualOID(content []byte) string {
 	if oid == "" {
 		return ""
 	}
-	fields := strings.Fields(string(content))
-	if size, err := strconv.ParseInt(fields[len(fields)-1], 10, 64); err == nil && slices.Contains(ListSpellings(oid, size), string(content)) {
+	if slices.Contains(ListSpellings(oid, ParseSize(content)), string(content)) {
 		return ""
 	}
 	return oid

@@ -20,8 +20,8 @@ const AllowMissingLFSOption = "allow-missing-lfs-objects"
 // UploadLFSObjectsAdvice tells a client how to supply missing Git LFS objects.
 const UploadLFSObjectsAdvice = "run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE'"
 
-// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
-var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
+// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl, unless the value is empty.
+var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=[ \t"]*[^\s"#;]`)
 
 // largeObjectCheck compares the Git LFS pointers of a push with the objects of the repository.
 type largeObjectCheck struct{ *pendingPush }
@@ -55,7 +55,7 @@ func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context, selectNew
 	oidByPointer := map[object.ID]string{}
 	err := c.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
 		oid := lfspointer.ParseOID(content)
-		if _, exists := c.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
+		if stored, exists := c.basis.state.LargeObjects.Get(oid); oid != "" && (!exists || stored.Size != lfspointer.ParseSize(content)) {
 			oidByPointer[id] = oid
 		}
 	})
