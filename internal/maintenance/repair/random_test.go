@@ -179,11 +179,15 @@ func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
 func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if repairRandomLog(t, 28195, true) == "refused" {
+		if repairRandomLog(t, 78486, true) == "refused" {
 			violation = errors.New("a log with intact uploads is refused")
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
+}
+
+func TestExchangeOfTwoOperationsLeavesALocalMinimum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, 28195, true)) })
 }
 
 func TestDigestsAvoidALocalMinimum(t *testing.T) {

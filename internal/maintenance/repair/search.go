@@ -126,16 +126,26 @@ func (s *search) moveRandomly(ctx context.Context) {
 		if s.isFinished(ctx) {
 			return
 		}
-		index := s.random.IntN(len(s.best.placements))
-		c := s.best.placements[index].candidate
-		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[s.random.IntN(len(c.slots))])}
-		others := slices.Delete(slices.Clone(s.best.placements), index, index+1)
-		result := s.replay(slices.Insert(others, s.random.IntN(len(others)+1), moved), s.best.contradictionCount+1)
+		result := s.replay(s.drawNeighbor(), s.best.contradictionCount+1)
 		s.stepCount += result.stepCount
 		if cmp.Or(result.contradictionCount-s.best.contradictionCount, len(s.best.acceptedSlots)-len(result.acceptedSlots)) <= 0 {
 			s.best = result
 		}
 	}
+}
+
+// drawNeighbor returns the best order with one candidate moved, or two exchanged. Only an exchange across a pin keeps its ID.
+func (s *search) drawNeighbor() []placement {
+	placements := slices.Clone(s.best.placements)
+	index, otherIndex := s.random.IntN(len(placements)), s.random.IntN(len(placements))
+	c, other := placements[index].candidate, placements[otherIndex].candidate
+	if s.random.IntN(2) == 0 {
+		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[s.random.IntN(len(c.slots))])}
+		return slices.Insert(slices.Delete(placements, index, index+1), otherIndex, moved)
+	}
+	placements[index], placements[otherIndex] = placement{candidate: other, firstSlot: max(other.firstSlot, placements[index].firstSlot)},
+		placement{candidate: c, firstSlot: max(c.firstSlot, placements[otherIndex].firstSlot)}
+	return placements
 }
 
 func (s *search) isFinished(ctx context.Context) bool {
