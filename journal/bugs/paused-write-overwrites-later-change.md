@@ -6,7 +6,7 @@
 
 **Cause.** The end of the pause was the upper bound of the arrival. Every slot of a pause was thus too close to tell, and such a slot refuses only a repetition.
 
-**Fix.** The upper bound is the last input that the kernel received on the connection. That input may belong to another HTTP/2 stream, to the rest of a large body, or to a push after its probe.
+**Fix.** The upper bound is the start of a new connection, or the last input that the kernel received on a reused one. That input may belong to another HTTP/2 stream, to the rest of a large body, or to a push after its probe.
 Then the start of the pause or of the connection counts instead. Within the second or two that the store's clock cannot resolve, the timestamp of the slot's writer decides, also for an instance that was only cut off.
 
 **Test.** `TestWriteThatWaitedDoesNotOverwriteALaterChange`, `TestWriteThatWasSentAfterAChangeDuringThePauseApplies`, `TestWaitingRequestWasSentAtItsLastInputIfThatIsItsOwn`.

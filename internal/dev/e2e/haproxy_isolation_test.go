@@ -28,7 +28,7 @@ func TestHAProxyServesOtherRepositoriesWhileSomeHoldTheirRequests(t *testing.T) 
 			<-released
 		}
 		writeOK(response, request)
-	}), "1400", fmt.Sprint(connectionLimit), "maxconn 600", "maxconn 2")
+	}), scaleConnectionLimits(connectionLimit)...)
 	defer close(released)
 	for index := range heldRepositoryCount {
 		previousCount := heldCount.Load()
@@ -40,6 +40,34 @@ func TestHAProxyServesOtherRepositoriesWhileSomeHoldTheirRequests(t *testing.T) 
 	}
 	assert.Equal(t, "ok", sendHTTPRequest(t, "GET", url+"/acme/app.git/info/refs", "", "").body)
 	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", "push").body)
+}
+
+// scaleConnectionLimits returns the replacements that give the backend "retrying" connectionLimit connections, and "overflow" 2.
+func scaleConnectionLimits(connectionLimit int) []string {
+	return []string{"1400", fmt.Sprint(connectionLimit), "gt 700", fmt.Sprint("gt ", connectionLimit/2), "maxconn 600", "maxconn 2", "lt 600", "lt 2"}
+}
+
+func TestHAProxyForwardsABurstBesideARepositoryThatFillsTheOverflow(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, burstSize = 40, 16
+	var heldCount atomic.Int64
+	released := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(http.ResponseWriter, *http.Request) {
+		heldCount.Add(1)
+		<-released
+	}), scaleConnectionLimits(connectionLimit)...)
+	defer close(released)
+	sendRequests := func(repository string, count int, expectedHeldCount int64) {
+		for range count {
+			_, err := fmt.Fprintf(dialServer(t, strings.TrimPrefix(url, "http://")), "GET /%s.git/info/refs HTTP/1.1\r\nHost: git\r\n\r\n", repository)
+			require.NoError(t, err)
+		}
+		waitUntil(t, "the instances have the requests of "+repository, func() bool { return heldCount.Load() >= expectedHeldCount })
+	}
+	for index := range int64(connectionLimit/2 + 2) { // One at a time, so that each sees the counts of the earlier ones.
+		sendRequests("acme/throttled", 1, index+1)
+	}
+	sendRequests("acme/burst", burstSize, heldCount.Load()+burstSize)
 }
 
 // A slow store fails a check of every idle instance that gets a request.

@@ -28,7 +28,7 @@ type pauseBacklog struct {
 	getLastInputTime func() time.Time
 	// connectedAt is zero unless the kernel established the connection during a pause. None of its requests arrived earlier.
 	connectedAt time.Time
-	// firstInputAt is nil, or the time of the last input before a connection was accepted after a pause. Its first request takes it.
+	// firstInputAt is nil, or the start of a connection that had input when it was accepted after a pause. Its first request takes it.
 	firstInputAt atomic.Pointer[time.Time]
 	// resumedAt is nil, or the end of that pause.
 	resumedAt atomic.Pointer[time.Time]
@@ -51,7 +51,7 @@ func (t *pauseTracker) withPauseBacklog(ctx context.Context, socket net.Conn) co
 	if pausedAt, resumedAt := t.detector.GetRecentInterval(); !pausedAt.IsZero() {
 		backlog.detectWaitingInput(resumedAt)
 		if hasReceivedInput(socket) {
-			backlog.firstInputAt.Store(new(getLastInputTime(socket)))
+			backlog.firstInputAt.Store(new(getConnectionTime(socket)))
 		}
 		// The handshake of a later connection may have waited for the end of the pause, as in a suspended virtual machine.
 		if connectedAt := getConnectionTime(socket); connectedAt.Before(resumedAt.Add(-minConnectionAge)) {
@@ -78,18 +78,14 @@ func (t *pauseTracker) getArrival(request *http.Request) commit.Precondition {
 	if !found {
 		return arrival
 	}
-	// The last input shows when the request was sent, unless it belongs to another
+	// On a reused connection, the last input shows when the request was sent, unless it belongs to another
 	// stream, to the rest of a large body, or to a push that followed its probe.
 	sentAt := backlog.firstInputAt.Swap(nil)
 	if pausedAt.IsZero() || request.ContentLength < 0 && strings.HasSuffix(request.URL.Path, pushPathSuffix) {
 		return arrival
 	}
-	if sentAt == nil && request.ProtoMajor == 1 {
-		_, resumedAt := t.detector.GetRecentInterval()
-		inputAt, isSmall := backlog.getLastInputTime(), request.ContentLength >= 0 && request.ContentLength <= maxUnthrottledBodySize
-		if isSmall || inputAt.Before(resumedAt.Add(-resumptionMargin)) {
-			sentAt = &inputAt
-		}
+	if sentAt == nil && request.ProtoMajor == 1 && request.ContentLength >= 0 && request.ContentLength <= maxUnthrottledBodySize {
+		sentAt = new(backlog.getLastInputTime())
 	}
 	if sentAt != nil && sentAt.After(pausedAt) {
 		arrival.SentAt = *sentAt

@@ -128,7 +128,7 @@ func TestWaitingRequestWasSentAtItsLastInputIfThatIsItsOwn(t *testing.T) {
 	}{
 		"small body":                       {1, 100, 0, inputDelay, inputDelay},
 		"small body at the resumption":     {1, 100, 0, pauseDuration, pauseDuration},
-		"large body that filled the queue": {1, 1 << 20, 0, inputDelay, inputDelay},
+		"large body that may be slow":      {1, 1 << 20, 0, inputDelay, 0},
 		"large body that continued":        {1, 1 << 20, 0, pauseDuration, 0},
 		"large body on a new connection":   {1, 1 << 20, inputDelay, pauseDuration, inputDelay},
 		"push after a probe":               {1, -1, inputDelay, inputDelay, 0},
