@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
@@ -32,25 +33,19 @@ func FindEncoding(name string) encoding.Encoding {
 	return found
 }
 
-// ConvertWorkingTreeFile returns the UTF-8 form that git stores for a file with working-tree-encoding=name. content is
-// that form if it is valid UTF-8 without NUL, and otherwise the bytes of a work tree. It fails if a checkout could not encode the result.
+// ConvertWorkingTreeFile returns the UTF-8 form that git stores for a file with working-tree-encoding=name. content is that form if it is valid
+// UTF-8 and, under UTF-16 or UTF-32, has no NUL. Otherwise it is the bytes of a work tree, which are converted only where the tables of git's iconv cannot differ.
 func ConvertWorkingTreeFile(name string, content []byte) ([]byte, error) {
-	declared, isStoredForm := FindEncoding(name), utf8.Valid(content) && !bytes.Contains(content, []byte{0})
-	match := unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name))
+	declared, match := FindEncoding(name), unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name))
 	switch {
-	case declared == unicode.UTF8, isStoredForm && (declared == nil || match != nil):
-		return content, nil
-	case isStoredForm:
-		if _, err := declared.NewEncoder().Bytes(content); err != nil {
-			return nil, errors.New("the content has a character that this encoding lacks")
-		}
+	case declared == unicode.UTF8, utf8.Valid(content) && (match == nil || !bytes.Contains(content, []byte{0})):
 		return content, nil
 	case match != nil:
 		return decodeUnicode(match[1], match[2], content)
-	case declared == nil:
-		return nil, errors.New("the server does not know this encoding; send the content as UTF-8")
-	default:
+	case declared == charmap.ISO8859_1:
 		return decodeExactly(declared, content)
+	default:
+		return nil, errors.New("the server converts only UTF-16, UTF-32 and ISO-8859-1; send the content as UTF-8, which git stores")
 	}
 }
 

@@ -16,10 +16,10 @@ func TestCommitStoresAWorkingTreeEncodingAsUTF8(t *testing.T) {
 		tests := []struct{ encoding, content, stored string }{
 			{"UTF-16LE-BOM", "\xff\xfe\xe9\x00\r\x00\n\x00", "é\n"}, {"UTF-16", "\xfe\xff\x00\xe9", "é"}, {"utf16", "\xff\xfe\xe9\x00", "é"},
 			{"UTF-16LE", "a\x00", "a"}, {"UTF-16BE", "\x00a", "a"}, {"UTF-32", "\xff\xfe\x00\x00a\x00\x00\x00", "a"}, {"UTF-32BE", "\x00\x00\x00a", "a"},
-			{"ISO-8859-1", "\xe9", "é"}, {"SHIFT-JIS", "\x93\xfa", "日"}, {"CP1252", "\x80", "€"},
+			{"ISO-8859-1", "\xe9", "é"}, {"SHIFT-JIS", "¥‾〜", "¥‾〜"}, {"EUC-JP", "〜\x00", "〜\x00"},
 			{"UTF-16LE-BOM", "é\r\n", "é\n"}, {"ISO-8859-1", "é", "é"}, {"unknown", "a", "a"}, {"UTF-8", "\xff", "\xff"},
 			// An empty value of stored stands for a refusal.
-			{"UTF-16", "a\x00", ""}, {"UTF-16LE", "a\x00b", ""}, {"UTF-16LE", "\x00\xd8", ""}, {"ISO-8859-1", "日", ""}, {"unknown", "\xff", ""},
+			{"UTF-16", "a\x00", ""}, {"UTF-16LE", "a\x00b", ""}, {"UTF-16LE", "\x00\xd8", ""}, {"SHIFT-JIS", "\x81\x60", ""}, {"unknown", "\xff", ""},
 		}
 		attributes := ""
 		for index, test := range tests {
