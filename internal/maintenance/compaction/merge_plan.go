@@ -129,6 +129,15 @@ func (p *partition) completeRepack(slot uint64) {
 	}
 	slices.SortFunc(packs, job.CompareAges)
 	group := splitBySize(packs, p.maxSize)[0]
+	// The group ends once it has no room for the largest input of a merge. Otherwise its end could depend on a pack that a merge removes.
+	maxInputSize, size := p.getMaxMergeInputSize(), buildqueue.Size{}
+	threshold := buildqueue.Size{ObjectCount: p.maxSize.ObjectCount - maxInputSize.ObjectCount, ByteCount: p.maxSize.ByteCount - maxInputSize.ByteCount}
+	for index, pack := range group.packs {
+		if size = size.AddPack(pack); !size.IsWithin(threshold) {
+			group.packs = group.packs[:index+1]
+			break
+		}
+	}
 	isInput := job.NewPackMatcher(group.packs)
 	for class := range p.pending {
 		p.pending[class] = slices.DeleteFunc(p.pending[class], isInput)
@@ -140,13 +149,26 @@ func (p *partition) completeRepack(slot uint64) {
 	p.groups, p.hasRepack = append(p.groups, group), true
 }
 
-// completeMerges groups each size class that has mergeFanIn packs. Packs that together exceed a segment wait for a repack.
+// completeMerges groups each size class that has mergeFanIn packs. A pack waits for a repack if that many of its size exceed a segment.
+// That depends on no other pack, because a repack may remove any that waits.
 func (p *partition) completeMerges() {
+	maxInputSize := p.getMaxMergeInputSize()
 	for class, packs := range p.pending {
-		if len(packs) >= mergeFanIn && buildqueue.MeasurePacks(packs).IsWithin(p.maxSize) {
-			p.groups, p.pending[class] = append(p.groups, mergeGroup{packs: packs, isTemporary: true}), nil
+		if len(packs) < mergeFanIn {
+			continue
+		}
+		inputs, _ := job.SplitPacks(packs, func(pack *repostate.Pack) bool { return buildqueue.MeasurePacks([]*repostate.Pack{pack}).IsWithin(maxInputSize) })
+		for _, group := range splitBySize(inputs, p.maxSize) {
+			if len(group.packs) >= mergeFanIn {
+				p.groups = append(p.groups, mergeGroup{packs: group.packs, isTemporary: true})
+				p.pending[class] = slices.DeleteFunc(p.pending[class], job.NewPackMatcher(group.packs))
+			}
 		}
 	}
+}
+
+func (p *partition) getMaxMergeInputSize() buildqueue.Size {
+	return buildqueue.Size{ObjectCount: p.maxSize.ObjectCount / mergeFanIn, ByteCount: p.maxSize.ByteCount / mergeFanIn}
 }
 
 func getSizeClass(size int64) int {

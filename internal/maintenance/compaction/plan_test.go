@@ -89,6 +89,33 @@ func TestMergesStayWithinObjectLimit(t *testing.T) {
 	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true, completedSlot: 1}}, partitionPacks(packs, buildqueue.Size{ObjectCount: 799, ByteCount: unlimitedBytes}))
 }
 
+func TestRemovalOfARepackCompletesNoMergeInAnEarlierSlot(t *testing.T) {
+	maxSize := buildqueue.Size{ObjectCount: 1 << 30, ByteCount: 8 << 20}
+	var packs []*repostate.Pack
+	for index := range 24 {
+		packs = append(packs, &repostate.Pack{Key: fmt.Sprint(index), Size: 512 << 10, Slot: 1, AddedAt: uint64(index)})
+	}
+	groups := partitionPacks(packs, maxSize)
+	_, remaining := job.SplitPacks(packs, job.NewPackMatcher(groups[0].packs))
+	assert.Equal(t, groups[1:], partitionPacks(remaining, maxSize))
+}
+
+func TestRemovalOfAMergeDoesNotExtendARepack(t *testing.T) {
+	maxSize := buildqueue.Size{ObjectCount: 1 << 30, ByteCount: 8 << 20}
+	var packs []*repostate.Pack
+	addPacks := func(slot uint64, kibibytes ...int64) {
+		for _, size := range kibibytes {
+			packs = append(packs, &repostate.Pack{Key: fmt.Sprint(len(packs)), Size: size << 10, Slot: slot, AddedAt: uint64(len(packs))})
+		}
+	}
+	addPacks(1, 4000, 4000, 512, 1)
+	addPacks(2, slices.Repeat([]int64{512}, mergeFanIn-1)...)
+	groups := partitionPacks(packs, maxSize)
+	require.Len(t, groups, 2)
+	_, remaining := job.SplitPacks(packs, job.NewPackMatcher(groups[1].packs))
+	assert.Equal(t, groups[:1], partitionPacks(remaining, maxSize))
+}
+
 func TestPlanSettlement(t *testing.T) {
 	graphSummary := newGraphSummary(t)
 	newPack := func(key string, mebibytes int64, summary []byte) *repostate.Pack {
