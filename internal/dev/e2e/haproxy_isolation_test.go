@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -84,7 +85,7 @@ func TestHAProxyDoesNotAbortTheLastAttempt(t *testing.T) {
 		ctxtime.Sleep(request.Context(), time.Second)
 		_, _ = io.WriteString(response, "ok")
 	})
-	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", instances.startHAProxy(t)+mockPushPath, "", "push").body)
+	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", startHAProxyWithoutCheckTimeouts(t, slices.Repeat([]http.Handler{&instances}, 20))+mockPushPath, "", "push").body)
 }
 
 // libgit2 sends every push with chunked encoding.

@@ -157,7 +157,9 @@ func (p *partition) completeMerges() {
 		if len(packs) < mergeFanIn {
 			continue
 		}
-		inputs, _ := job.SplitPacks(packs, func(pack *repostate.Pack) bool { return buildqueue.MeasurePacks([]*repostate.Pack{pack}).IsWithin(maxInputSize) })
+		inputs, _ := job.SplitPacks(packs, func(pack *repostate.Pack) bool {
+			return buildqueue.MeasurePacks([]*repostate.Pack{pack}).IsWithin(maxInputSize)
+		})
 		for _, group := range splitBySize(inputs, p.maxSize) {
 			if len(group.packs) >= mergeFanIn {
 				p.groups = append(p.groups, mergeGroup{packs: group.packs, isTemporary: true})
