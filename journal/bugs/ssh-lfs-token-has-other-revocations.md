@@ -7,9 +7,9 @@ A key for `*`, which that revocation spares, permanently lost Git LFS in `globex
 
 **Cause.** The token had only the one repository as its pattern, and the check derives namespaces from the patterns.
 
-**Fix.** `deriveGrant` narrows both that token and a transfer credential, and keeps the namespaces of the original. The token carries them in `jti`.
+**Fix.** `deriveGrant` narrows both that token and a transfer credential, and keeps the namespaces of the original. The token carries their hashes in `jti`.
 A new claim would have made the instances of 0.4.0 refuse it during an upgrade.
 
-**Cost.** The token grows by the key's namespaces. With more than about 5 KB of those it exceeds 8 KiB, and `git-lfs-authenticate` says so.
+**Cost.** The token grows with the key's namespaces: see [the regression](ssh-lfs-token-exceeds-its-limit.md).
 
 **Test.** `TestDerivedCredentialIsRevokedExactlyWithItsOrigin`.

@@ -24,7 +24,7 @@ const (
 	maxClaimSeconds  = 1 << 53
 	// lfsIssuerPrefix starts the issuer of a token with Grant.IsLFSOnly, and its SourceAddress follows.
 	lfsIssuerPrefix = "packlog-ssh-lfs:"
-	// namespaceSeparator follows the nonce in the ID of such a token, and precedes Grant.originNamespaces.
+	// namespaceSeparator follows the nonce in the ID of such a token, and precedes the result of Grant.hashRevocableNamespaces.
 	// A claim of their own would make instances of release 0.4.0 refuse the token.
 	namespaceSeparator = ":"
 )
@@ -62,7 +62,7 @@ func newClaims(grant *Grant) tokenClaims {
 	}
 	if grant.IsLFSOnly {
 		claims.Issuer = lfsIssuerPrefix + grant.SourceAddress
-		claims.ID += namespaceSeparator + strings.Join(grant.listRevocableNamespaces(), " ")
+		claims.ID += namespaceSeparator + grant.hashRevocableNamespaces()
 	}
 	return claims
 }
@@ -85,8 +85,7 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 	}
 	if sourceAddress, found := strings.CutPrefix(c.Issuer, lfsIssuerPrefix); found {
 		grant.IsLFSOnly, grant.SourceAddress = true, sourceAddress
-		_, namespaces, hasNamespaces := strings.Cut(c.ID, namespaceSeparator)
-		grant.isDerived, grant.originNamespaces = hasNamespaces, strings.Fields(namespaces)
+		_, grant.originNamespaceHashes, grant.isDerived = strings.Cut(c.ID, namespaceSeparator)
 	}
 	return grant
 }

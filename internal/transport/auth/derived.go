@@ -1,12 +1,15 @@
 package auth
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/writelimit"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
 // listRevocableNamespaces returns the namespaces whose revocation covers g.
@@ -21,6 +24,35 @@ func (g *Grant) listRevocableNamespaces() (namespaces []string) {
 	}
 	slices.Sort(namespaces)
 	return slices.Compact(namespaces)
+}
+
+// namespaceHashLength gives 42 bits. A collision can only revoke a token, and the names themselves may not fit one.
+const namespaceHashLength = 7
+
+func hashNamespace(namespace string) string {
+	digest := sha256.Sum256([]byte(namespace))
+	return base64.RawURLEncoding.EncodeToString(digest[:])[:namespaceHashLength]
+}
+
+// hashRevocableNamespaces concatenates the hashes of the namespaces whose revocation covers g.
+func (g *Grant) hashRevocableNamespaces() string {
+	hashes := []string{g.originNamespaceHashes}
+	for _, namespace := range g.listRevocableNamespaces() {
+		hashes = append(hashes, hashNamespace(namespace))
+	}
+	return strings.Join(hashes, "")
+}
+
+// listRevocationCandidates is listRevocableNamespaces or, if g has originNamespaceHashes, the namespaces of list with those hashes.
+func (g *Grant) listRevocationCandidates(list revocation.List) []string {
+	if g.originNamespaceHashes == "" {
+		return g.listRevocableNamespaces()
+	}
+	isOwn := map[string]bool{}
+	for hash := range slices.Chunk([]byte(g.originNamespaceHashes), namespaceHashLength) {
+		isOwn[string(hash)] = true
+	}
+	return slices.DeleteFunc(list.ListNamespaces(), func(namespace string) bool { return !isOwn[hashNamespace(namespace)] })
 }
 
 // deriveGrant returns a copy of g with only scope on the repository name, which g must allow. Exactly the revocations of g cover it.

@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -38,4 +39,26 @@ func TestDerivedCredentialIsRevokedExactlyWithItsOrigin(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLFSTokenCoversHundredsOfNamespaces(t *testing.T) {
+	publicKey, key := generateKey(t)
+	origin := &auth.Grant{Subject: "runner", Scope: auth.ScopeRead, Repositories: []string{"acme/*"}}
+	signWithNamespaces := func(namespaceCount int) (string, error) {
+		for index := len(origin.Repositories); index < namespaceCount; index++ {
+			origin.Repositories = append(origin.Repositories, fmt.Sprintf("customer-project-%d/*", index))
+		}
+		return auth.SignToken(key, origin.DeriveLFSGrant("acme/app", auth.ScopeRead, time.Now().Add(time.Hour)))
+	}
+	token, err := signWithNamespaces(800)
+	require.NoError(t, err)
+	request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
+	derived, err := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone).AuthenticateLFSRequest(request)
+	require.NoError(t, err)
+	for namespace, isRevoked := range map[string]bool{"acme": true, "customer-project-799": true, "customer-project-800": false} {
+		revocations := loadRevocations(t, revocation.NewNamespaceTarget(namespace), revocation.Entry{RevokedAt: time.Now()})
+		assert.Equal(t, isRevoked, revocations.FinishCheck(t.Context(), derived) != nil, namespace)
+	}
+	_, err = signWithNamespaces(1000)
+	assert.ErrorContains(t, err, "the token is too long")
 }

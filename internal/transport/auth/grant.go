@@ -56,6 +56,8 @@ type Grant struct {
 	// isDerived marks a result of deriveGrant. originNamespaces then holds the revocable namespaces of the original credential.
 	isDerived        bool
 	originNamespaces []string
+	// originNamespaceHashes replaces originNamespaces in a grant from a token.
+	originNamespaceHashes string
 }
 
 // ValidateSubject returns an error unless a credential may have subject.

@@ -84,7 +84,7 @@ func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
 	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 		return fmt.Errorf("%w: the credentials of subject %q were revoked at %s", ErrUnauthenticated, grant.Subject, entry.RevokedAt.Format(time.RFC3339))
 	}
-	for _, namespace := range grant.listRevocableNamespaces() {
+	for _, namespace := range grant.listRevocationCandidates(list) {
 		if entry, found := list.FindEntry(revocation.NewNamespaceTarget(namespace), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 			return fmt.Errorf("%w: the credentials for namespace %s were revoked at %s", ErrUnauthenticated, namespace, entry.RevokedAt.Format(time.RFC3339))
 		}

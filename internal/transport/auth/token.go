@@ -20,6 +20,9 @@ const (
 	anonymousSubject = "anonymous"
 )
 
+// ErrTokenTooLong reports a grant whose token no server would accept.
+var ErrTokenTooLong = errors.New("the token is too long")
+
 // SignToken returns a unique JWT that gives grant. Its times are truncated to whole seconds.
 func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 	grant, err := grant.Normalize()
@@ -28,7 +31,7 @@ func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 	}
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, newClaims(grant)).SignedString(key)
 	if len(token) > maxTokenLength {
-		return "", fmt.Errorf("the token has %d bytes, above the limit of %d: use fewer patterns", len(token), maxTokenLength)
+		return "", fmt.Errorf("%w: it has %d bytes, above the limit of %d: use fewer patterns", ErrTokenTooLong, len(token), maxTokenLength)
 	}
 	return token, err
 }

@@ -3,6 +3,7 @@ package sshserver
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -36,6 +37,9 @@ func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name repo
 	}
 	narrowed := grant.DeriveLFSGrant(name, scope, options.Clock.ReadTime().Add(lfsTokenTTL))
 	token, err := auth.SignToken(options.SigningKey, narrowed)
+	if errors.Is(err, auth.ErrTokenTooLong) {
+		err = httperror.Errorf(http.StatusForbidden, "the key has too many namespaces or patterns for Git LFS: %v", err)
+	}
 	if err != nil {
 		return s.reportError(err)
 	}

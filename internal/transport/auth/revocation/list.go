@@ -19,7 +19,8 @@ import (
 const (
 	formatVersion = 3
 	// trailerSize covers the CRC-32 and the length that end a gzip stream.
-	trailerSize = 8
+	trailerSize     = 8
+	namespacePrefix = "namespace "
 )
 
 // Target names what an Entry revokes.
@@ -33,7 +34,7 @@ func NewTokenTarget(tokenID string) Target { return Target("token " + tokenID) }
 func NewSubjectTarget(subject string) Target { return Target("subject " + string([]rune(subject))) }
 
 // NewNamespaceTarget returns the Target of every credential with a repository pattern that names namespace.
-func NewNamespaceTarget(namespace string) Target { return Target("namespace " + namespace) }
+func NewNamespaceTarget(namespace string) Target { return Target(namespacePrefix + namespace) }
 
 // Entry is one revocation.
 type Entry struct {
@@ -86,6 +87,23 @@ func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool)
 		}
 	}
 	return newest, found
+}
+
+// ListNamespaces returns, in order, each namespace for which FindEntry may find an entry.
+func (l List) ListNamespaces() (namespaces []string) {
+	sets := []entrySet{l.Entries, l.lostEntries}
+	for _, copied := range l.copies {
+		sets = append(sets, copied.Entries)
+	}
+	for _, entries := range sets {
+		for target := range entries {
+			if namespace, isNamespace := strings.CutPrefix(string(target), namespacePrefix); isNamespace {
+				namespaces = append(namespaces, namespace)
+			}
+		}
+	}
+	slices.Sort(namespaces)
+	return slices.Compact(namespaces)
 }
 
 // mergeCopies returns every stored entry.
