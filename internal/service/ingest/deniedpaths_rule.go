@@ -242,15 +242,30 @@ func (c *pathCheck) listTrustedTips(ctx context.Context, refName string) (tips [
 		return tips, nil
 	}
 	err := c.repo.Log.ReadRefs(ctx, c.state, func(refs repostate.RefView) {
-		tips = tips[:1]
-		for _, pattern := range refs.Protected {
-			prefix, _, _ := strings.Cut(pattern, "*")
-			for _, ref := range refs.ListFirst(repostate.NewPrefixRange(prefix), maxTrustedBranchCount) {
-				if len(tips) <= maxTrustedBranchCount && strings.HasPrefix(ref.Name, "refs/heads/") && refs.IsProtected(ref.Name) {
-					tips = append(tips, ref.ID)
+		tips = append(tips[:1], listProtectedTips(refs)...)
+	})
+	return tips, err
+}
+
+// listProtectedTips returns the commits of the first maxTrustedBranchCount protected branches, in the order of their patterns.
+func listProtectedTips(refs repostate.RefView) (tips []object.ID) {
+	isListed := map[string]bool{}
+	for _, pattern := range refs.Protected {
+		prefix, _, hasWildcard := strings.Cut(pattern, "*")
+		names, branches := repostate.NewPrefixRange(prefix), repostate.NewPrefixRange("refs/heads/")
+		if !hasWildcard {
+			names.End = prefix + "\x00"
+		}
+		for run := range refs.IterateRuns(repostate.NameRange{First: max(names.First, branches.First), End: min(names.End, branches.End)}) {
+			for ref := range run.All() {
+				if isListed[ref.Name] || !refs.IsProtected(ref.Name) {
+					continue
+				}
+				if isListed[ref.Name], tips = true, append(tips, ref.ID); len(tips) == maxTrustedBranchCount {
+					return tips
 				}
 			}
 		}
-	})
-	return tips, err
+	}
+	return tips
 }

@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
@@ -118,4 +120,16 @@ func TestMergeCreatesNoBlobAboveTheLimit(t *testing.T) {
 		f.pushCommit(unlimitedPolicy, "stored", describeData(longLine, longLine), root)
 		assert.Empty(t, f.mergeCommits(policy, method, "main", second), "the repository has the blob")
 	}
+}
+
+func TestUnprotectedBranchesHideNoTrustedBranch(t *testing.T) {
+	f, root := newLimitsFixture(t, "main", describeWorkflow("1"))
+	stable := f.pushCommit(unlimitedPolicy, "v1-stable", describeWorkflow("2"), root)
+	var updates []repostate.RefUpdate
+	for index := range 150 {
+		updates = append(updates, repostate.RefUpdate{Name: "refs/heads/agent/" + strconv.Itoa(index), New: root.id})
+	}
+	pushUpdates(t, f.instance, ingest.Request{Updates: updates})
+	f.configureRepository(&repostate.Configure{Protect: []string{"refs/heads/*-stable"}})
+	assert.Empty(t, f.pushRef(denyingPolicy, "backport", f.createCommit(files{"fix": "fix"}, stable)))
 }
