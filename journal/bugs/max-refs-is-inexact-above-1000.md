@@ -11,6 +11,6 @@ Refusing a creation that cannot be counted was rejected, since it is valid. So w
 The rate stays a limit for each instance, as documented: a shared one needs a PUT for each write.
 
 **Cost.** The slot's writer loads every ref under the pattern's prefix, which delays the other pushes of that slot. Not benchmarked.
-An instance of 0.4.0 drops the flag and decides as before. `verify` of 0.4.0 reports a slot in which only the flag caused a rejection.
+An instance of 0.4.0 drops the flag and decides as before. A rejection is [stored for that release's rules](release-reports-new-verdicts-as-damage.md).
 
 **Test.** `TestConcurrentPushesFillTheRefQuotaExactly`, with a limit of 1,500.

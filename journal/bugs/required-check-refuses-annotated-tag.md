@@ -7,4 +7,4 @@
 - **Wrong guess:** That only `repair` decides stored operations again. `verify` does too, and an independent model test of this fix made it report a tag that release 0.4.0
   had rejected as damage. The push now selects the rule by a field, which that release drops from the slots that it writes.
 - **Test:** `TestAnnotatedTagNeedsTheCheckOfItsCommit`, `TestVerdictOnAnAnnotatedTagFollowsFromItsStoredPush`.
-- **Cost:** An instance of release 0.4.0 that writes the slot still rejects the tag, and that release's `verify` reports an accepted one as damage.
+- **Cost:** An instance of release 0.4.0 that writes the slot still rejects the tag. An accepted one is [stored for that release's rules](release-reports-new-verdicts-as-damage.md).

@@ -28,15 +28,8 @@ type MergeRequestID [16]byte
 // MergeBatch holds the answers to the merge requests that one push decides.
 type MergeBatch struct {
 	Outcomes []MergeOutcome `cbor:"1,keyasint"`
-	// RequiredRefs holds the refs of the merged sources. Release 0.4.0 drops the field, and decides the push without it.
+	// RequiredRefs holds the refs of the merged sources. Release 0.4.0 drops the field, and decides an upload without it.
 	RequiredRefs []RequiredRef `cbor:"2,keyasint,omitempty"`
-}
-
-// RequiredRef is a ref that must exist at the position of a push, with the value ID unless that is zero.
-type RequiredRef struct {
-	_    struct{} `cbor:",toarray"`
-	Name string
-	ID   object.ID
 }
 
 // MergeOutcome is the answer to one merge request.
@@ -73,17 +66,6 @@ func (s *State) checkMergesUnchanged(operation *Operation) Verdict {
 		return Verdict{Code: Superseded, ChangedSlot: s.EmptyMergeSlot, Message: "a concurrent push decided merge requests"}
 	}
 	return Verdict{}
-}
-
-// checkMergedSources rejects a push that merges a source whose ref was deleted or replaced.
-func (s *State) checkMergedSources(batch *MergeBatch) (verdict Verdict) {
-	for index := 0; batch != nil && index < len(batch.RequiredRefs); index++ { // One pass finds all unloaded blocks.
-		required := batch.RequiredRefs[index]
-		if ref, exists := s.Refs.get(required.Name); !exists || !required.ID.IsZero() && ref.ID != required.ID {
-			verdict = Verdict{Code: Stale, Ref: required.Name, Message: "the source of a merge changed during the push"}
-		}
-	}
-	return verdict
 }
 
 func (b *MergeBatch) listMergedCommits() (commits []object.ID) {

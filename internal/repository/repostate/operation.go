@@ -21,7 +21,7 @@ type Operation struct {
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
 	// IsVersion1 gives a Push the effect that it has in format version 1.
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
-	// Merges is set on a Push of one ref that decides merge requests.
+	// Merges is set on a Push of one ref that decides merge requests. A slot also gives an empty one to an accepted Push with ChecksPeeledTags.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
 	// Position names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
 	// It is nil in an upload of an earlier format version, which must not be proposed.
@@ -113,6 +113,11 @@ func (o *Operation) GetKind() string {
 
 // EvaluateOperation returns the verdict that operation would get as the next one after s.
 func (s *State) EvaluateOperation(operation *Operation) Verdict {
+	return s.evaluateStoredOperation(s.advanceRequiredRefs(operation, s, &Record{}))
+}
+
+// evaluateStoredOperation applies only the rules, which read nothing that a checkpoint lacks.
+func (s *State) evaluateStoredOperation(operation *Operation) Verdict {
 	change, _ := operation.getChange()
 	if change == nil {
 		return reject(Invalid, "operation has no known kind")

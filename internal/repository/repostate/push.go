@@ -44,7 +44,7 @@ type Push struct {
 	RefQuota *RefQuota `cbor:"6,keyasint,omitempty"`
 	// RetainedIDs holds the heads of an import's batches. They count as ref values that this slot discards.
 	RetainedIDs []object.ID `cbor:"7,keyasint,omitempty"`
-	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags. Release 0.4.0 drops the field, and decides the push without it.
+	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags. Release 0.4.0 drops the field, and decides an upload without it.
 	ChecksPeeledTags bool `cbor:"20,keyasint,omitempty"`
 }
 

@@ -11,7 +11,7 @@ const (
 	maxRecentChangesSize = 4 << 20
 )
 
-// recentChanges holds what the last slots changed and a checkpoint forgets: the deleted refs and the settings. With it, the
+// recentChanges holds what the last slots changed and a checkpoint forgets: the deleted and rewound refs, and the settings. With it, the
 // writer of a slot resolves an Unverified verdict itself. An author that does so can lose to a new change in every attempt.
 // It exists only in memory, and is immutable.
 type recentChanges struct {
@@ -24,9 +24,9 @@ type recentChanges struct {
 type slotChanges struct {
 	// settings has only the decisions that changed settings or started a rename.
 	settings Record
-	// deletedNameHashes is sorted.
-	deletedNameHashes []uint64
-	size              int
+	// deletedNameHashes and rewoundNameHashes are sorted. The latter covers the other updates that may be no fast-forward.
+	deletedNameHashes, rewoundNameHashes []uint64
+	size                                 int
 }
 
 var refNameSeed = maphash.MakeSeed()
@@ -49,11 +49,29 @@ func listSlotChanges(record *Record) *slotChanges {
 			if update := &operation.Push.Updates[index]; update.New.IsZero() && !update.Old.IsZero() {
 				changes.deletedNameHashes = append(changes.deletedNameHashes, hashRefName(update.Name))
 				changes.size += bytesPerHash
+			} else if update.MayDiscardObjects() {
+				changes.rewoundNameHashes = append(changes.rewoundNameHashes, hashRefName(update.Name))
+				changes.size += bytesPerHash
 			}
 		}
 	}
 	slices.Sort(changes.deletedNameHashes)
+	slices.Sort(changes.rewoundNameHashes)
 	return changes
+}
+
+// mayHaveRewoundRef reports whether the slot may have deleted or rewound the ref name.
+func (c *slotChanges) mayHaveRewoundRef(name string) bool {
+	_, isDeleted := slices.BinarySearch(c.deletedNameHashes, hashRefName(name))
+	_, isRewound := slices.BinarySearch(c.rewoundNameHashes, hashRefName(name))
+	return isDeleted || isRewound
+}
+
+// mayHaveRewoundRef reports whether a slot after afterSlot may have deleted or rewound the ref name.
+func (r recentChanges) mayHaveRewoundRef(name string, afterSlot uint64) bool {
+	return afterSlot < r.horizon || slices.ContainsFunc(r.slots, func(changes *slotChanges) bool {
+		return changes.settings.Slot > afterSlot && changes.mayHaveRewoundRef(name)
+	})
 }
 
 func (c *Configure) getPatternSize() (size int) {

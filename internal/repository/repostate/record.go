@@ -133,9 +133,9 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 	return s.decideProposals(proposals, stamp, true)
 }
 
-// decideProposals with resolvesUnverified moves the observed slot of an Unverified operation to the
-// record's, if its preconditions are known to hold. The stored operation then gets its verdict from the rules alone.
-func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnverified bool) *Record {
+// decideProposals with isWriter moves the observed slot of an Unverified operation to the record's, if its
+// preconditions are known to hold, and advances required refs. The stored operation then gets its verdict from the rules alone.
+func (s *State) decideProposals(proposals []Proposal, stamp Stamp, isWriter bool) *Record {
 	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash, LastResetSlot: s.LastReset.Slot}
 	scratch := s.beginSlot(record.Slot, stamp, SlotHash{}) // No rule reads the hash, or a field that depends on it.
 	isIncluded := make(map[UploadID]bool, len(proposals))
@@ -146,17 +146,23 @@ func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnver
 		}
 		isIncluded[window.ID] = true
 		decision := Decision{ID: window.ID, Expiry: window.Expiry, Operation: proposal.Operation}
-		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
-		if resolvesUnverified && decision.Verdict.Code == Unverified && s.provesPreconditions(proposal.Operation) && proposal.Operation.isIndependentOf(record) {
-			decision.Operation = new(*proposal.Operation)
+		if isWriter {
+			decision.Operation = scratch.advanceRequiredRefs(proposal.Operation, s, record)
+		}
+		decision.Verdict = scratch.evaluateStoredOperation(decision.Operation)
+		if isWriter && decision.Verdict.Code == Unverified && s.provesPreconditions(proposal.Operation) && proposal.Operation.isIndependentOf(record) {
+			decision.Operation = new(*decision.Operation)
 			decision.Operation.SetObservedSlot(record.Slot)
-			decision.Verdict = scratch.EvaluateOperation(decision.Operation)
+			decision.Verdict = scratch.evaluateStoredOperation(decision.Operation)
 		}
 		if window.Base < s.LastReset.Slot {
 			decision.Verdict = reject(Fenced, "upload base %d precedes the reset in slot %d", window.Base, s.LastReset.Slot)
 		}
 		if slot := scratch.FindRequest(proposal.Operation); slot != 0 {
 			decision.Verdict = Verdict{Code: Duplicate, ChangedSlot: slot, Message: "a copy of the request has a verdict"}
+		}
+		if isWriter {
+			decision.Operation = scratch.newCompatibleOperation(decision.Operation, decision.Verdict)
 		}
 		scratch.applyDecision(decision)
 		record.Decisions = append(record.Decisions, decision)

@@ -138,10 +138,12 @@ func (s *State) checkRequiredChecks(update *RefUpdate, operation *Operation) Ver
 		return Verdict{}
 	}
 	commits := []object.ID{update.New}
-	if operation.Merges != nil {
+	if operation.Push.ChecksPeeledTags {
+		if !update.Peeled.IsZero() && len((RefView{s}).ListMissingChecks(update.Name, update.New)) > 0 {
+			commits[0] = update.Peeled
+		}
+	} else if operation.Merges != nil {
 		commits = operation.Merges.listMergedCommits()
-	} else if operation.Push.ChecksPeeledTags && !update.Peeled.IsZero() && len((RefView{s}).ListMissingChecks(update.Name, update.New)) > 0 {
-		commits[0] = update.Peeled
 	}
 	for _, commit := range commits {
 		if missing := (RefView{s}).ListMissingChecks(update.Name, commit); len(missing) > 0 {

@@ -119,16 +119,12 @@ func (r *sourceRepository) isDescendant(ctx context.Context, id, commit object.I
 }
 
 // listRequiredRefs returns the precondition that no merged source of the target's repository is withdrawn before the push.
-// A ref that has already advanced only has to exist, so that pushes to it reject at most one attempt.
 func (s *sourceRefs) listRequiredRefs(outcomes []repostate.MergeOutcome) (required []repostate.RequiredRef) {
 	refs := s.repositories[s.history.target.repo.Name].refs
 	for _, outcome := range outcomes {
 		for _, source := range outcome.ListMergedSources() {
 			ref, isLocal := refs[source.Ref]
-			requirement := repostate.RequiredRef{Name: source.Ref}
-			if cmp.Or(ref.Peeled, ref.ID) == source.Commit {
-				requirement.ID = ref.ID
-			}
+			requirement := repostate.RequiredRef{Name: source.Ref, ID: ref.ID}
 			if isLocal && !slices.Contains(required, requirement) {
 				required = append(required, requirement)
 			}

@@ -1,0 +1,118 @@
+package repostate_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// storedLog decides slots, and checks each one with the current rules and with those of release 0.4.0.
+type storedLog struct {
+	t     *testing.T
+	state *repostate.State
+}
+
+// decideSlot returns the verdict on the last of operations. Their ValidatedAt defaults to the last slot.
+func (l *storedLog) decideSlot(operations ...repostate.Operation) repostate.VerdictCode {
+	l.t.Helper()
+	var proposals []repostate.Proposal
+	for index, operation := range operations {
+		if operation.ValidatedAt == 0 {
+			operation.ValidatedAt = l.state.Slot
+		}
+		window := repostate.UploadWindow{ID: repostate.UploadID{byte(l.state.Slot), byte(index)}, Base: l.state.Slot, Expiry: l.state.Slot + 1}
+		proposals = append(proposals, repostate.Proposal{UploadWindow: window, Operation: &operation})
+	}
+	stored, err := repostate.DecodeRecord(l.state.Decide(proposals, repostate.Stamp{}).Encode(), l.state.Slot+1)
+	require.NoError(l.t, err)
+	assert.Zero(l.t, l.state.CountContradictions(stored))
+	for _, decision := range stored.Decisions {
+		if push := decision.Operation.Push; push != nil {
+			if push.ChecksPeeledTags = false; push.RefQuota != nil {
+				push.RefQuota.IsExact = false
+			}
+		}
+		if merges := decision.Operation.Merges; merges != nil {
+			merges.RequiredRefs = nil
+		}
+	}
+	assert.Zero(l.t, l.state.CountContradictions(stored), "without the fields that release 0.4.0 lacks")
+	l.state = l.state.Apply(stored)
+	return stored.Decisions[len(operations)-1].Verdict.Code
+}
+
+func hashCommit(content string) object.ID {
+	return object.SHA1.HashObject(object.TypeCommit, []byte(content))
+}
+
+func newPushOperation(updates ...repostate.RefUpdate) repostate.Operation {
+	return repostate.Operation{Push: &repostate.Push{Updates: updates}}
+}
+
+func TestMergeRequiresSourcesWithOnlyFastForwards(t *testing.T) {
+	const target, source = "refs/heads/main", "refs/heads/topic"
+	first, second, third := hashCommit("first"), hashCommit("second"), hashCommit("third")
+	advance := newPushOperation(repostate.RefUpdate{Name: source, Old: first, New: second, Ancestry: repostate.FastForward})
+	deletion := newPushOperation(repostate.RefUpdate{Name: source, Old: first})
+	for name, test := range map[string]struct {
+		changes  []repostate.Operation
+		expected repostate.VerdictCode
+	}{
+		"unchanged": {nil, repostate.Accepted},
+		"advanced":  {[]repostate.Operation{advance}, repostate.Accepted},
+		"deleted":   {[]repostate.Operation{deletion}, repostate.Stale},
+		"recreated": {[]repostate.Operation{deletion, newPushOperation(repostate.RefUpdate{Name: source, New: second})}, repostate.Stale},
+		"rewritten": {[]repostate.Operation{advance, newPushOperation(repostate.RefUpdate{Name: source, Old: second, New: third})}, repostate.Stale},
+	} {
+		for _, sharesSlot := range []bool{false, true} {
+			log := &storedLog{t, &repostate.State{}}
+			log.decideSlot(newPushOperation(repostate.RefUpdate{Name: target, New: first}, repostate.RefUpdate{Name: source, New: first}))
+			merge := newPushOperation(repostate.RefUpdate{Name: target, Old: first, New: third, Ancestry: repostate.FastForward})
+			merge.ValidatedAt, merge.Merges = log.state.Slot, &repostate.MergeBatch{RequiredRefs: []repostate.RequiredRef{{Name: source, ID: first}}}
+			var lastSlot []repostate.Operation
+			for index, change := range test.changes {
+				if sharesSlot && index == len(test.changes)-1 {
+					lastSlot = append(lastSlot, change)
+				} else {
+					require.Equal(t, repostate.Accepted, log.decideSlot(change))
+				}
+			}
+			assert.Equal(t, test.expected, log.decideSlot(append(lastSlot, merge)...), name)
+			assert.Len(t, merge.Push.Updates, 1, "the proposal is immutable")
+			assert.Equal(t, first, merge.Merges.RequiredRefs[0].ID, "the proposal is immutable")
+		}
+	}
+}
+
+func TestExactRefQuotaIsStoredForTheRulesOfTheLastRelease(t *testing.T) {
+	const maxCount = 1500
+	log, existing := &storedLog{t, &repostate.State{}}, newPushOperation(repostate.RefUpdate{Name: "refs/heads/main", New: hashCommit("")})
+	for index := range maxCount - 1 {
+		existing.Push.Updates = append(existing.Push.Updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/agent/", index), New: hashCommit("")})
+	}
+	log.decideSlot(existing)
+	for index, expected := range []repostate.VerdictCode{repostate.Accepted, repostate.Restricted} {
+		creation := newPushOperation(repostate.RefUpdate{Name: fmt.Sprint("refs/heads/agent/new-", index), New: hashCommit("")})
+		creation.Push.RefQuota = &repostate.RefQuota{MaxCount: maxCount, Patterns: []string{"refs/heads/agent/*"}, IsExact: true}
+		assert.Equal(t, expected, log.decideSlot(creation))
+	}
+}
+
+func TestCheckedTagIsStoredForTheRulesOfTheLastRelease(t *testing.T) {
+	log, commit := &storedLog{t, &repostate.State{}}, hashCommit("checked")
+	log.decideSlot(newPushOperation(repostate.RefUpdate{Name: "refs/checks/" + commit.String() + "/ci", New: commit}))
+	log.decideSlot(repostate.Operation{Configure: &repostate.Configure{RefRules: []repostate.RefRule{{Pattern: "refs/tags/*", RequiredChecks: []string{"ci"}}}}})
+	observedSlot, emptyMerge := log.state.Slot, newPushOperation(repostate.RefUpdate{Name: "refs/heads/main"})
+	emptyMerge.Merges = &repostate.MergeBatch{}
+	require.Equal(t, repostate.Accepted, log.decideSlot(emptyMerge))
+	for peeled, expected := range map[object.ID]repostate.VerdictCode{commit: repostate.Accepted, hashCommit("unchecked"): repostate.Protected} {
+		tag := newPushOperation(repostate.RefUpdate{Name: "refs/tags/" + peeled.String(), New: object.SHA1.HashObject(object.TypeTag, nil), Peeled: peeled})
+		tag.ValidatedAt, tag.Push.ChecksPeeledTags = observedSlot, true
+		assert.Equal(t, expected, log.decideSlot(tag))
+	}
+}
