@@ -12,6 +12,9 @@ import (
 
 const deniedPathReason = "the merge would add a commit that changes paths which the credential's limit deny-path forbids"
 
+// hasDeniedPaths reports whether the results of request depend on the default branch and the protected refs.
+func hasDeniedPaths(request *repostate.MergeRequest) bool { return len(request.DeniedPaths) > 0 }
+
 // applyWithinLimits is applyMethod, but skips a source whose result the credential of request could not push.
 func (b *batch) applyWithinLimits(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
 	limits := writelimit.Limits{DeniedPaths: request.DeniedPaths, MaxBlobSize: request.MaxBlobSize}

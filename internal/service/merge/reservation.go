@@ -62,6 +62,8 @@ type refReservation struct {
 // ends the reservation by itself. Errors are ignored, because no answer depends on a reservation.
 func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) *refReservation {
 	renewalContext, cancel := context.WithCancel(ctx)
+	// A canceled write can still apply, and would reserve the ref after its release.
+	writeContext, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
 	untilLoss, markContested := context.WithCancel(renewalContext)
 	var renewals sync.WaitGroup
 	var latencies latencyRange
@@ -72,7 +74,7 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 			interval, lifetime := latencies.computeSchedule(time.Since(firstSentAt))
 			renewals.Go(func() { // A slow renewal does not delay the next one.
 				startedAt := time.Now()
-				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime+margin.getMargin()) })
+				panicguard.RunPrefetch(func() { t.reserveRef(writeContext, holder, lifetime+margin.getMargin()) })
 				margin.firstRenewalAt.CompareAndSwap(nil, new(time.Now()))
 				latencies.addLatency(time.Since(startedAt))
 			})
@@ -84,7 +86,10 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 	})
 	stop := func() {
 		cancel()
+		timeout := time.AfterFunc(minReservationLifetime, cancelWrites)
 		renewals.Wait()
+		timeout.Stop()
+		cancelWrites()
 		isOwn := func(reservation repostate.Reservation) bool { return reservation.Holder == holder }
 		if slices.ContainsFunc(t.repo.Log.NewCursor().State.Reservations, isOwn) {
 			releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), minReservationLifetime)

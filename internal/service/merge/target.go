@@ -147,6 +147,7 @@ func (t *target) commitRequests(
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
 		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
+		DependsOnSettings: update.New != update.Old && slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths),
 	})
 	if err != nil {
 		return nil, 0, err

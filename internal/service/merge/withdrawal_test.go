@@ -197,9 +197,6 @@ func TestSourceThatItsForkWithdrawsIsNotMerged(t *testing.T) {
 
 // See journal/bugs/merge-lands-withdrawn-source.md.
 func TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged(t *testing.T) {
-	isPackUpload := func(request objstore.Request) bool {
-		return request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack")
-	}
 	violation := runWithWithdrawnFork(t, isPackUpload, deleteForkBranch)
 	if violation == nil {
 		violation = errors.New("the deleted source was merged")
