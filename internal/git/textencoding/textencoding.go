@@ -33,13 +33,16 @@ func FindEncoding(name string) encoding.Encoding {
 	return found
 }
 
-// ConvertWorkingTreeFile returns the UTF-8 form that git stores for a file with working-tree-encoding=name. content is that form if it is valid
-// UTF-8 and, under UTF-16 or UTF-32, has no NUL. Otherwise it is the bytes of a work tree, which are converted only where the tables of git's iconv cannot differ.
+// IsStoredForm reports whether git stores content as it is for a file with working-tree-encoding=name.
+// That needs valid UTF-8 and, under UTF-16 or UTF-32, no NUL.
+func IsStoredForm(name string, content []byte) bool {
+	isWide := unicodeNameSyntax.MatchString(strings.ToUpper(name))
+	return FindEncoding(name) == unicode.UTF8 || utf8.Valid(content) && (!isWide || !bytes.Contains(content, []byte{0}))
+}
+
+// ConvertWorkingTreeFile returns content, which has the encoding name, as UTF-8. It supports only the encodings for which the tables of git's iconv cannot differ.
 func ConvertWorkingTreeFile(name string, content []byte) ([]byte, error) {
-	declared, match := FindEncoding(name), unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name))
-	switch {
-	case declared == unicode.UTF8, utf8.Valid(content) && (match == nil || !bytes.Contains(content, []byte{0})):
-		return content, nil
+	switch declared, match := FindEncoding(name), unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name)); {
 	case match != nil:
 		return decodeUnicode(match[1], match[2], content)
 	case declared == charmap.ISO8859_1:

@@ -1,7 +1,6 @@
 package commitbuilder
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/textencoding"
@@ -14,24 +13,18 @@ func (c *converter) convertEncoding(file *edit, name string) error {
 	if name == "" {
 		return nil
 	}
-	size := int64(len(file.change.Content))
-	if file.change.Source != nil {
-		size = file.change.Source.Size()
-	}
-	if err := c.allowance.chargeMemory(textencoding.MemoryPerByte * size); err != nil {
+	content, err := readContent(file.change.Content, file.change.Source)
+	if err != nil || textencoding.IsStoredForm(name, content) {
 		return err
 	}
-	content, err := readContent(file.change.Content, file.change.Source)
-	if err != nil {
+	if err := c.allowance.chargeMemory(textencoding.MemoryPerByte * int64(len(content))); err != nil {
 		return err
 	}
 	converted := *file.change
 	if converted.Content, err = textencoding.ConvertWorkingTreeFile(name, content); err != nil {
 		return newChangeError(file.path, fmt.Sprintf("has the attribute %s=%.40s, but %v", encodingAttribute, name, err))
 	}
-	if !bytes.Equal(converted.Content, content) {
-		converted.Source = nil
-		file.change, c.hasChanges = &converted, true
-	}
+	converted.Source = nil
+	file.change, c.hasChanges = &converted, true
 	return nil
 }

@@ -117,6 +117,11 @@ func TestFetchFromALaterSegmentSendsEditsAsDeltas(t *testing.T) {
 	var additions, edits string
 	for index := range 30 {
 		text := f.generateText(3000)
+		if index%3 > 0 { // The incompressible files alone exceed the limit of a fetch.
+			content := make([]byte, len(text))
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(content)
+			text = string(content)
+		}
 		additions, edits = additions+formatFile(fmt.Sprint(index), text), edits+formatFile(fmt.Sprint(index), text+"edit\n")
 	}
 	have := f.pushCommit("refs/heads/main", f.addCommits(nil, additions))

@@ -50,7 +50,9 @@ func (p *packPlanner) addVersion(at packlist.Location, row *storedpack.Row) (nea
 // mayEncodeAgain reports whether a smaller delta is worth its CPU time for an object whose stored entry can be sent.
 func (p *packPlanner) mayEncodeAgain(row *storedpack.Row) bool {
 	limit := p.hints.MaxEncodedBytes
-	if row.Base == storedpack.NoBase && !p.hints.ClientVersions[row.GetID()].IsZero() { // Git tries that base too.
+	// A new incompressible version rarely resembles the old one. If it did, its pusher or a forward delta would have used that.
+	mayBeSimilar := p.isInLaterSegment || row.Length <= row.Size/8*7
+	if row.Base == storedpack.NoBase && mayBeSimilar && !p.hints.ClientVersions[row.GetID()].IsZero() {
 		limit = math.MaxInt64
 	}
 	if row.Base != storedpack.NoBase && row.Length < row.Size/smallGainRatio {

@@ -30,7 +30,7 @@ type DeltaHints struct {
 	// Paths maps trees and blobs to one of their paths.
 	Paths map[object.ID]string
 	// MaxEncodedBytes, unless zero, is the total size of the objects that are encoded
-	// again from which every stored entry that can be sent is sent, except a whole one with a client version.
+	// again from which every stored entry that can be sent is sent, except a whole one that may resemble its client version.
 	MaxEncodedBytes int64
 	// ForwardDeltas is a result of reach.Set.SplitForwardDeltas. They replace the stored entries.
 	ForwardDeltas []storedpack.ForwardDelta

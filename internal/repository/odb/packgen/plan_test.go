@@ -1,6 +1,7 @@
 package packgen_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
@@ -120,4 +121,28 @@ func TestHintsAreSkippedOnlyIfTheStoredDeltasCanBeSent(t *testing.T) {
 			require.Equal(t, expected, canGain)
 		}
 	}
+}
+
+// The estimate of a plan exceeds the stored bytes by a quarter of each object that it encodes again.
+func TestReplacedIncompressibleFilesAreEncodedOnlyWithinTheLimit(t *testing.T) {
+	const fileSize, fileCount = 10_000, 20
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	hints := packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}, MaxEncodedBytes: fileSize}
+	var oldIDs, newIDs []object.ID
+	addFile := func(path string) object.ID {
+		content := make([]byte, fileSize)
+		_, _ = rand.Read(content)
+		return f.AddObject(object.TypeBlob, path, content)
+	}
+	for index := range fileCount {
+		oldIDs, newIDs = append(oldIDs, addFile(fmt.Sprint("old", index))), append(newIDs, addFile(fmt.Sprint("new", index)))
+		hints.ClientVersions[newIDs[index]], hints.Paths[newIDs[index]] = oldIDs[index], fmt.Sprint(index)
+	}
+	f.AddPack(slices.Concat(oldIDs, newIDs), nil)
+	snapshot := f.OpenColdSnapshot()
+
+	plan, err := packgen.PlanPack(f.Context, f.SelectHistory(snapshot, newIDs, nil), packgen.Options{ClientObjects: f.SelectHistory(snapshot, oldIDs, nil), DeltaHints: hints})
+
+	require.NoError(t, err)
+	require.Less(t, plan.EstimateSize(), int64((fileCount+1)*fileSize))
 }

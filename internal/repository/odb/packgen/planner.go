@@ -89,11 +89,14 @@ type packPlanner struct {
 	descendants map[packlist.Location]object.ID
 	// forwardSteps maps the objects of the first steps, which are not in location order, to their indexes.
 	forwardSteps map[packlist.Location]int32
+	// isInLaterSegment means that the current object is in an optimized pack whose history continues in another, and which has no forward deltas.
+	isInLaterSegment bool
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
 	verbatimCount uint32
 }
 
 func (p *packPlanner) addRows(rows packreader.RowRange) error {
+	p.isInLaterSegment = rows.Stored.Graph != nil && !rows.Stored.Graph.IsMerge && rows.Stored.Graph.ExternalCount > 0
 	err := p.rows.appendRange(p.access, rows)
 	for err == nil && rows.Count > 0 {
 		var batch packreader.RowRange
