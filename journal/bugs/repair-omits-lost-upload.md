@@ -21,8 +21,9 @@ Of the first 10,000 logs, 18 were refused without the random moves, 4 with them,
 first order also uses the refs that a fork copied, and delays what follows a pin to the pin's first slot: `TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks`.
 A hundred times more restarts did not help, because the bound on the search's time ends it first.
 
-Seed 28195 was still refused with twenty times the steps. It is rebuilt in 3% of the usual bound since half of the random moves exchange two operations, which
-keeps the ID of a pin between them: `TestExchangeOfTwoOperationsLeavesALocalMinimum`. Of the first 160,000 logs with digests, only seed 78486 is still refused.
+Seed 28195 was still refused with twenty times the steps. It needs an exchange of two operations, which keeps the ID of a pin between them.
+With exchanges from the start, seed 78486 was refused instead, so they begin at half of the bound. None of the first 160,000 logs with digests is refused now, and
+`TestRepairLeavesEveryLocalMinimum` requires both seeds to be rebuilt. The search remains a heuristic, and logs without digests were not measured again.
 
 Slots of format 3 have a digest of the accepted uploads, so part (1) remains only for the newest slot and for slots of earlier formats. Requiring `--force` for every
 repair of the newest slot was rejected: nothing could resolve that ambiguity, and operators would learn to pass the flag.

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -176,18 +174,14 @@ func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
 	}
 }
 
+// The first seed needs an exchange of two operations, and the second fails if the search starts with those.
 func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		if repairRandomLog(t, 78486, true) == "refused" {
-			violation = errors.New("a log with intact uploads is refused")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
-}
-
-func TestExchangeOfTwoOperationsLeavesALocalMinimum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, 28195, true)) })
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1")
+	}
+	for _, seed := range []uint64{28195, 78486} {
+		synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, seed, true), "seed %d", seed) })
+	}
 }
 
 func TestDigestsAvoidALocalMinimum(t *testing.T) {

@@ -134,15 +134,19 @@ func (s *search) moveRandomly(ctx context.Context) {
 	}
 }
 
-// drawNeighbor returns the best order with one candidate moved, or two exchanged. Only an exchange across a pin keeps its ID.
+// drawNeighbor returns the best order with one candidate moved. In the second half of the
+// search it may exchange two instead, which keeps the ID of a pin between them.
 func (s *search) drawNeighbor() []placement {
 	placements := slices.Clone(s.best.placements)
-	index, otherIndex := s.random.IntN(len(placements)), s.random.IntN(len(placements))
-	c, other := placements[index].candidate, placements[otherIndex].candidate
-	if s.random.IntN(2) == 0 {
+	index := s.random.IntN(len(placements))
+	c := placements[index].candidate
+	if s.stepCount <= maxStepCount/2 || s.random.IntN(2) == 0 {
 		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[s.random.IntN(len(c.slots))])}
-		return slices.Insert(slices.Delete(placements, index, index+1), otherIndex, moved)
+		others := slices.Delete(placements, index, index+1)
+		return slices.Insert(others, s.random.IntN(len(others)+1), moved)
 	}
+	otherIndex := s.random.IntN(len(placements))
+	other := placements[otherIndex].candidate
 	placements[index], placements[otherIndex] = placement{candidate: other, firstSlot: max(other.firstSlot, placements[index].firstSlot)},
 		placement{candidate: c, firstSlot: max(c.firstSlot, placements[otherIndex].firstSlot)}
 	return placements
