@@ -8,4 +8,4 @@
   ref for longer than the write may wait. Only cheaper repeated attempts would serve both.
 - **Test:** `TestPushYieldsForLessThanTheTimeoutOfHAProxy`, an expected failure.
 
-**Since 0.4.0** [reservations](../merge-reservations.md) replace the yield, and the test passes.
+**Since 0.4.0** [reservations](../merge-reservations.md) replace the yield, which passed the test by rejecting the write. That was [a bug too](reservation-rejects-unchanged-ref.md), and since its fix the test is an expected failure again.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -116,8 +117,46 @@ func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 	})
 }
 
-// The proxy ends each merge call too, and its client repeats it at once.
+// See journal/bugs/reservation-rejects-unchanged-ref.md.
 func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
+	const attemptDuration, proxyTimeout = 2 * time.Minute, 90 * time.Second
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store, result := newStore(t), make(chan error, 1)
+		committer := maintenancetest.StartInstance(t, store)
+		go func() { result <- squashSlowly(t, store, attemptDuration, 8*attemptDuration) }()
+		for round := 0; len(result) == 0; round++ {
+			time.Sleep(17 * time.Second)
+			if duration := pushToMain(t, committer, committer, round); duration >= proxyTimeout {
+				violation = fmt.Errorf("a push yielded for %s, expected less than %s", duration, proxyTimeout)
+			}
+		}
+		require.NoError(t, <-result)
+	})
+	knownbug.ExpectFailure(t, violation, "^a push yielded for")
+}
+
+func TestPushYieldsToASlowUploadOnlyUntilTheProxyEndsItsCall(t *testing.T) {
+	const attemptDuration, proxyTimeout = 2 * time.Minute, 90 * time.Second
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), proxyTimeout)
+		defer cancel()
+		store := newStore(t)
+		committer, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
+		var longestWait time.Duration
+		for round := 0; len(result) == 0; round++ {
+			time.Sleep(17 * time.Second)
+			longestWait = max(longestWait, pushToMain(t, committer, committer, round))
+		}
+		assert.Greater(t, longestWait, 30*time.Second)
+		assert.Less(t, longestWait, proxyTimeout)
+	})
+}
+
+// The proxy ends each merge call too, and its client repeats it at once.
+func TestPushYieldsBrieflyToMergeCallsThatPassThroughHAProxy(t *testing.T) {
 	const proxyTimeout, maxCallCount = 90 * time.Second, 8
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for _, attemptDuration := range []time.Duration{40 * time.Second, 2 * time.Minute} {
