@@ -2,6 +2,7 @@ package objstore_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 )
@@ -85,4 +87,20 @@ func TestGuardDetectsAnUnannouncedChangeAndIsSilentWhileIdle(t *testing.T) {
 			require.ErrorIs(t, store.Create(t.Context(), "later", nil), expected)
 		})
 	}
+}
+
+func TestGuardPreventsAnOverwriteBetweenPeriodicRaces(t *testing.T) {
+	var violation error
+	runWithGuard(t, func(t *testing.T, bucket *reconfigurableBucket, _ *storetest.Recorder, store objstore.Store) {
+		require.NoError(t, store.Create(t.Context(), "slot", []byte("first")))
+		bucket.ignoresConditions.Store(true)
+		time.Sleep(9 * time.Minute)
+		_ = store.Create(t.Context(), "slot", []byte("second"))
+		content, err := bucket.Get(t.Context(), "slot", objstore.Range{})
+		require.NoError(t, err)
+		if string(content) != "first" {
+			violation = errors.New("the acknowledged object was overwritten 9 minutes after the store stopped enforcing put-if-absent")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "acknowledged object was overwritten")
 }

@@ -128,7 +128,10 @@ func (s *step) suspectsContention() bool {
 // newRankAction skips the older uploads, which may be the decided ones of an earlier burst.
 func (s *step) newRankAction(isContended bool) *Action {
 	expiry := s.Log.Slot + WindowLength
-	if isContended || s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt) {
+	switch {
+	case s.ReadBackDuration > 0 && s.Log.IsOwn && s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt):
+		expiry = s.Log.Slot + 1 // The writer of a slot ends its read-back first, so the author of an older upload would lose every race.
+	case isContended || s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt):
 		expiry -= s.tuning.PacedRecentSlotCount
 	}
 	return &Action{Kind: Rank, Ranges: []ExpiryRange{{Expiry: expiry, IncludesLater: true}}, MaxCount: s.tuning.RankedCount}

@@ -28,10 +28,11 @@ func (w *Writer) mayBeDamaged(listed listedUpload, operation *repostate.Operatio
 	return (operation.Pack != nil || operation.AddLargeObjects != nil) && w.guard.MayPrecedeRestart(listed.storedAt, operation.Position)
 }
 
-// verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. If the content
-// is large or in no upload, it returns errForeignHistory for a first announcement, because its author usually commits it.
-// A later one would starve. It is verified whatever its size with Profile.MaySkipSync, and otherwise trusted.
+// verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. Content that is large or in no upload
+// is verified only with Profile.MaySkipSync, where every upload at the start of a burst may be damaged. Otherwise that needs a
+// failed request, and a first announcement gets errForeignHistory. A later one would starve, and is trusted.
 func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
+	announced := listed
 	isRepeated := !listed.hasPack && listed.window.Expiry-listed.window.Base >= 2*cooperativeWindow
 	if pack := operation.Pack; pack != nil && !listed.hasPack {
 		if upload, isUpload := keys.ParseUploadKey(pack.Key); isUpload {
@@ -42,10 +43,10 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 	}
 	if !listed.hasPack || listed.size > maxVerifiedUploadSize {
 		switch {
+		case w.store.GetProfile().MaySkipSync:
+			return w.verifyAddedObjects(ctx, announced.newProposal(operation), isRepeated)
 		case !isRepeated:
 			return errForeignHistory
-		case w.store.GetProfile().MaySkipSync:
-			return w.verifyAddedObjects(ctx, operation)
 		default:
 			return nil
 		}
@@ -64,16 +65,24 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 	return err
 }
 
-// verifyAddedObjects compares the pack and the Git LFS objects of operation with the hashes in their keys.
-func (w *Writer) verifyAddedObjects(ctx context.Context, operation *repostate.Operation) error {
+// verifyAddedObjects compares the pack and the Git LFS objects of proposal with the hashes in their keys. It returns errForeignHistory
+// once proposal is decided or expired. Unless isRepeated, it also does if the combiner would stop writing for more than maxRequiredKeyCount reads.
+func (w *Writer) verifyAddedObjects(ctx context.Context, proposal repostate.Proposal, isRepeated bool) error {
+	operation, window, readCount := proposal.Operation, proposal.UploadWindow, 0
+	shouldContinue := func() bool {
+		state := w.getState()
+		readCount++
+		blocksWrites := state.Slot+1+w.client.options.Tuning.ReservedSlotCount >= window.Expiry
+		return state.NeedsDecision(window) && (isRepeated || !blocksWrites || readCount <= maxRequiredKeyCount)
+	}
 	if pack := operation.Pack; pack != nil && pack.Base >= w.getState().Floor { // An older one gets the verdict Fenced, and may be deleted.
-		if err := w.client.verifyObject(ctx, pack.Key); err != nil {
+		if err := w.client.verifyObject(ctx, pack.Key, shouldContinue); err != nil {
 			return err
 		}
 	}
 	if operation.AddLargeObjects != nil {
 		for _, added := range operation.AddLargeObjects.Objects {
-			if err := w.client.verifyObject(ctx, added.LFSPrefix+added.OID); err != nil {
+			if err := w.client.verifyObject(ctx, added.LFSPrefix+added.OID, shouldContinue); err != nil {
 				return err
 			}
 		}
@@ -82,9 +91,13 @@ func (w *Writer) verifyAddedObjects(ctx context.Context, operation *repostate.Op
 }
 
 // verifyObject reads key in ranges of maxVerifiedUploadSize, and requires that key holds the SHA-256 of that content.
-func (c *Client) verifyObject(ctx context.Context, key string) error {
+// It returns errForeignHistory if shouldContinue is false before a range.
+func (c *Client) verifyObject(ctx context.Context, key string, shouldContinue func() bool) error {
 	hasher := sha256.New()
 	for offset, isComplete := int64(0), false; !isComplete; offset += maxVerifiedUploadSize {
+		if !shouldContinue() {
+			return errForeignHistory
+		}
 		if err := c.verificationBytes.Acquire(ctx, maxVerifiedUploadSize); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package logwriter
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,33 +25,44 @@ import (
 type restartedLog struct {
 	Log
 	Guard
+	slot uint64
 }
 
-func (restartedLog) WatchPosition() (Position, <-chan struct{}) {
-	return Position{State: &repostate.State{}, FirstAbsentSlot: 1}, nil
+func (l *restartedLog) WatchPosition() (Position, <-chan struct{}) {
+	return Position{State: &repostate.State{Metadata: repostate.Metadata{Slot: l.slot}}, FirstAbsentSlot: 1}, nil
 }
 
-func (restartedLog) LoadAnchor(slot uint64) (repostate.Position, error) {
+func (*restartedLog) LoadAnchor(slot uint64) (repostate.Position, error) {
 	return repostate.Position{Slot: slot}, nil
 }
 
-func (restartedLog) MayPrecedeRestart(time.Time, *repostate.Position) bool { return true }
+func (*restartedLog) MayPrecedeRestart(time.Time, *repostate.Position) bool { return true }
 
 func newTestWriter(store objstore.Store) *Writer {
-	client := NewClient(store, Process{ReadRandom: func([]byte) {}, DrawRandom: rand.Uint64}, Options{GetStartTime: func() time.Time { return time.Time{} }})
-	return client.NewWriter("acme/app", store, restartedLog{}, restartedLog{})
+	client := NewClient(store, Process{ReadRandom: func([]byte) {}, DrawRandom: rand.Uint64}, Options{
+		Tuning: commitpolicy.NewDefaultTuning(), GetStartTime: func() time.Time { return time.Time{} },
+	})
+	return client.NewWriter("acme/app", store, &restartedLog{}, &restartedLog{})
 }
 
 // restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
 	packSize                           int64
 	isRepeated, isDamaged, maySkipSync bool
+	// slotsPerRead is the number of slots by which the log advances during each GET.
+	slotsPerRead uint64
 }
 
 func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		combiner := newTestWriter(objstore.WithProfile(memory, objstore.Profile{MayLoseWrites: true, MaySkipSync: s.maySkipSync}))
+		log := &restartedLog{}
+		store := objstore.Intercept(memory, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			log.slot += s.slotsPerRead
+			return send(ctx)
+		})
+		combiner := newTestWriter(objstore.WithProfile(store, objstore.Profile{MayLoseWrites: true, MaySkipSync: s.maySkipSync}))
+		combiner.log = log
 		storeUpload := func(operation *repostate.Operation, packSize int64, window uint64) listedUpload {
 			operation.Position = &repostate.Position{Slot: 2}
 			body := newUploadBody(objstore.NewBody(make([]byte, packSize)), combiner.client.encodeManifest(operation))
@@ -97,6 +110,28 @@ func TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest(t *testing.T) {
 	require.ErrorIs(t, restartScenario{packSize: 100_000, isDamaged: true}.adoptUpload(t), repostate.ErrDamaged)
 	require.ErrorIs(t, restartScenario{packSize: 100_000, isDamaged: true, isRepeated: true}.adoptUpload(t), repostate.ErrDamaged)
 	require.ErrorIs(t, restartScenario{packSize: 5 << 20, isDamaged: true}.adoptUpload(t), errForeignHistory)
+}
+
+func TestLargeFirstAnnouncementIsVerifiedIfTheStoreMaySkipSync(t *testing.T) {
+	for _, packSize := range []int64{0, 5 << 20} {
+		assert.NoError(t, restartScenario{packSize: packSize, maySkipSync: true}.adoptUpload(t))
+		assert.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, maySkipSync: true}.adoptUpload(t), repostate.ErrDamaged)
+	}
+}
+
+// The first announcement expires at slot 18, and the second at slot 34. A pack of 5 MiB takes 2 reads, and one of 33 MiB takes 9.
+func TestSlowVerificationEndsWithTheWindow(t *testing.T) {
+	for scenario, expected := range map[restartScenario]error{
+		{packSize: 5 << 20, slotsPerRead: 17}:                   nil,
+		{packSize: 5 << 20, slotsPerRead: 18}:                   errForeignHistory,
+		{packSize: 33 << 20, slotsPerRead: 1}:                   nil,
+		{packSize: 33 << 20, slotsPerRead: 2}:                   errForeignHistory,
+		{packSize: 33 << 20, slotsPerRead: 4, isRepeated: true}: nil,
+		{packSize: 5 << 20, slotsPerRead: 34, isRepeated: true}: errForeignHistory,
+	} {
+		scenario.maySkipSync = true
+		assert.ErrorIs(t, scenario.adoptUpload(t), expected, "%+v", scenario)
+	}
 }
 
 func TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted(t *testing.T) {
