@@ -3,5 +3,5 @@
 - **Found by** an independent model test of hangs and memory.
 - **Symptom.** One page of changes with `renames=true` or a wildcard, below a directory of 3,764 bytes with 250,000 files, took 1.1 GiB.
 - **Cause.** The reservation counted relative paths, and the directory was then prepended to each.
-- **Fix.** One function reserves and prepends the directory, for whole lists and for pages. With a wildcard the request gets its page; with renames it is [refused](many-changes-memory.md) if it cannot fit.
-- **Test.** `TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit`.
+- **Fix.** One function reserves and prepends the directory, for whole lists and for pages. A list that cannot fit is [read in pages](many-changes-memory.md).
+- **Test.** `TestComparisonIsRefusedOnlyIfItsRenameCandidatesExceedTheMemoryLimit`.

@@ -3,8 +3,8 @@
 - **Found by** an independent model test of hangs and memory.
 - **Symptom.** One page of `changes?renames=true` over 980,000 paths took 500 MiB under a limit of 256 MiB.
 - **Cause.** The estimate was reduced to the most that a request may reserve, but the count of paths was not.
-- **Fix.** The walk stops at the count that this memory covers, and a longer list is refused with both sizes. Wildcards and blame no longer need such a list:
-  the former [read pages](wildcard-diff-quadratic.md), and the latter lists only deletions.
-- **What failed.** Refusing archives by the same rule. Release 0.4.0 serves one of 900,000 files just within 256 MiB. Such an archive is now counted, and then written, page by page.
-- **Cost.** Renames take about 1,000 paths per MiB of `--memory-limit`. The 1,000,000 of the manual need 1 GiB.
-- **Test.** `TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit`, `TestBlameListsNoOtherAddedFiles`, `TestArchiveAboveTheMemoryLimitIsListedInPages`.
+- **Fix.** The walk stops at the count that this memory covers. Beyond it, no whole list is made. An archive is counted, and then written, page by page.
+  Renames are paired among the deleted and added files alone, at about 290 bytes each, and only if there are both. Wildcards [read pages](wildcard-diff-quadratic.md), and blame lists only deletions.
+- **What failed.** Refusing every longer list. Release 0.4.0 serves an archive of 900,000 files, and renames among 440,000 paths, just within 256 MiB. A tester of changes (a model) showed the latter.
+- **Cost.** Such a comparison reads its trees up to three times. Above about 1,800 deleted and added files per MiB of `--memory-limit` it is refused, with both sizes.
+- **Test.** `TestComparisonIsRefusedOnlyIfItsRenameCandidatesExceedTheMemoryLimit`, `TestRenamesAboveTheMemoryLimitEqualThoseOfAWholeList`, `TestArchiveAboveTheMemoryLimitIsListedInPages`, `TestBlameFollowsARenameAmongDeletionsAboveTheMemoryOfAList`.

@@ -41,7 +41,12 @@ func EstimateMemory(size int64) int64 {
 	if size > MaxTextSize {
 		return 0
 	}
-	return memoryPerByte*size + memoryPerLine*min(size, maxLineCount)
+	return EstimateTextMemory(size, min(size, maxLineCount))
+}
+
+// EstimateTextMemory is EstimateMemory for a text of any size whose line count is known.
+func EstimateTextMemory(size, lineCount int64) int64 {
+	return memoryPerByte*size + memoryPerLine*lineCount
 }
 
 // span is a half-open range of line indexes.

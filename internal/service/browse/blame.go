@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -141,7 +142,17 @@ func (b *blamer) findPreviousVersion(ctx context.Context, current *suspect, pare
 	if !followsRenames || version.Mode != 0 && version.Mode != object.ModeTree { // A change of the type is no rename.
 		return Entry{}, nil
 	}
-	changes, err := b.listAllChanges(ctx, (*revwalk.Walker).ListDeletions, parent.Tree, current.commit.Tree, "")
+	changes, err := b.listChangesWithinMemory(ctx, (*revwalk.Walker).ListDeletions, parent.Tree, current.commit.Tree, "")
+	if errors.Is(err, errListExceedsMemory) {
+		paged, err := b.detectRenamesInPages(ctx, Comparison{OldTree: parent.Tree, NewTree: current.commit.Tree}, current.file.Path)
+		if err != nil {
+			return Entry{}, err
+		}
+		if source, _ := paged.findSource(current.file.Path); source != nil {
+			return Entry{Path: source.GetPath(), Mode: source.Mode, ID: source.ID}, nil
+		}
+		return Entry{}, nil
+	}
 	if err != nil {
 		return Entry{}, err
 	}

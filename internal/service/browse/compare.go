@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -33,6 +34,13 @@ type Change struct {
 func (r *Reader) ListChanges(ctx context.Context, comparison Comparison, after string, count int) (changes []Change, err error) {
 	if comparison.DetectsRenames {
 		changes, err = r.pairRenamesOnce(ctx, comparison)
+		if errors.Is(err, errListExceedsMemory) {
+			paged, err := r.detectRenamesInPages(ctx, comparison, "")
+			if err != nil {
+				return nil, err
+			}
+			return paged.listChanges(ctx, after, count)
+		}
 	} else {
 		changes, err = r.compareTrees(ctx, comparison, after, count)
 	}
@@ -55,7 +63,7 @@ func (r *Reader) compareTrees(ctx context.Context, comparison Comparison, after 
 	var err error
 	switch {
 	case comparison.DetectsRenames:
-		changes, err = r.listAllChanges(ctx, (*revwalk.Walker).DiffTrees, oldTree, newTree, prefix)
+		changes, err = r.listChangesWithinMemory(ctx, (*revwalk.Walker).DiffTrees, oldTree, newTree, prefix)
 	case pattern.hasWildcard():
 		changes, err = r.listMatchingChanges(ctx, oldTree, newTree, pattern, after, count)
 	default:

@@ -1,7 +1,6 @@
 package browse
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,17 +83,8 @@ type changeLister func(walker *revwalk.Walker, ctx context.Context, oldTree, new
 // errListExceedsMemory reports changes that are within maxPathCount so far, but need more memory than a request can get.
 var errListExceedsMemory = errors.New("the list of changes exceeds the memory of a request")
 
-// listAllChanges returns every change between two trees, with prefix before its path.
-func (r *Reader) listAllChanges(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) ([]revwalk.Change, error) {
-	changes, err := r.listChangesWithinMemory(ctx, list, oldTree, newTree, prefix)
-	if errors.Is(err, errListExceedsMemory) { // The refusal of the reservation has both sizes.
-		err = cmp.Or(r.reserveIfLarge(maxPathCount*int64(memoryPerPath+len(prefix))), err)
-	}
-	return changes, err
-}
-
-// listChangesWithinMemory is listAllChanges that fails with errListExceedsMemory. Only the walk reveals the number
-// of changes, so it starts again with a larger reservation, and holds no list while it waits for that.
+// listChangesWithinMemory returns every change between two trees, with prefix before its path, or errListExceedsMemory. Only the
+// walk reveals their number, so it starts again with a larger reservation, and holds no list while it waits for that.
 func (r *Reader) listChangesWithinMemory(ctx context.Context, list changeLister, oldTree, newTree object.ID, prefix string) (changes []revwalk.Change, err error) {
 	bytesPerPath := int64(memoryPerPath + len(prefix))
 	maxCount := int(max(admission.ClampMemory(ctx, r.retainedBytes+maxPathCount*bytesPerPath)-r.retainedBytes, bytesPerPath) / bytesPerPath)

@@ -2,9 +2,9 @@ package browse
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -38,25 +38,37 @@ func (r *Reader) newPatchWriter(ctx context.Context, output io.Writer) *patch.Wr
 
 // WritePatch writes the changes of comparison as a patch.
 func (r *Reader) WritePatch(ctx context.Context, output io.Writer, comparison Comparison) error {
-	writer, listSize := r.newPatchWriter(ctx, output), patchPageSize
-	if comparison.DetectsRenames { // Each list would repeat the detection.
-		listSize = math.MaxInt
+	writer := r.newPatchWriter(ctx, output)
+	if !comparison.DetectsRenames {
+		return r.writePages(ctx, writer, func(ctx context.Context, after string, count int) ([]Change, error) {
+			return r.ListChanges(ctx, comparison, after, count)
+		})
 	}
-	for lastPath := ""; ; {
-		changes, err := r.ListChanges(ctx, comparison, lastPath, listSize)
-		if err == nil && len(changes) > patchPageSize {
-			err = r.reserveForPatch(ctx, changes)
-		}
+	changes, err := r.pairRenamesOnce(ctx, comparison)
+	if errors.Is(err, errListExceedsMemory) {
+		paged, err := r.detectRenamesInPages(ctx, comparison, "")
 		if err != nil {
 			return err
 		}
-		for page := range slices.Chunk(changes, patchPageSize) {
-			if err := r.writeChanges(ctx, writer, page); err != nil {
-				return err
-			}
+		return r.writePages(ctx, writer, paged.listChanges)
+	}
+	if err == nil && len(changes) > patchPageSize {
+		err = r.reserveForPatch(ctx, changes)
+	}
+	for first := 0; err == nil && first < len(changes); first += patchPageSize {
+		err = r.writeChanges(ctx, writer, changes[first:min(first+patchPageSize, len(changes))])
+	}
+	return err
+}
+
+func (r *Reader) writePages(ctx context.Context, writer *patch.Writer, listChanges func(ctx context.Context, after string, count int) ([]Change, error)) error {
+	for lastPath := ""; ; {
+		changes, err := listChanges(ctx, lastPath, patchPageSize)
+		if err == nil {
+			err = r.writeChanges(ctx, writer, changes)
 		}
-		if len(changes) < listSize {
-			return nil
+		if err != nil || len(changes) < patchPageSize {
+			return err
 		}
 		lastPath = changes[len(changes)-1].Path
 	}

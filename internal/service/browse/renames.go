@@ -44,16 +44,8 @@ func (r *Reader) pairRenames(ctx context.Context, changes []Change) ([]Change, e
 	var candidates renames.Changes
 	directories, indexes := directoryTable{"": renames.NewRoot()}, map[*renames.File]int{}
 	for index, change := range changes {
-		if change.OldMode != 0 && change.NewMode != 0 {
-			continue
-		}
-		directory, name := path.Split(change.Path)
-		file := &renames.File{Directory: directories.getDirectory(directory), Name: name, Mode: change.NewMode, ID: change.NewID}
-		if indexes[file] = index; change.OldMode == 0 {
-			candidates.Added = append(candidates.Added, file)
-		} else {
-			file.Mode, file.ID = change.OldMode, change.OldID
-			candidates.Deleted = append(candidates.Deleted, file)
+		if change.OldMode == 0 || change.NewMode == 0 {
+			indexes[directories.addCandidate(&candidates, change)] = index
 		}
 	}
 	detected, err := renames.DetectRenames(ctx, commitbuilder.NewStage(r.objects), candidates)
@@ -70,6 +62,19 @@ func (r *Reader) pairRenames(ctx context.Context, changes []Change) ([]Change, e
 
 // directoryTable holds the directories by their paths, which end in a slash unless they are empty.
 type directoryTable map[string]*renames.Directory
+
+// addCandidate adds the deleted or added file of change to candidates. The result does not keep the whole path in memory.
+func (t directoryTable) addCandidate(candidates *renames.Changes, change Change) *renames.File {
+	directory, name := path.Split(change.Path)
+	file := &renames.File{Directory: t.getDirectory(directory), Name: strings.Clone(name), Mode: change.NewMode, ID: change.NewID}
+	if change.OldMode == 0 {
+		candidates.Added = append(candidates.Added, file)
+	} else {
+		file.Mode, file.ID = change.OldMode, change.OldID
+		candidates.Deleted = append(candidates.Deleted, file)
+	}
+	return file
+}
 
 func (t directoryTable) getDirectory(prefix string) *renames.Directory {
 	if t[prefix] == nil {

@@ -32,12 +32,15 @@ func TestBlameChoosesTheParentAndTheLinesThatGitDoes(t *testing.T) {
 		}
 		plain, executable := formatFile("1\n2\n"), formatImportedFile("755", "file", "1\n2\n")
 		for description, history := range map[string]string{
-			"only the second parent has the mode":        formatMerge(plain, executable, executable),
-			"only the first parent has the mode":         formatMerge(executable, plain, executable),
-			"the first parent has it at another path":    formatMerge(formatImportedFile("644", "former", "1\n2\n"), plain, plain),
-			"the first parent has it as a link":          formatMerge(formatImportedFile("120000", "file", "1\n2\n"), plain, plain),
-			"an earlier version has a NUL byte":          formatEdit("1\n\x00\n2\n3\n", "1\n0\n2\n3\n"),
-			"an oversized version has none of its lines": formatEdit(strings.Repeat("\n", 500_001)+strings.Repeat("x", 100_000)+"a\n", "a\nb\n"),
+			"only the second parent has the mode":     formatMerge(plain, executable, executable),
+			"only the first parent has the mode":      formatMerge(executable, plain, executable),
+			"the first parent has it at another path": formatMerge(formatImportedFile("644", "former", "1\n2\n"), plain, plain),
+			"the first parent has it as a link":       formatMerge(formatImportedFile("120000", "file", "1\n2\n"), plain, plain),
+			"an earlier version has a NUL byte":       formatEdit("1\n\x00\n2\n3\n", "1\n0\n2\n3\n"),
+			"two oversized versions have its lines": formatEdit("1\n"+strings.Repeat("\n", 500_001)+"2\n3\n", "1\n"+strings.Repeat("\n", 500_001)+"2\n3\n4\n") +
+				formatMarkedCommit(4, []int{3}, formatFile("1\n2\n3\n4\n5\n")),
+			"an oversized version has one of its lines":  formatEdit(strings.Repeat("\n", 500_001)+"a\n", "a\nb\n"),
+			"an oversized version has none of its lines": formatEdit(strings.Repeat("\n", 2_000_001)+strings.Repeat("x", 100_000)+"a\n", "a\nb\n"),
 		} {
 			p := importHistory(t, history)
 			var expected, actual []string
@@ -52,7 +55,7 @@ func TestBlameChoosesTheParentAndTheLinesThatGitDoes(t *testing.T) {
 			assert.Equal(t, expected, actual, description)
 		}
 
-		response := importHistory(t, formatEdit(strings.Repeat("\n", 500_001)+"a\n", "a\nb\n")).getResource("/blame?path=file")
+		response := importHistory(t, formatEdit(strings.Repeat("\n", 2_000_001)+"a\n", "a\nb\n")).getResource("/blame?path=file")
 		assert.Equal(t, http.StatusBadRequest, response.Code)
 		assert.Contains(t, response.Body.String(), "earlier version")
 	})

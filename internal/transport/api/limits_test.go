@@ -41,22 +41,46 @@ func (h *literalHistory) addFileGrid(directoryCount int) (entries string) {
 	return entries
 }
 
-func TestListOfAllChangesIsRefusedOnlyAboveTheMemoryLimit(t *testing.T) {
+func TestComparisonIsRefusedOnlyIfItsRenameCandidatesExceedTheMemoryLimit(t *testing.T) {
 	runWithHistory(t, func(t *testing.T, h *literalHistory) {
 		h.createBranch(t, "many", h.addFileGrid(100))
-		h.createBranch(t, "fewer", h.addFileGrid(70))
+		h.createBranch(t, "moved", formatEntry(object.ModeTree, "moved", h.addObject(object.TypeTree, h.addFileGrid(100))))
 		entries, directory := h.nestEntries(h.addFileGrid(20), 19)
 		h.createBranch(t, "deep", entries)
 		for path, expectedStatus := range map[string]int{
-			"/changes?renames&to=many":                   http.StatusRequestEntityTooLarge,
-			"/changes?renames&to=deep&path=" + directory: http.StatusRequestEntityTooLarge,
-			"/changes?renames&to=fewer":                  http.StatusOK,
+			"/changes?renames&from=many&to=moved":        http.StatusRequestEntityTooLarge,
+			"/changes?renames&to=many":                   http.StatusOK,
+			"/changes?renames&to=deep&path=" + directory: http.StatusOK,
 			"/changes?to=many&path=*099/199.go":          http.StatusOK,
 			"/changes?to=deep&path=" + directory + "*":   http.StatusOK,
 		} {
 			response := sendRequest(newLimitedContext(t, 8<<20), h.Instance, http.MethodGet, path, "")
 			assert.Equal(t, expectedStatus, response.Code, "%.60s", path)
 			assert.Equal(t, expectedStatus != http.StatusOK, strings.Contains(response.Body.String(), "the limit is 8.0 MiB"), "%.60s", path)
+		}
+		h.requireMemoryWait(t, 8<<20, http.MethodGet, "/changes?renames&to=deep&path="+directory, "")
+	})
+}
+
+func TestRenamesAboveTheMemoryLimitEqualThoseOfAWholeList(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		text := strings.Repeat("A line.\n", 20)
+		addDirectory := func(name string) string {
+			return formatEntry(object.ModeTree, name, h.addObject(object.TypeTree, h.addFileGrid(8)))
+		}
+		base := h.createBranch(t, "base", addDirectory("a")+h.addFileEntry("deleted", "1")+h.addFileEntry("edited", "2")+h.addFileEntry("old", text))
+		h.createBranch(t, "main", h.addFileEntry("added", "3")+addDirectory("b")+h.addFileEntry("edited", "4")+h.addFileEntry("new", text+"5\n"), base)
+		afterKey := cursor{Key: []byte("b/006/100.go")}.toLink().NextCursor
+		paths := []string{"/diff?renames&to=main", "/diff?renames&to=main&path=*1.go", "/changes?renames&to=main", "/changes?renames&to=main&limit=1000&cursor=" + afterKey}
+		var bodies []string
+		for _, path := range paths { // A whole list would be cached, so these come first.
+			response := sendRequest(newLimitedContext(t, 1400<<10), h.Instance, http.MethodGet, path, "")
+			require.Equal(t, http.StatusOK, response.Code, response.Body)
+			bodies = append(bodies, response.Body.String())
+		}
+		require.Contains(t, bodies[0], "rename from old\nrename to new\n")
+		for index, path := range paths {
+			assert.Equal(t, computeETag(sendRequest(t.Context(), h.Instance, http.MethodGet, path, "").Body.Bytes()), computeETag([]byte(bodies[index])), path)
 		}
 	})
 }
@@ -83,6 +107,15 @@ func TestBlameListsNoOtherAddedFiles(t *testing.T) {
 		root := h.createBranch(t, "root", h.addFileEntry("old", "text\n"))
 		h.createBranch(t, "main", h.addFileGrid(100)+h.addFileEntry("renamed", "text\n"), root)
 		response := sendRequest(newLimitedContext(t, 8<<20), h.Instance, http.MethodGet, "/blame?revision=main&path=renamed", "")
+		assert.Contains(t, response.Body.String(), fmt.Sprintf(`"commit":"%s","path":"old"`, root))
+	})
+}
+
+func TestBlameFollowsARenameAmongDeletionsAboveTheMemoryOfAList(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		root := h.createBranch(t, "root", h.addFileGrid(20)+h.addFileEntry("old", "text\n"))
+		h.createBranch(t, "main", h.addFileEntry("copy", "text\n")+h.addFileEntry("renamed", "text\n"), root)
+		response := sendRequest(newLimitedContext(t, 1400<<10), h.Instance, http.MethodGet, "/blame?revision=main&path=renamed", "")
 		assert.Contains(t, response.Body.String(), fmt.Sprintf(`"commit":"%s","path":"old"`, root))
 	})
 }
