@@ -154,6 +154,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [promise-check-0.4.0](promise-check-0.4.0.md) | 21 promises against the records of three recorders (model-labelled) | No lost write or wrong answer; one stall, and refusals of valid writes after pauses |
 | [newcomer-check](newcomer-check.md) | The guide, a deployment and a recovery, from the README alone (model-labelled) | No wrong answer; seven gaps in the manual |
 | [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |
+| [replaced-checks](replaced-checks.md) | Second reading of the checks replaced since 0.4.0 (model-labelled) | Two were loosened, and are restored |
 | [compatibility-review](compatibility-review.md) | Review against git's and S3's documents (model-labelled) | Findings and fixes |
 | [design-review-data-path](design-review-data-path.md) | Code review of the data path (model-labelled) | Findings and fixes |
 | [design-review-transports-and-tools](design-review-transports-and-tools.md) | The same, of transports, commands and tools | Findings and fixes |

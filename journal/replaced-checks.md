@@ -5,7 +5,8 @@ It ran single tests on a loaded machine, and ran former workloads against the ne
 It searched the new tests for missing assertions, wall time and unseeded randomness, read the matches in part, and repeated about 30 of those tests 8 to 260 times. None failed.
 It did not run the simulation's seeds, and did not check that each new test fails without its fix.
 
-Two checks are loosened. The others are as strict as before, or follow a deliberate fix. Latencies of `commitload` are in round trips, as mean ± standard deviation.
+Two checks were loosened, and have since been restored: the limit on a push's wait as an expected failure, with the further case below. The flaky test was changed as proposed.
+The others are as strict as before, or follow a deliberate fix. Latencies of `commitload` are in round trips, as mean ± standard deviation.
 
 | Check | Change | Verdict | What would make it as strict |
 |---|---|---|---|

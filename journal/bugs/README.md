@@ -41,6 +41,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A stalled retry undid the rollback of its first copy](stalled-retry-undoes-rollback.md)
 - [Timestamps let a stalled push revert a rollback](store-clock-reverts-rollback.md)
 - [A stalled push observed a later change, by a store clock without samples](unsampled-clock-admits-later-change.md)
+- [A slow upload at a paused instance reached the next repository of its name](paused-slow-upload-reaches-next-repository.md)
+- [A write that waited at a paused instance overwrote a later change](paused-write-overwrites-later-change.md)
+- [Writes that waited at a paused instance reached the next repository of their name](paused-write-reaches-next-repository.md)
+- [A push with an observed slot created a deleted repository again](unverified-push-recreates-repository.md)
 
 ## A repeated request was not recognized as a copy
 
@@ -70,6 +74,17 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Git printed [remote rejected] for an applied push](resent-push-is-rejected.md)
 - [A resent push with an idempotency key created an erased repository again](resent-push-recreates-erased-repository.md)
 - [Open: behind a keep-alive proxy, one git push can apply twice](resent-push-reverts-rollback.md)
+- [The copy of an applied merge was rejected as stale](applied-merge-is-reported-as-stale.md)
+- [An applied write was reported as above the write rate](applied-write-is-reported-as-rate-limited.md)
+- [Clock skew shortened the life of an idempotency key](clock-skew-shortens-idempotency-key.md)
+- [A cold instance applied a keyed push again after a rename](cold-instance-repeats-push-after-rename.md)
+- [A keyed rejection got the code `fenced` during a repair](fenced-refusal-reaches-client.md)
+- [A keyed API commit was applied after its 409 or 404](keyed-commit-rejection-is-not-final.md)
+- [The copy of a keyed fork ignored the first verdict under a ref limit](keyed-fork-ignores-first-verdict.md)
+- [A keyed API commit with a patch applied twice](keyed-patch-commit-applies-twice.md)
+- [The copy of an applied ref update got 400 in a repository of another object format](keyed-ref-update-copy-is-invalid.md)
+- [The copy of a merge call deleted a source that the first call had kept](merge-copy-deletes-kept-source.md)
+- [The copy of a merge call has another `deleted` (open)](merge-copy-reports-other-deletion.md)
 
 ## A name was taken for the identity of a repository
 
@@ -93,6 +108,12 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A resumed rename destroyed the last copy](resumed-rename-destroys-repository.md)
 - [A backup that overlapped a reverted rename lost the repository](reverted-rename-loses-repository.md)
 - [An unfinished rename occupied a name that reads called renamed](unfinished-rename-occupies-old-name.md)
+- [An interrupted rename blocked `namespace purge`](interrupted-rename-blocks-namespace-purge.md)
+- [A merge reported an existing branch as deleted](merge-reports-existing-source-as-deleted.md)
+- [A resumed `namespace purge` destroyed a later repository](paused-namespace-purge-deletes-later-repository.md)
+- [A read-only instance failed the feed of a half-renamed repository](read-only-feed-fails-after-interrupted-rename.md)
+- [A rename dropped the former values of the default branch](rename-drops-former-heads.md)
+- [An unfinished import existed for writes, but not for reads](unfinished-import-exists-for-writes.md)
 
 ## A request relied on state that changed meanwhile
 
@@ -106,6 +127,20 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A thin pack was refused after one of its own delta bases was pruned](push-refused-for-own-base-after-pruning.md)
 - [A fetch omitted a tag that was acknowledged before it began](stale-include-tag.md)
 - [`verify` hid damage on a busy repository](verify-hides-damage-when-busy.md)
+- [A shared push was attributed only to the call that built it](batched-merge-has-wrong-actor.md)
+- [A `blocked` result named no missing check](blocked-merge-names-no-check.md)
+- [A canceled renewal reserved a branch after its merge](canceled-renewal-reserves-branch.md)
+- [A merge was `up_to_date` because another call had squashed its source](concurrent-squash-makes-merge-up-to-date.md)
+- [Concurrent pushes exceeded `--max-refs` above 1,000 refs](max-refs-is-inexact-above-1000.md)
+- [A merge landed a source that had advanced and was then rewritten](merge-lands-advanced-and-rewritten-source.md)
+- [A pending merge landed a source that had been deleted or replaced (partly open)](merge-lands-withdrawn-source.md)
+- [A merge changed a denied path of a branch that had just become the default](merge-misses-change-of-default-branch.md)
+- [The response of a merge had no slot](merge-response-has-no-slot.md)
+- [An outdated instance did not mark a force push to the new default branch](outdated-instance-omits-forced-mark.md)
+- [A check that was deleted during a merge failed the whole call](removed-check-fails-merge-call.md)
+- [Instances could plan different repacks, and a test failed at random](repack-plan-depends-on-merged-pack.md)
+- [`Packlog-Slot` was older than the refs of its response](slot-header-precedes-refs.md)
+- [`delete_sources` deleted a branch whose work the target no longer had](source-deletion-ignores-target.md)
 
 ## Collection or a purge covered the wrong keys
 
@@ -126,6 +161,29 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Frequent collections with zero grace starved a slow upload](short-grace-starves-slow-push.md)
 - [Sweeps skipped repositories that they had never visited](sweeps-skip-unvisited-repositories.md)
 - [A push stored erased slots in the tail again](tail-restores-erased-slots.md)
+- [A damaged record under `purges/` blocked every purge of its name](damaged-purge-record.md)
+- [A checkpoint that the network delayed outlived an erasure for good](delayed-checkpoint-outlives-erasure.md)
+- [Collection kept asking for `recover` on a versioned MinIO bucket](empty-lfs-prefix-demands-recovery.md)
+- [Commit IDs outlasted an erasure in the records of a purge](erasure-keeps-purge-records.md)
+- [An erasure left the tenant's actors in the logs of other namespaces](erasure-keeps-related-logs.md)
+- [`erase-logs` failed after a successful purge, and named no fork](erasure-names-no-fork.md)
+- [A final purge missed a delayed upload in a former holder](final-purge-misses-former-holder.md)
+- [The purge of a fork deleted the uploads that a repair of its source needs](fork-purge-deletes-uploads-of-source.md)
+- [`gc --grace 0s` without a name never ended](gc-revisits-own-markers.md)
+- [A log without a repository blocked the erasure of its namespace](log-without-repository-blocks-erasure.md)
+- [`namespace purge` sent requests in proportion to the square of the forks](namespace-purge-is-quadratic.md)
+- [A collection that was paused across an erasure asked for `recover`](paused-collection-demands-recovery.md)
+- [A purge of a SHA-1 ID succeeded on a SHA-256 repository](purge-accepts-other-object-format.md)
+- [A purge deleted an expired ref, and destroyed its commits at once](purge-destroys-expired-ref.md)
+- [A purge succeeded while a fork kept every Git LFS object](purge-ignores-lfs-holders.md)
+- [A purge missed the garbage of an expired fork](purge-misses-expired-fork.md)
+- [The command that a purge printed destroyed unrelated data](purge-remedy-destroys-other-data.md)
+- [`purge --all-unreachable` never succeeded while agents amended their branches](purge-starves-on-busy-repository.md)
+- [A clock that was briefly a month behind ended the retention of earlier changes](slow-clock-ends-retention.md)
+- [Collection deleted the packs of a fork whose missing pin it had reported](source-ignores-missing-pin.md)
+- [The record of an unfinished purge blocked every later purge of its name](stale-purge-record.md)
+- [A branch that a template had deleted blocked the purge of a tenant](template-blocks-namespace-purge.md)
+- [A slot that MinIO could not read blocked `erase-logs`](unreadable-slot-blocks-erasure.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -164,6 +222,29 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The restore's collection deleted the packs of a fork](slow-restore-deletes-packs-of-fork.md)
 - [`gc` before a `repair` deleted a Git LFS object at once](unregistered-lfs-object-has-no-grace.md)
 - [`verify` called a restored fork with a fork damaged](verify-fails-for-fork-of-fork.md)
+- [A backup accepted another store](backup-accepts-other-store.md)
+- [`backup create` failed in a versioned bucket with the documented permissions](backup-fails-in-versioned-bucket.md)
+- [`backup create` failed on a slow uplink](backup-fails-on-slow-uplink.md)
+- [`backup create` missed changes that left no marker (partly open)](backup-misses-unmarked-change.md)
+- [`backup create` did not notice a lost last slot](create-ignores-lost-last-slot.md)
+- [Release 0.3.0 could not serve a restored backup from before the upgrade](earlier-release-refuses-restore.md)
+- [`backup create --full` never ended beside a schedule](full-backup-starves.md)
+- [A killed restore of one repository could not be repeated after the next snapshot](killed-repository-restore-is-not-repeatable.md)
+- [`verify` and `restore` did not name the forks that a lost object damaged](lost-file-names-no-fork.md)
+- [One lost Git LFS object blocked the restore of its repository](lost-lfs-object-blocks-restore.md)
+- [A lost list of revocations blocked every restore](lost-revocations-block-restore.md)
+- [On MinIO, one corrupt object of a backup blocked every restore](minio-corrupt-blob-blocks-restore.md)
+- [A fork's own copies omitted its inherited Git LFS objects](own-copies-omit-lfs-objects.md)
+- [`recover` destroyed a repository that was renamed twice, or deleted and restored](recover-deletes-renamed-or-restored-repository.md)
+- [`recover` discarded old data despite `--max-lag`](recover-ignores-age-of-defect.md)
+- [`recover` took a truncated or corrupt pack for an intact one](recover-ignores-damaged-pack.md)
+- [`recover` ignored the slots that a repair had rebuilt](recover-ignores-repaired-slots.md)
+- [The repetition of a restore did not read the original bucket](repeated-restore-omits-revocations.md)
+- [Collection deleted the packs of a restored fork](restore-loses-fork-of-damaged-source.md)
+- [A restore took an emptied bucket for one without revocations](restore-trusts-emptied-bucket.md)
+- [Snapshots lacked the packs of a fork whose pin had vanished](snapshot-omits-files-of-vanished-pin.md)
+- [Snapshots omitted a Git LFS object that a rebuilt slot had registered](snapshot-omits-lfs-object-of-repaired-slot.md)
+- [A repository beyond repair could not be replaced from a backup](unrepairable-repository-cannot-be-replaced.md)
 
 ## Stored bytes were trusted to remain
 
@@ -200,6 +281,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`verify` skipped the Git LFS objects of a deleted repository](verify-skips-deleted-lfs.md)
 - [A warm instance never skipped damaged slots after its state](warm-instance-stuck-on-damaged-slots.md)
 - [An instance that only read kept serving a detached slot](warm-reader-serves-detached-slot.md)
+- [A consumer of the feed missed the reset of a repair (partly open)](feed-consumer-misses-reset.md)
+- [A push was validated on the latest checkpoint of a lost history](lost-latest-validates-push.md)
+- [The receipt of a lost slot suppressed the webhook of a later one](stale-receipt-suppresses-webhook.md)
+- [On MinIO, a slot that only the tail held failed every push on a cold instance](unwritten-tail-slot-blocks-pushes.md)
 
 ## A store departs from the behavior of S3
 
@@ -217,7 +302,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The election of a combiner turned MinIO's overwrite into a damaged log (partly open)](minio-election-damages-log.md)
 - [An unreadable newest slot made `verify` call slot 1 missing on MinIO](minio-empty-slot-misleads-verify.md)
 - [An empty listing gave stale refs and 404](minio-file-limit.md)
-- [MinIO could overwrite the first copy of a keyed merge (partly open)](minio-first-merge-overwritten.md)
+- [MinIO could overwrite the first copy of a keyed merge](minio-first-merge-overwritten.md)
 - [A purge left a multipart upload after a restart of MinIO](minio-forgets-multipart-uploads.md)
 - [Lists and collection trusted an incomplete listing of MinIO (partly open)](minio-listing-omits-repositories.md)
 - [Multipart uploads were never collected on MinIO](minio-multipart-orphan.md)
@@ -233,6 +318,14 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`verify` reported a store outage as a missing slot](verify-reports-outage-as-missing-slot.md)
 - [`verify` called a checkpoint damaged after a second of server errors](verify-reports-transient-error-as-damage.md)
 - [versitygw overwrote a slot after an error of `getxattr`](versitygw-slot-overwritten.md)
+- [A combiner built on a slot that MinIO then overwrote](minio-combiner-builds-on-overwritten-slot.md)
+- [A pack that MinIO could not read defeated the recovery from a clone](minio-corrupt-pack-blocks-recovery.md)
+- [On MinIO, pushes failed when temporary credentials expired](minio-credential-expiry-fails-pushes.md)
+- [On MinIO, a repaired log was never backed up again](minio-repaired-log-is-never-backed-up.md)
+- [`serve` accepted a store that does not sync its writes](serve-accepts-store-without-sync.md)
+- [Behind a proxy, a purge left the multipart parts of a crashed push on MinIO](store-profile-misses-multipart-parts.md)
+- [A sweep never ended if a listing began with an empty page](sweep-loops-on-empty-page.md)
+- [A proxy that hid MinIO's headers disabled the defenses against its defects](unrecognized-store-has-no-overwrite-defense.md)
 
 ## `repair` inferred what the log did not record
 
@@ -264,6 +357,11 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Two logs that pinned each other could not be repaired](repairs-wait-for-each-other.md)
 - [A running instance checkpointed its old state after a repair](running-instance-checkpoints-after-repair.md)
 - [A reloaded log adopted the upload that its author refused after a repair](upload-refused-after-repair-is-adopted.md)
+- [`repair --prefer` could not tell two pushes of one commit apart](preference-matches-rejected-push.md)
+- [`repair` exited with 0 while clones failed](repair-hides-remaining-damage.md)
+- [`repair` made a copy of a damaged pack live, and failed for a lost one](repair-rekeys-damaged-pack.md)
+- [A repair dropped the pin of a fork, and collection then deleted the fork's packs](repair-unpins-fork.md)
+- [The rollback of a log went back to an old loss that a checkpoint covered](rollback-ignores-checkpoint.md)
 
 ## Memory was not accounted for
 
@@ -302,6 +400,20 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [HTTP/2 streams without a token exceeded the memory limit](unauthenticated-http2-streams-memory.md)
 - [Unread HTTP/2 responses exceeded the memory limit](unread-http2-responses-memory.md)
 - [Trees that repeat one blob took repacks and clones past the memory limit](wide-trees-exhaust-memory.md)
+- [One blame exceeded the memory limit](blame-response-memory.md)
+- [A path of slashes exceeded the memory limit](change-path-slashes-memory.md)
+- [A cold instance refused a commit that a warm one accepted](cold-instance-refuses-commit.md)
+- [API commits did not reserve the memory of .gitattributes](commit-attributes-memory.md)
+- [A comparison below a long path did not reserve that path](comparison-path-prefix-memory.md)
+- [A refused search pattern took 180 MiB](grep-pattern-memory.md)
+- [Idle SSH connections exceeded the memory limit](idle-ssh-connections-exceed-memory-limit.md)
+- [Reads inflated large trees and tags without a reservation](large-tree-reads-memory.md)
+- [One search of a file with a very long name exceeded the memory limit](long-file-name-memory.md)
+- [A list of all changes ran with less memory than it needed](many-changes-memory.md)
+- [The candidates of a rebase exceeded the memory limit](rebase-candidates-memory.md)
+- [A long revision in a body exceeded the memory limit](revision-suffixes-memory.md)
+- [Reads that waited for memory held their commit graphs](waiting-reads-hold-memory.md)
+- [A backlog of large slots exceeded the memory limit](webhook-backlog-memory.md)
 
 ## Work starved or blocked other work
 
@@ -347,6 +459,24 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [SSH refused pushes that HTTP admitted](ssh-admits-fewer-pushes.md)
 - [Stalled SSH negotiations held the working memory](ssh-negotiation-holds-memory.md)
 - [Eight large uploads blocked every pack read](uploads-block-reads.md)
+- [Blocked merge calls wrote events, and starved a merge into another branch](blocked-merges-starve-other-branch.md)
+- [The limit of a modelled burst on MinIO was within its noise](burst-limit-within-noise.md)
+- [An instance with a fast clock ignored reservations](clock-skew-disables-reservation.md)
+- [A failing collection blocked the webhooks of its repository](failed-collection-blocks-webhooks.md)
+- [A few failing webhook messages blocked a backlog](failing-webhooks-block-backlog.md)
+- [A key of another type stopped key rotation](jwks-foreign-key-blocks-rotation.md)
+- [On MinIO, a push above 4 MiB at the start of a burst waited for its whole window](large-push-waits-for-window-on-minio.md)
+- [A stopped committer kept an instance from adopting large manifests](leaked-manifest-budget.md)
+- [Merges ignored the reservation of a slow merge that they did not serve](merges-ignore-reservation.md)
+- [One path index blocked the repacks of all repositories](path-index-blocks-repacks.md)
+- [Random throttling beside event streams delayed requests for minutes (partly open)](random-throttling-starves-requests.md)
+- [Ref listings on a throttled log delay some requests by seconds (open)](ref-listings-delay-pushes.md)
+- [A reservation rejected a push whose ref never changed (partly open)](reservation-rejects-unchanged-ref.md)
+- [A single instance skipped whole sweeps](single-instance-skips-sweep.md)
+- [On MinIO, a slow instance never finished a ref listing beside a fast writer](slow-reader-never-reaches-head.md)
+- [Pushes committed 20 s apart while listings of uploads timed out](takeovers-delay-pushes.md)
+- [One repository's throttled uploads delayed those of all others](throttled-repository-delays-other-uploads.md)
+- [The timeout of a webhook included the wait for a connection](webhook-timeout-counts-connection-wait.md)
 
 ## Cost grew with something other than the job
 
@@ -378,6 +508,15 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A small shallow fetch can have 1.45 times git's bytes (open)](shallow-fetch-misses-delta-base.md)
 - [After a large slot, a small push on each instance rewrote the ref table](small-pushes-each-rewrite-ref-table.md)
 - [The rejection of a push of two refs read 10 minutes of slots](stale-push-replays-log.md)
+- [Matching .gitattributes rules outlived its client, and blocked pushes](attribute-matching-unbounded.md)
+- [A fetch from a later segment sent edited files whole](fetch-from-later-segment-sends-whole-files.md)
+- [A fetch from a fork of a fresh import resent its history](fetch-resends-inherited-history.md)
+- [A page of a search ran far beyond 10 s](grep-page-exceeds-time-limit.md)
+- [A long patch header used a core for minutes](patch-header-is-quadratic.md)
+- [A shallow fetch resent copied files](shallow-fetch-resends-copies.md)
+- [A slow cold reader replayed the whole log](slow-cold-reader-replays-log.md)
+- [A tree snapshot enlarged shallow clones of similar files](snapshot-enlarges-shallow-clone.md)
+- [A diff with a wildcard took quadratic time](wildcard-diff-quadratic.md)
 
 ## An answer differed from that of git
 
@@ -412,6 +551,26 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A stacked branch that replaced a file conflicted](stacked-squash-still-conflicts.md)
 - [A push was refused for a malformed tree that the repository stored](stored-malformed-tree-refuses-push.md)
 - [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](unshallow-of-unsent-commit.md)
+- [An API commit stored a UTF-16 file unconverted](api-commit-ignores-working-tree-encoding.md)
+- [An archive had no directories and no commit ID](archive-omits-directories.md)
+- [A rebase of stacked sources applied a commit twice](batched-rebase-repeats-applied-commit.md)
+- [Blame followed another parent than git when modes differed](blame-follows-parent-by-mode.md)
+- [Blame ignored .mailmap](blame-ignores-mailmap.md)
+- [Blame stopped at an earlier version with a NUL byte](blame-stops-at-binary-version.md)
+- [An import from a bundle stored the objects of the stash](bundle-import-stores-stash.md)
+- [An import of a mirror failed with safe.bareRepository=explicit](import-refuses-explicit-bare-repository.md)
+- [An import refused the fast-forward of a tag](import-refuses-fast-forward-of-tag.md)
+- [A squash or rebase garbled a commit in another encoding](merge-ignores-commit-encoding.md)
+- [A commit from a patch created a file at another path than git](patch-creates-file-at-wrong-path.md)
+- [A commit from a patch omitted edits, and got 201](patch-drops-unparsed-hunks.md)
+- [A patch of a long file got 409](patch-of-long-file-is-stale.md)
+- [A patch that git applies got 409 or 400](patch-refused-where-git-applies.md)
+- [A revalidated raw file kept its old mode](raw-revalidation-keeps-old-mode.md)
+- [A rebase lost the changes of a merge commit, and landed unchecked content](rebase-drops-change-of-merge-commit.md)
+- [A rebase restored a change that had been squashed and reverted](rebase-reapplies-squashed-commit.md)
+- [A merge with two merge bases conflicted where git merges](rename-onto-common-addition-in-merge-base.md)
+- [A required check refused the annotated tag of a checked commit](required-check-refuses-annotated-tag.md)
+- [`--shallow-exclude` refused the tag of a tree](shallow-exclude-refuses-tree-tag.md)
 
 ## The behavior of git-lfs was guessed
 
@@ -431,6 +590,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge did not copy the object of an untouched pointer with an extension](merge-omits-object-of-extension-pointer.md)
 - [A restore to an earlier slot dropped Git LFS objects](restore-to-slot-drops-lfs-uploads.md)
 - [A push over SSH failed when its Git LFS token expired](ssh-lfs-token-expires-before-verify.md)
+- [An API commit could add a Git LFS pointer without its object](api-commit-omits-lfs-object.md)
+- [An import in batches misreported missing Git LFS objects](import-batches-misreport-lfs-objects.md)
+- [The check of Git LFS pointers accepted two kinds that no checkout resolves](lfs-check-accepts-unusable-pointers.md)
 
 ## A proxy or connection ended or repeated a request
 
@@ -457,6 +619,14 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The redirect of an old URL crashed libgit2](rename-redirect-libgit2.md)
 - [A shared SSH connection never drained](shared-ssh-connection-never-drains.md)
 - [The SSH idle timeout ended a push during its Git LFS upload](ssh-idle-timeout-ends-lfs-push.md)
+- [A rolling restart failed pushes behind an HTTP/2 balancer](drain-fails-multiplexed-pushes.md)
+- [GOAWAY on a balancer's connection failed other clients' pushes](goaway-fails-other-clients.md)
+- [HAProxy did not retry a small push from libgit2](haproxy-does-not-retry-chunked-push.md)
+- [HAProxy answered 502 to a push on a slow store](haproxy-exhausts-retries-on-slow-store.md)
+- [Behind HAProxy, a fetch waits 90 s for a paused instance (open)](haproxy-fetch-waits-for-paused-instance.md)
+- [A full overflow queue of HAProxy delayed the burst of another repository](haproxy-overflow-blocks-burst.md)
+- [Behind HAProxy, one repository's waiting clients blocked all others](haproxy-queue-blocks-other-repositories.md)
+- [A dead HTTP/2 connection stopped key rotation](jwks-reuses-dead-connection.md)
 
 ## A credential was checked too rarely, or exposed
 
@@ -480,6 +650,20 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Behind a proxy, a Git LFS token ignored its certificate's `source-address`](source-address-ignored-behind-haproxy.md)
 - [The token for Git LFS allowed more than its SSH certificate](ssh-lfs-token-source-address.md)
 - [An SSH session outlived its key](ssh-session-outlives-key.md)
+- [A comma in a ref pattern granted another ref](comma-in-pattern-widens-token.md)
+- [A token changed a denied path by changing the default branch](denied-path-changes-with-default-branch.md)
+- [`--deny-path` depended on one chosen merge base](denied-path-depends-on-one-merge-base.md)
+- [`--deny-path` missed links and parts of the syntax of `.gitignore`](denied-path-patterns-differ-from-gitignore.md)
+- [The repository pattern `/*` covered every tenant](empty-namespace-pattern-matches-all.md)
+- [A revocation on an instance with a fast clock covered later tokens](fast-instance-revokes-later-tokens.md)
+- [A merge created a file above `--max-blob-size`](merge-exceeds-max-blob-size.md)
+- [An oversized Git LFS upload did not count toward the write rate](oversized-lfs-upload-is-not-counted.md)
+- [A revocation left uploads and SSH sessions open](revocation-leaves-sessions-open.md)
+- [Git LFS over SSH failed for a key with 300 namespaces](ssh-lfs-token-exceeds-its-limit.md)
+- [A Git LFS token from SSH was not revoked with its key](ssh-lfs-token-has-other-revocations.md)
+- [Traffic over SSH was not logged](ssh-traffic-is-not-logged.md)
+- [`token create` took the server's limits from the config file](token-takes-server-limits-from-config.md)
+- [100 unprotected branches hid a protected one from `--deny-path`](unprotected-branches-hide-trusted-branch.md)
 
 ## Releases or formats disagreed
 
@@ -492,6 +676,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [0.2.0 refused the new token for Git LFS](ssh-lfs-token-fails-on-last-release.md)
 - [A rolling upgrade from 0.1.0 fails pushes](upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](upgrade-truncates-event-feed.md)
+- [`verify` of release 0.4.0 reported new verdicts as damage](release-reports-new-verdicts-as-damage.md)
 
 ## Input was parsed or limited wrongly
 
@@ -537,6 +722,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A stalled cache disk stopped every pack read](stalled-cache-disk.md)
 - [`verify` and `repair` panicked after an overwritten slot](verify-and-repair-panic.md)
 - [A panic in a worker ended the instance](worker-panic-ends-instance.md)
+- [A connection reset in an upload counted as a server error](client-reset-counts-as-server-error.md)
+- [`packlog log --json` lacked the `id` of each event](log-json-lacks-event-id.md)
+- [A skewed clock hid the first events of a subscription](webhook-subscription-ignores-clock-skew.md)
 
 ## Leads that were examined
 
