@@ -31,6 +31,8 @@ type collectorFlags struct {
 	spoolFlags
 	Concurrency int `default:"64" positive:"" help:"Repositories that are collected at once."`
 	memoryLimit int64
+	// detectsCorruption lets the run drop a pack whose reads the store keeps failing, although that may be temporary.
+	detectsCorruption bool
 }
 
 type gcCommand struct {
@@ -64,6 +66,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 		return withExitCode(exitcode.Usage, err)
 	}
 	c.isReadOnly, c.memoryLimit = c.DryRun, int64(c.MaintenanceMemory)
+	c.detectsCorruption = policy.Exhaustive && policy.Retention == 0 && !policy.UsesDefaultRetention
 	if policy.IsPurge() && !c.DryRun {
 		return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids})
 	}
@@ -84,7 +87,7 @@ func (c *collectorFlags) runCollector(
 		return err
 	}
 	cacheOptions := c.newCacheOptions(min(odb.DefaultMemoryBytes, cmp.Or(c.memoryLimit, maintenance.DefaultMemoryLimit)/gcCacheShare))
-	cacheOptions.DetectsCorruption = true
+	cacheOptions.DetectsCorruption = c.detectsCorruption
 	bucket, err := c.openNode(ctx, node.Options{
 		Objects: cacheOptions,
 		Maintenance: maintenance.Options{

@@ -1,11 +1,14 @@
 package maintenance_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -32,4 +35,26 @@ func TestDamagedPurgeRecordStandsForUnknownObjects(t *testing.T) {
 			c.requireIntact(project)
 		})
 	}
+}
+
+func TestUnreadablePurgeRecordIsKept(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		discardTopic(c)
+		c.RequireCollect(project, purgePolicy)
+		expected := c.listKeys(keys.PurgesRoot)
+		store := new(objstore.Retrier).Wrap(objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindGet && request.Key == expected[0] {
+				return objstore.Response{}, objstore.ErrServerFailure
+			}
+			return send(ctx)
+		}))
+
+		result, err := maintenancetest.StartInstance(t, store).Purge(t.Context(), project, nil, maintenance.Observer{})
+
+		require.NoError(t, err)
+		assert.NotEmpty(t, result.UnverifiedRelatives)
+		assert.Equal(t, expected, c.listKeys(keys.PurgesRoot))
+		assert.Empty(t, c.purge(project))
+	})
 }

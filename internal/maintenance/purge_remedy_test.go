@@ -138,3 +138,24 @@ func TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach(t *testing.T) {
 		c.requireIntact(fork)
 	})
 }
+
+func TestRemedyForADeletedHolderDoesNotPruneALaterRepository(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		deleteRepository(c, fork)
+		request := purge.Request{ObjectsOf: project, KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(fork).DeletedSlot}}
+		c.Push(project, "topic", topicCommit, noCommit)
+		work := maintenancetest.NewCommit("topic") // It shares only the file with topicCommit.
+		c.Push(fork, "main", noCommit, baseCommit)
+		c.Push(fork, "work", noCommit, work)
+		c.Push(fork, "work", work, noCommit)
+		require.Equal(t, []string{"team/fork", "team/fork (deleted)"}, c.purge(project))
+
+		_, err := c.RunPurge(t.Context(), fork, request, maintenance.Observer{})
+
+		require.NoError(t, err)
+		assert.True(t, c.HasObject(fork, work.ID))
+		assert.Equal(t, []string{"team/fork"}, c.purge(project))
+	})
+}

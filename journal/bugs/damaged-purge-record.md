@@ -7,7 +7,8 @@
 **Cause.** Every reader of the records failed for any one of them, and `verify` did not read them.
 
 **Fix.** `verify` reports the kind `record`. A purge or `gc NAME` replaces the key with a record of unknown objects, as for a lost pack, so a purge with relatives is unverified unless it states its IDs.
+A key that the store only fails to read counts as such a record, but is kept: the first fix deleted it, although it may be intact.
 
-**Test.** `TestDamagedPurgeRecordStandsForUnknownObjects`.
+**Test.** `TestDamagedPurgeRecordStandsForUnknownObjects`, `TestUnreadablePurgeRecordIsKept`.
 
 **Cost.** `verify` and `gc NAME` read the records.

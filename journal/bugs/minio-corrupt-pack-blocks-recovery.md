@@ -6,7 +6,8 @@
 
 **Cause.** MinIO answers 503 for bytes that fail its checksum. The pack reader took that for an outage, so the pruning never left the pack out.
 
-**Fix.** In `gc`, `purge` and `repair`, a pack is damaged if its reads fail for the whole retry period while the store answers for another key. A pruning drops it only if intact packs hold everything.
+**Fix.** In `gc NAME --retention 0s` and `repair`, a pack is damaged if its reads fail for the whole retry period while the store answers for another key. A pruning drops it only if intact packs hold everything that the refs reach.
+Runs with a retention do not detect it, since the failure may be temporary.
 
 **Test.** `TestCollectionDropsAPackWhoseReadsTheStoreFails`.
 

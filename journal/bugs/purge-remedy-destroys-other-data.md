@@ -17,3 +17,4 @@
 
 **Bugs of the first fix**, found by a model test of the change. `--deletion` accepted any slot, and searched no fork: `TestPurgeOfOneDeletionChangesNothingElse`, `TestPurgeOfOneDeletionReportsItsForks`.
 `--objects-of` removed nothing if a ref of the holder reached one object, such as an empty file. It now removes the others: `TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach`.
+With `--deletion`, it still pruned a later repository of the name that shared a file. The objects now only select what is searched for: `TestRemedyForADeletedHolderDoesNotPruneALaterRepository`.

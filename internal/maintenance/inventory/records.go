@@ -70,9 +70,12 @@ func LoadPurgeRecords(ctx context.Context, env *job.Environment, name reponame.N
 				return nil, err
 			}
 			record, err := loadPurgeRecord(ctx, env, info.Key)
-			if errors.Is(err, objstore.ErrNotFound) {
+			switch {
+			case errors.Is(err, objstore.ErrNotFound):
 				err = job.ErrSuperseded
-			} else if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrCorrupt) {
+			case errors.Is(err, objstore.ErrCorrupt): // The key may be intact, so it stays.
+				record, err = newUnknownRecord(ctx, env, name)
+			case errors.Is(err, repostate.ErrDamaged):
 				if err = replaceDamagedRecord(ctx, env, name, info.Key); err == nil {
 					hasReplacement = true
 					continue
@@ -90,15 +93,23 @@ func LoadPurgeRecords(ctx context.Context, env *job.Environment, name reponame.N
 	})
 }
 
+// newUnknownRecord returns a record that stands for unknown objects of the last repository of name.
+func newUnknownRecord(ctx context.Context, env *job.Environment, name reponame.Name) (*Record, error) {
+	repo, err := lineage.SyncRepository(ctx, env, name)
+	if err != nil {
+		return nil, err
+	}
+	return &Record{Slot: max(repo.State.Slot, 1)}, nil
+}
+
 // replaceDamagedRecord stores a record of unknown objects in place of key, so that a purge asks for their IDs.
 func replaceDamagedRecord(ctx context.Context, env *job.Environment, name reponame.Name, key string) error {
 	env.Logger.WarnContext(ctx, "replacing a damaged purge record; the IDs of its objects are unknown", "key", key)
-	repo, err := lineage.SyncRepository(ctx, env, name)
+	record, err := newUnknownRecord(ctx, env, name)
 	if err != nil {
 		return err
 	}
-	record := Record{Slot: max(repo.State.Slot, 1)}
-	if err := StorePurgeRecord(ctx, env, name, record); err != nil || keys.GetPurgeKey(name, record.Encode()) == key {
+	if err := StorePurgeRecord(ctx, env, name, *record); err != nil || keys.GetPurgeKey(name, record.Encode()) == key {
 		return err
 	}
 	return env.Store.Delete(ctx, key)

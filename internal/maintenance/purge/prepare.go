@@ -41,7 +41,7 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	if err != nil {
 		return err
 	}
-	if err := p.request.checkUnreachable(name, target.plan.ObjectIDs); err != nil {
+	if err := p.request.checkUnreachable(name, target.plan.ObjectIDs); err != nil && len(p.request.DeletionSlots) == 0 {
 		return err
 	}
 	record := &target.plan.Record

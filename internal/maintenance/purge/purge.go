@@ -68,7 +68,7 @@ type Request struct {
 	ObjectIDs []object.ID
 	// ObjectsOf, in RunPurge, takes ObjectIDs from the unfinished purge of that name. It removes those that no ref reaches.
 	ObjectsOf reponame.Name
-	// KeepsOtherObjects removes only ObjectIDs, what reaches them, and the repositories that were deleted in DeletionSlots.
+	// KeepsOtherObjects removes only ObjectIDs and what reaches them or, if there are DeletionSlots, only the repositories that were deleted there.
 	KeepsOtherObjects bool
 	// DeletionSlots, without ObjectIDs, also makes the purge search for every object of those repositories.
 	DeletionSlots []uint64
@@ -108,7 +108,7 @@ func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Reque
 		if reachableErr = (Request{ObjectIDs: ids}).checkUnreachable(name, request.ObjectIDs); len(request.ObjectIDs)+len(request.DeletionSlots) == 0 {
 			return Result{}, reachableErr
 		} else if reachableErr != nil {
-			reachableErr = fmt.Errorf("%d of %d objects were removed from %s, but %w", len(request.ObjectIDs), len(ids), name, reachableErr)
+			reachableErr = fmt.Errorf("the purge has covered %d of %d objects in %s, but %w", len(request.ObjectIDs), len(ids), name, reachableErr)
 		}
 	}
 	result, err := p.PurgeStore(ctx, name, request, observer)

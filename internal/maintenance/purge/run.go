@@ -117,6 +117,9 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 	policy.LastPurgedSlot, policy.RequiredIDs = target.plan.slot, target.plan.ObjectIDs
 	if p.request.KeepsOtherObjects {
 		policy = job.Policy{Exhaustive: true, UsesDefaultRetention: true, PurgedIDs: p.request.ObjectIDs, PurgedDeletionSlots: p.request.DeletionSlots}
+		if len(p.request.DeletionSlots) > 0 { // The repository that has the name now may be unrelated.
+			policy.PurgedIDs = nil
+		}
 	}
 	policy.SkipsSources = true // searchRelatives collects them.
 	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, p.observer)
@@ -168,7 +171,7 @@ func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name)
 	}
 	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
 		isPruned := func(holder Holder) bool {
-			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.ObjectIDs) > 0)
+			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.DeletionSlots) == 0)
 		}
 		switch err := p.checkSameRepository(ctx, target.initial); {
 		case err != nil:

@@ -153,8 +153,18 @@ func canReject(earlier, later *candidate) bool {
 	case cause.Condemn != nil && len(cause.Condemn.Inputs) > 0:
 		return operation.Push != nil
 	}
-	return conflictsWithPush(cause, operation) ||
+	return conflictsWithPush(cause, operation) || changesDependency(cause, operation) ||
 		!operation.CheckRecord(&repostate.Record{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
+}
+
+// changesDependency reports whether cause changes the settings or a required ref, on which operation relies.
+func changesDependency(cause, operation *repostate.Operation) bool {
+	if cause.GetConfigure() != nil && operation.Push != nil && operation.Push.DependsOnSettings {
+		return true
+	}
+	return operation.Merges != nil && slices.ContainsFunc(operation.Merges.RequiredRefs, func(required repostate.RequiredRef) bool {
+		return slices.ContainsFunc(listUpdates(cause), func(update repostate.RefUpdate) bool { return update.Name == required.Name })
+	})
 }
 
 // conflictsWithPush reports whether cause protects a ref of operation, or creates one whose name conflicts with it.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,7 +48,7 @@ func describeEffect(operation *repostate.Operation) string {
 		return fmt.Sprint(operation.GetKind(), getPackIdentity(operation), operation.GetConfigure(),
 			operation.Create, operation.Delete, operation.Freeze, operation.AddLargeObjects, operation.AddPin)
 	}
-	effect := fmt.Append(nil, operation.Push.Configure, operation.Merges)
+	effect := fmt.Append(nil, operation.Push.Configure, cmp.Or(operation.Merges, &repostate.MergeBatch{}).Outcomes)
 	for _, update := range operation.Push.Updates {
 		effect = fmt.Appendln(effect, update.Name, update.Old, update.New)
 	}
