@@ -14,9 +14,11 @@ In the last slots of the window, where a pending read stops its writes, it gives
 **A second cause.** The first test still failed now and then, with one busy instance. That instance writes directly, and listed only the uploads of the last 3 slots, so it missed
 any upload that took longer to store. On a store with a read-back it now lists the whole window after an own recent slot.
 
-**What remains.** An upload that a combiner [refuses for another reason](restore-commits-dependent-push.md) can still wait for its window, and the read-back has made slots slower.
+**What remains.** An upload that a combiner [refuses for another reason](restore-commits-dependent-push.md) still waits for its window, and the read-back has made slots slower.
+In the model, a deletion at the start of a burst takes 9 s on `minio` and under 3 s on `generic` (`TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds` is expected to fail).
+A pause of the combiner would not help reliably, because every waiting instance would race for the slot.
 
 **Test.** `TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow`, `TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow`,
 `TestLargeFirstAnnouncementIsVerifiedIfTheStoreMaySkipSync`, `TestSlowVerificationEndsWithTheWindow`.
 
-**Cost.** A combiner downloads each large upload that precedes its start or a failed request. A lone busy instance lists up to 24 keys instead of those of 3 slots. No limit of `commitload` changed.
+**Cost.** A combiner downloads each large upload that precedes its start or a failed request, at one round trip per 4 MiB. A lone busy instance lists up to 24 keys instead of those of 3 slots. No limit of `commitload` changed.

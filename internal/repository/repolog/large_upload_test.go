@@ -1,6 +1,8 @@
 package repolog
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -9,15 +11,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// isFirstAnnouncementDecided pushes packSize bytes while busyCount other instances begin to receive a burst. The upload takes uploadDuration.
-func isFirstAnnouncementDecided(t *testing.T, profile objstore.Profile, packSize int64, uploadDuration time.Duration, busyCount int) (isDecided bool) {
+// submitAtBurstStart submits operation while busyCount other instances begin to receive a burst. Each upload takes uploadDuration.
+func submitAtBurstStart(t *testing.T, profile objstore.Profile, operation repostate.Operation, uploadDuration time.Duration, busyCount int) (result Result, duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		store := objstore.WithProfile(memory, profile)
@@ -27,12 +31,18 @@ func isFirstAnnouncementDecided(t *testing.T, profile objstore.Profile, packSize
 			}
 			return 0
 		}))
-		syncLog(t, author)
+		operation.ValidatedAt = syncLog(t, author).Slot
 		var submission sync.WaitGroup
 		submission.Go(func() {
-			push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
-			result, err := author.Submit(t.Context(), repostate.Operation{Pack: &repostate.Pack{Size: packSize}, Push: push}, objstore.NewBody(make([]byte, packSize)))
-			isDecided = assert.NoError(t, err) && result.Verdict.IsAccepted() && result.UploadKey == result.Pack.Key
+			var pack *io.SectionReader
+			if operation.Pack != nil {
+				pack = objstore.NewBody(make([]byte, operation.Pack.Size))
+			}
+			startedAt := time.Now()
+			var err error
+			result, err = author.Submit(t.Context(), operation, pack)
+			duration = time.Since(startedAt)
+			assert.NoError(t, err)
 		})
 		busyLogs := make([]*Log, busyCount)
 		for index := range busyLogs {
@@ -41,7 +51,14 @@ func isFirstAnnouncementDecided(t *testing.T, profile objstore.Profile, packSize
 		startPushLoad(t, testLatency, slices.Repeat(busyLogs, 4)...)
 		submission.Wait()
 	})
-	return isDecided
+	require.True(t, result.Verdict.IsAccepted(), result.Verdict.Message)
+	return result, duration
+}
+
+func isFirstAnnouncementDecided(t *testing.T, profile objstore.Profile, packSize int64, uploadDuration time.Duration, busyCount int) bool {
+	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
+	result, _ := submitAtBurstStart(t, profile, repostate.Operation{Pack: &repostate.Pack{Size: packSize}, Push: push}, uploadDuration, busyCount)
+	return result.UploadKey == result.Pack.Key
 }
 
 func TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow(t *testing.T) {
@@ -54,4 +71,12 @@ func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
 	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.VersityProfile, objstore.UnknownProfile} {
 		assert.True(t, isFirstAnnouncementDecided(t, profile, 100, 50*testLatency, 1), profile.Name)
 	}
+}
+
+func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
+	var violation error
+	if _, duration := submitAtBurstStart(t, objstore.MinIOProfile, repostate.Operation{Delete: &repostate.Delete{}}, 12*testLatency, 3); duration >= 5*time.Second {
+		violation = fmt.Errorf("the deletion took %v", duration)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation, "the deletion took")
 }
