@@ -12,7 +12,9 @@ In the last slots of the window, where a pending read stops its writes, it gives
 **A failed attempt.** Giving up in those slots at once refused a pack of 6 MiB that a listing had found late.
 
 **A second cause.** The first test still failed now and then, with one busy instance. That instance writes directly, and listed only the uploads of the last 3 slots, so it missed
-any upload that took longer to store. On a store with a read-back it now lists the whole window after an own recent slot.
+any upload that took longer to store. With one sequential client it listed only every 16 slots, because the read-back hid that its writes were back to back.
+On a store with a read-back it now lists the whole window beside each write that follows its own read-back within 20 round trips.
+A first limit of 8 round trips from the write failed 2 of 935 runs, in which the clients were in lockstep. With one client, the author lost at pauses of up to 11 round trips.
 
 **What remains.** An upload that a combiner [refuses for another reason](restore-commits-dependent-push.md) still waits for its window, and the read-back has made slots slower.
 In the model, a deletion at the start of a burst takes 9 s on `minio` and under 3 s on `generic` (`TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds` is expected to fail).
@@ -21,4 +23,4 @@ A pause of the combiner would not help reliably, because every waiting instance 
 **Test.** `TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow`, `TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow`,
 `TestLargeFirstAnnouncementIsVerifiedIfTheStoreMaySkipSync`, `TestSlowVerificationEndsWithTheWindow`.
 
-**Cost.** A combiner downloads each large upload that precedes its start or a failed request, at one round trip per 4 MiB. A lone busy instance lists up to 24 keys instead of those of 3 slots. No limit of `commitload` changed.
+**Cost.** A combiner downloads each large upload that precedes its start or a failed request, at one round trip per 4 MiB. On a store with a read-back, a lone busy instance sends one listing of up to 24 keys per slot. No limit of `commitload` changed.

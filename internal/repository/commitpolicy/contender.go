@@ -114,7 +114,7 @@ func (s *step) isRankingOverdue() bool {
 // Without it, a burst gets its combiner a round trip later, and an instance with a steady backlog wins every slot.
 func (s *step) suspectsContention() bool {
 	switch {
-	case s.Backlog.UploadingCount+s.Backlog.StoredCount > 1:
+	case s.Backlog.UploadingCount+s.Backlog.StoredCount > 1, s.mayWinEveryRace():
 		return true
 	case (s.Log.Slot+1)%WindowLength == 0 && s.Now.Sub(s.Log.WrittenAt) < s.tuning.MaxTimeoutExtension:
 		return true // A slower instance loses every race, even to slots that are far apart. Its doubled window is in the listed range.
@@ -125,12 +125,18 @@ func (s *step) suspectsContention() bool {
 	}
 }
 
-// newRankAction skips the older uploads, which may be the decided ones of an earlier burst.
+// mayWinEveryRace reports whether other instances may still be reading back the last slot, which this one wrote and so began to read back first.
+// It must then list their uploads. See journal/bugs/large-push-waits-for-window-on-minio.md.
+func (s *step) mayWinEveryRace() bool {
+	return s.ReadBackDuration > 0 && s.Log.IsOwn && s.isWithin(s.tuning.ReadBackLeadAge, s.Log.WrittenAt.Add(s.ReadBackDuration))
+}
+
+// newRankAction skips the older uploads, which may be the decided ones of an earlier burst, unless mayWinEveryRace.
 func (s *step) newRankAction(isContended bool) *Action {
 	expiry := s.Log.Slot + WindowLength
 	switch {
-	case s.ReadBackDuration > 0 && s.Log.IsOwn && s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt):
-		expiry = s.Log.Slot + 1 // The writer of a slot ends its read-back first, so the author of an older upload would lose every race.
+	case s.mayWinEveryRace():
+		expiry = s.Log.Slot + 1
 	case isContended || s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt):
 		expiry -= s.tuning.PacedRecentSlotCount
 	}

@@ -13,6 +13,8 @@ type Tuning struct {
 	SharedUseAge RoundTrips
 	// BackToBackAge is the age of an own slot up to which another direct write could starve other instances.
 	BackToBackAge RoundTrips
+	// ReadBackLeadAge replaces it on a store with a read-back, and counts from the end of that.
+	ReadBackLeadAge RoundTrips
 	// MaxViewAge is the age past which a view is too old to choose a role by. MaxBusyViewAge replaces it after another combiner's slot.
 	MaxViewAge, MaxBusyViewAge RoundTrips
 	// MaxLostRaceCount is the number of lost direct writes after which an instance combines even if it waits alone.
@@ -104,7 +106,7 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the server uses.
 func NewDefaultTuning() *Tuning {
 	return &Tuning{
-		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8, MaxBusyViewAge: 4,
+		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, ReadBackLeadAge: 20, MaxViewAge: 8, MaxBusyViewAge: 4,
 		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3, RankingTimeout: 1.5,
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, VerdictMargin: 1.1, SpeculativeProbeCount: 2, MaxProbeCount: 12,

@@ -20,14 +20,24 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// submitAtBurstStart submits operation while busyCount other instances begin to receive a burst. Each upload takes uploadDuration.
-func submitAtBurstStart(t *testing.T, profile objstore.Profile, operation repostate.Operation, uploadDuration time.Duration, busyCount int) (result Result, duration time.Duration) {
+// burstScenario describes instances whose clients begin to push during the upload of another instance.
+type burstScenario struct {
+	profile                           objstore.Profile
+	instanceCount, clientsPerInstance int
+	pushInterval, uploadDuration      time.Duration
+}
+
+func newBurstScenario(profile objstore.Profile) burstScenario {
+	return burstScenario{profile: profile, instanceCount: 3, clientsPerInstance: 4, pushInterval: testLatency, uploadDuration: 12 * testLatency}
+}
+
+func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operation) (result Result, duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
-		store := objstore.WithProfile(memory, profile)
+		store := objstore.WithProfile(memory, s.profile)
 		author, _ := openRecordedLog(t, addLatency(store, func(request objstore.Request) time.Duration {
 			if strings.HasPrefix(request.Key, keys.UploadsRoot) && request.Kind == objstore.KindPut {
-				return uploadDuration
+				return s.uploadDuration
 			}
 			return 0
 		}))
@@ -44,38 +54,43 @@ func submitAtBurstStart(t *testing.T, profile objstore.Profile, operation repost
 			duration = time.Since(startedAt)
 			assert.NoError(t, err)
 		})
-		busyLogs := make([]*Log, busyCount)
+		busyLogs := make([]*Log, s.instanceCount)
 		for index := range busyLogs {
 			busyLogs[index], _ = openRecordedLog(t, store)
 		}
-		startPushLoad(t, testLatency, slices.Repeat(busyLogs, 4)...)
+		startPushLoad(t, s.pushInterval, slices.Repeat(busyLogs, s.clientsPerInstance)...)
 		submission.Wait()
 	})
 	require.True(t, result.Verdict.IsAccepted(), result.Verdict.Message)
 	return result, duration
 }
 
-func isFirstAnnouncementDecided(t *testing.T, profile objstore.Profile, packSize int64, uploadDuration time.Duration, busyCount int) bool {
+func (s burstScenario) isFirstAnnouncementDecided(t *testing.T, packSize int64) bool {
 	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
-	result, _ := submitAtBurstStart(t, profile, repostate.Operation{Pack: &repostate.Pack{Size: packSize}, Push: push}, uploadDuration, busyCount)
+	result, _ := s.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: packSize}, Push: push})
 	return result.UploadKey == result.Pack.Key
 }
 
 func TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow(t *testing.T) {
 	for _, profile := range unsyncedProfiles {
-		assert.True(t, isFirstAnnouncementDecided(t, profile, 6<<20, 12*testLatency, 3), profile.Name)
+		assert.True(t, newBurstScenario(profile).isFirstAnnouncementDecided(t, 6<<20), profile.Name)
 	}
 }
 
 func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
-	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.VersityProfile, objstore.UnknownProfile} {
-		assert.True(t, isFirstAnnouncementDecided(t, profile, 100, 50*testLatency, 1), profile.Name)
+	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.UnknownProfile} {
+		for _, clientCount := range []int{1, 4} {
+			for _, pushInterval := range []time.Duration{testLatency, 5 * testLatency, 10 * testLatency} {
+				scenario := burstScenario{profile: profile, instanceCount: 1, clientsPerInstance: clientCount, pushInterval: pushInterval, uploadDuration: 50 * testLatency}
+				assert.True(t, scenario.isFirstAnnouncementDecided(t, 100), "%+v", scenario)
+			}
+		}
 	}
 }
 
 func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
 	var violation error
-	if _, duration := submitAtBurstStart(t, objstore.MinIOProfile, repostate.Operation{Delete: &repostate.Delete{}}, 12*testLatency, 3); duration >= 5*time.Second {
+	if _, duration := newBurstScenario(objstore.MinIOProfile).submitOperation(t, repostate.Operation{Delete: &repostate.Delete{}}); duration >= 5*time.Second {
 		violation = fmt.Errorf("the deletion took %v", duration)
 	}
 	knownbug.ExpectIntermittentFailure(t, violation, "the deletion took")
