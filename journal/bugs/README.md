@@ -362,6 +362,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`repair` made a copy of a damaged pack live, and failed for a lost one](repair-rekeys-damaged-pack.md)
 - [A repair dropped the pin of a fork, and collection then deleted the fork's packs](repair-unpins-fork.md)
 - [The rollback of a log went back to an old loss that a checkpoint covered](rollback-ignores-checkpoint.md)
+- [`repair` did not know the dependencies of a merge](repair-ignores-required-refs.md)
 
 ## Memory was not accounted for
 
