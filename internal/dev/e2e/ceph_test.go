@@ -63,7 +63,9 @@ func TestCeph(t *testing.T) {
 	cluster := StartCluster(t, devcluster.Options{InstanceCount: 4, ExternalStore: address, Faults: faultproxy.Faults{Latency: TestLatency}})
 
 	t.Run("conformance", func(t *testing.T) { runStoreConformance(t, cluster) })
-	t.Run("doctor", func(t *testing.T) { cluster.NewWorkspace(t).Run("", GetBinary(t), "doctor") })
+	t.Run("doctor", func(t *testing.T) {
+		require.Regexp(t, `profile +generic`, cluster.NewWorkspace(t).Run("", GetBinary(t), "doctor"))
+	})
 	t.Run("burst", func(t *testing.T) { requireBurstIsStored(t, cluster) })
 	// Ceph 16 ignores If-None-Match in a versioned bucket.
 	t.Run("versioning stops writes until it is suspended", func(t *testing.T) {
