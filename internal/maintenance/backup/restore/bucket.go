@@ -154,10 +154,16 @@ func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardI
 			return nil, err
 		}
 	}
+	restoreLog := w.restoreLog
+	if isFound {
+		restoreLog = func(ctx context.Context, entry archive.Entry) ([]string, error) {
+			return w.repeatLog(ctx, entry, &problems)
+		}
+	}
 	err = parallel.ForEach(ctx, w.Repositories, shuffleElements(entries.ListSorted()), func(ctx context.Context, entry archive.Entry) error {
 		defer w.Progress.RepositoryCount.Add(1)
 		problems.Add(entry.Name, entry.DescribeSourceDamage())
-		lostKeys, err := w.restoreLog(ctx, entry)
+		lostKeys, err := restoreLog(ctx, entry)
 		if err = problems.AddLoss(entry.Name, w.backup.ExplainLoss(ctx, snapshotNumber, err)); err != nil {
 			return err
 		}

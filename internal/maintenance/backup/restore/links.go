@@ -62,6 +62,9 @@ func (w *worker) fenceLinkedOwners(ctx context.Context, snapshot archive.Snapsho
 		} else if err != nil || owner.Entry.Problem == "" {
 			return err
 		}
+		if conflicting, err := w.findConflictingManifest(ctx, owner.Entry); conflicting != nil || err != nil && !transfer.IsLost(err) {
+			return err // The fences would not continue that log.
+		}
 		lastBase, isLinked, err := w.findLastLinkedBase(ctx, name, links[name])
 		if err != nil || !isLinked {
 			return err
