@@ -133,6 +133,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge was `up_to_date` because another call had squashed its source](concurrent-squash-makes-merge-up-to-date.md)
 - [Concurrent pushes exceeded `--max-refs` above 1,000 refs](max-refs-is-inexact-above-1000.md)
 - [A merge landed a source that had advanced and was then rewritten](merge-lands-advanced-and-rewritten-source.md)
+- [A merge never ended while its source was fast-forwarded to stored commits (partly open)](merge-starves-while-source-fast-forwards.md)
 - [A pending merge landed a source that had been deleted or replaced (partly open)](merge-lands-withdrawn-source.md)
 - [A merge changed a denied path of a branch that had just become the default](merge-misses-change-of-default-branch.md)
 - [The response of a merge had no slot](merge-response-has-no-slot.md)

@@ -14,12 +14,17 @@ import (
 // visitsPerInput bounds the optional searches of one push, per commit and per update.
 const visitsPerInput = 4
 
+// maxOptionalSearchCount bounds the searches of the repository that proveFastForward runs for one push.
+const maxOptionalSearchCount = 100
+
 // ancestryProver decides whether updates are fast-forwards.
 type ancestryProver struct {
 	// parents describes the pushed commits.
 	parents         map[object.ID][]object.ID
 	getObjects      func() *odb.Snapshot
 	remainingVisits int
+	// optionalSearchCount counts toward maxOptionalSearchCount.
+	optionalSearchCount int
 	// reservation is that of the push.
 	reservation *admission.Reservation
 	// movedTags holds the updates that move an unprotected tag to a commit, which are searched together.
@@ -37,6 +42,18 @@ func (p *ancestryProver) searchPush(oldID, newID object.ID) repostate.Ancestry {
 		return repostate.FastForward
 	}
 	return repostate.AncestryUnknown
+}
+
+// proveFastForward is searchPush, followed by an optional searchHistory. It returns FastForward or AncestryUnknown.
+func (p *ancestryProver) proveFastForward(ctx context.Context, oldID, newID object.ID) (repostate.Ancestry, error) {
+	if ancestry := p.searchPush(oldID, newID); ancestry == repostate.FastForward || p.optionalSearchCount == maxOptionalSearchCount {
+		return ancestry, nil
+	}
+	p.optionalSearchCount++
+	if ancestry, err := p.searchHistory(ctx, oldID, newID); err == nil && ancestry == repostate.FastForward {
+		return ancestry, nil
+	}
+	return repostate.AncestryUnknown, ctx.Err() // The push is valid without the proof.
 }
 
 // searchHistory continues into the repository, and so never returns AncestryUnknown.

@@ -97,6 +97,8 @@ func (d updateDescriber) findAncestry(ctx context.Context, prover *ancestryProve
 			return ancestry, nil
 		}
 		return repostate.AncestryUnknown, ctx.Err()
+	case len(d.basis.state.Reservations) > 0: // A slow merge is running, and each unproven update of one of its sources rejects an attempt.
+		return prover.proveFastForward(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil
 	}
