@@ -38,3 +38,8 @@ The others are as strict as before, or follow a deliberate fix. Latencies of `co
 | Development cluster, store models, `TestOneStallDoesNotExtendAReservationByMinutes`, and callers of changed signatures (partly unlisted) | The embedded store names itself and is declared durable. New options of the models are off by default. | As strict. A new test covers a store that is not declared durable. | Nothing |
 | `TestHAProxyDoesNotAbortTheLastAttempt` (new) | It uses all 10 retries under the real check timeout of 550 ms. | Depends on load, by reading: one late health check can consume a retry. It passed 12 of 12 runs. | Start it with `startHAProxyWithoutCheckTimeouts`. It fails its check with a 503, so it needs no timeout. That variant passed 4 of 4 runs. |
 | Three new intermittent expected failures, of throttling and overload | They pass with or without their symptom. | They cannot fail at random on that symptom, and cannot show that it got worse. | An upper bound beside each symptom |
+
+## Later changes
+
+Another model, which wrote none of them, read the changes to existing tests from `fd26b5fe` to `5b1ec78b`. It ran none, and found no check that was loosened to hide a failure.
+Two expectations, both of tests that are newer than 0.4.0, became weaker with a fix: a large body on a reused connection has no time of sending, and content in Shift JIS or CP1252 is refused instead of converted.

@@ -246,6 +246,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Snapshots lacked the packs of a fork whose pin had vanished](snapshot-omits-files-of-vanished-pin.md)
 - [Snapshots omitted a Git LFS object that a rebuilt slot had registered](snapshot-omits-lfs-object-of-repaired-slot.md)
 - [A repository beyond repair could not be replaced from a backup](unrepairable-repository-cannot-be-replaced.md)
+- [A repeated restore reported no problem for a repository of an earlier snapshot](repeated-restore-hides-outdated-repository.md)
 
 ## Stored bytes were trusted to remain
 
@@ -364,6 +365,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A repair dropped the pin of a fork, and collection then deleted the fork's packs](repair-unpins-fork.md)
 - [The rollback of a log went back to an old loss that a checkpoint covered](rollback-ignores-checkpoint.md)
 - [`repair` did not know the dependencies of a merge](repair-ignores-required-refs.md)
+- [`repair` moves an update to an earlier slot (open)](repair-moves-update-to-earlier-slot.md)
 
 ## Memory was not accounted for
 
