@@ -150,12 +150,12 @@ func TestRemedyForADeletedHolderDoesNotPruneALaterRepository(t *testing.T) {
 		c.Push(fork, "main", noCommit, baseCommit)
 		c.Push(fork, "work", noCommit, work)
 		c.Push(fork, "work", work, noCommit)
-		require.Equal(t, []string{"team/fork", "team/fork (deleted)"}, c.purge(project))
+		require.Equal(t, []string{"team/fork (deleted)"}, c.purge(project))
 
 		_, err := c.RunPurge(t.Context(), fork, request, maintenance.Observer{})
 
 		require.NoError(t, err)
 		assert.True(t, c.HasObject(fork, work.ID))
-		assert.Equal(t, []string{"team/fork"}, c.purge(project))
+		assert.Empty(t, c.purge(project))
 	})
 }

@@ -33,6 +33,9 @@ type searchScope struct {
 	isPurgedPrefix map[string]bool
 	// currentName is that of the target's last repository, if that exists.
 	currentName reponame.Name
+	// roots is that of the plan. A pack with another root in packRoots makes no repository a holder.
+	roots     []repositoryRoot
+	packRoots packRoots
 }
 
 // packMatches maps the key of a pack to the purged objects in it.
@@ -107,7 +110,10 @@ func (m packMatches) newHolder(name reponame.Name, packs []*repostate.Pack, scop
 	holder := Holder{Repository: name}
 	var held []object.ID
 	for _, pack := range packs {
-		held, holder.HasLFSObjects = append(held, m[pack.Key]...), holder.HasLFSObjects || scope.isPurgedPrefix[pack.Key]
+		holder.HasLFSObjects = holder.HasLFSObjects || scope.isPurgedPrefix[pack.Key]
+		if !scope.isUnrelated(scope.packRoots[name][pack.Key]) {
+			held = append(held, m[pack.Key]...)
+		}
 	}
 	if held = inventory.NewObjectIDs(slices.DeleteFunc(held, func(id object.ID) bool { return !scope.ids.Contains(id) })); len(held) > 0 {
 		holder.ObjectCount, holder.ExampleID = len(held), held[0].String()

@@ -153,6 +153,8 @@ func (p *purgeRun) updateRecords(ctx context.Context, target *purgeTarget) error
 	switch isRemedy := len(p.request.DeletionSlots) > 0 || p.request.ObjectsOf != ""; {
 	case !p.request.hasOnlyStatedObjects() && len(target.Holders) > 0, p.request.hasOnlyStatedObjects() && isRemedy:
 		return nil
+	case p.request.KeepsOtherObjects && target.plan.hasEarlierObjects && len(target.unrelatedIDs) > 0: // They may be holders of the earlier purge.
+		return nil
 	case len(target.Holders) > 0:
 		return inventory.StorePurgeRecord(ctx, p.Environment, target.initial.Name, record)
 	}

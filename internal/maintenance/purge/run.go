@@ -22,6 +22,8 @@ type purgeTarget struct {
 	plan    purgePlan
 	// recordKeys holds the records that make a repeated purge search for plan.ObjectIDs.
 	recordKeys []string
+	// unrelatedIDs holds the objects of plan that an unrelated repository stores.
+	unrelatedIDs inventory.ObjectIDs
 }
 
 // purgeRun purges related names together, so that it searches and collects their fork network once.
@@ -222,18 +224,23 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 	if err != nil {
 		return nil, err
 	}
+	roots, err := p.loadPackRoots(ctx, network, matches)
+	if err != nil {
+		return nil, err
+	}
 	for index, target := range targets {
-		target.Holders = matches.findHolders(network, scopes[index])
+		scopes[index].packRoots = roots
+		target.Holders, target.unrelatedIDs = matches.findHolders(network, scopes[index]), matches.listUnrelatedCopies(scopes[index])
 	}
 	search.goneIDs = listGoneIDs(targets, scopes)
 	return search, nil
 }
 
-// listGoneIDs returns the objects of the targets without a holder.
+// listGoneIDs returns the objects of the targets without a holder, except those that an unrelated repository stores.
 func listGoneIDs(targets []*purgeTarget, scopes []searchScope) (ids inventory.ObjectIDs) {
 	for index, target := range targets {
 		if len(target.Holders) == 0 {
-			ids = append(ids, scopes[index].ids...)
+			ids = append(ids, slices.DeleteFunc(slices.Clone(scopes[index].ids), target.unrelatedIDs.Contains)...)
 		}
 	}
 	return inventory.NewObjectIDs(ids)
@@ -245,7 +252,7 @@ func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (sc
 	if err != nil {
 		return scope, err
 	}
-	scope.isPurgedPrefix = maps.Clone(target.plan.isPurgedPrefix)
+	scope.isPurgedPrefix, scope.roots = maps.Clone(target.plan.isPurgedPrefix), target.plan.roots
 	if current.Repository != nil {
 		scope.currentName = current.Name
 		for _, prefix := range current.State.LFSPrefixes {

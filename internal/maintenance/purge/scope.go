@@ -20,6 +20,7 @@ type purgedRepository struct {
 	segments, sources []lineage.LogSegment
 	// own is the element of segments under the purged name.
 	own       lineage.LogSegment
+	root      repositoryRoot
 	isDeleted bool
 }
 
@@ -53,6 +54,7 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	if purged.segments, purged.sources, err = lineage.LoadAncestry(ctx, p.Environment, segment.Incarnation); err != nil {
 		return purged, err
 	}
+	purged.root = findRoot(segment, purged.segments, purged.sources)
 	successor, err := segment.LocateSuccessor(ctx)
 	if err != nil {
 		return purged, err
@@ -76,6 +78,10 @@ type purgePlan struct {
 	slot uint64
 	// isPurgedPrefix holds the LFS prefixes of the deleted repositories.
 	isPurgedPrefix map[string]bool
+	// roots holds those of the purged repositories, whose relatives alone can be holders. If it is empty, every repository can.
+	roots []repositoryRoot
+	// hasEarlierObjects means that ObjectIDs includes those of an unfinished purge, which may have had other roots.
+	hasEarlierObjects bool
 }
 
 // planPurge selects the unreachable objects of request in the scope of name. earlier is the record of its unfinished purges.
@@ -92,6 +98,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	}
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
 	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
+	plan.hasEarlierObjects = len(earlierIDs) > 0
 	for _, purged := range scope {
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
@@ -100,8 +107,12 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if err != nil {
 			return plan, err
 		}
+		// A stated object, unlike an empty file that a purged repository merely contains, is reported in every repository.
+		if isSelected && (len(request.ObjectIDs) == 0 || request.ObjectsOf != "") {
+			plan.roots = append(plan.roots, purged.root)
+		}
 		// Without relatives, nothing needs the IDs of a deleted repository, which may be millions.
-		if !isSelected || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
+		if !isSelected || request.hasOnlyStatedObjects() || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
 		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
@@ -122,10 +133,10 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	return plan, err
 }
 
-// selectsRepository reports whether the purge searches for every unreachable object of the repository of segment.
+// selectsRepository reports whether the purge removes objects from the repository of segment.
 func (r Request) selectsRepository(ctx context.Context, segment lineage.LogSegment) (bool, error) {
-	if !r.KeepsOtherObjects || r.hasOnlyStatedObjects() {
-		return !r.KeepsOtherObjects, nil
+	if !r.KeepsOtherObjects || len(r.DeletionSlots) == 0 {
+		return !r.KeepsOtherObjects || r.hasOnlyStatedObjects() && segment.ContainsSlot(segment.State.FirstSlot), nil
 	}
 	incarnations, err := segment.NameHistory.LoadIncarnations(ctx, segment.State)
 	latest, _ := incarnations.FindLatest(segment.Incarnation.RepositoryID)

@@ -1,0 +1,90 @@
+package purge
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// repositoryRoot identifies the earliest repository from which one descends by forks and renames.
+// Repositories with different roots are unrelated, even under one name. The zero value is an unknown root, which is related to all.
+type repositoryRoot struct {
+	name         reponame.Name
+	repositoryID uint64
+}
+
+// packRoots maps a name and a pack key to the root of the repository that has the pack there.
+type packRoots map[reponame.Name]map[string]repositoryRoot
+
+// findRoot returns the root of segment, given the results of lineage.LoadAncestry. It is unknown if an erasure or repair has removed a creation.
+func findRoot(segment lineage.LogSegment, formerNames, sources []lineage.LogSegment) repositoryRoot {
+	ancestors := slices.Concat([]lineage.LogSegment{segment}, formerNames, sources)
+	root := ancestors[len(ancestors)-1]
+	lacksCreation := func(source repostate.Source) bool {
+		return !slices.ContainsFunc(root.Incarnations, func(incarnation repository.Incarnation) bool { return incarnation.Source.Name == source.Name })
+	}
+	if root.Incarnation.CreatedSlot == 0 || root.Incarnation.Source.Name != "" || slices.ContainsFunc(root.State.Sources, lacksCreation) {
+		return repositoryRoot{}
+	}
+	return repositoryRoot{root.Name, root.Incarnation.RepositoryID}
+}
+
+// isUnrelated reports whether root is known to differ from each of the roots of the scope.
+func (s searchScope) isUnrelated(root repositoryRoot) bool {
+	return root != repositoryRoot{} && len(s.roots) > 0 && !slices.Contains(s.roots, root) && !slices.Contains(s.roots, repositoryRoot{})
+}
+
+// loadPackRoots returns the roots of the packs of network that have an object in matches.
+func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRepository, matches packMatches) (packRoots, error) {
+	loaded, err := parallel.Map(ctx, p.pool, network, func(ctx context.Context, member lineage.SyncedRepository) (map[string]repositoryRoot, error) {
+		rootsByKey, rootsByID := make(map[string]repositoryRoot), make(map[uint64]repositoryRoot)
+		for _, pack := range member.State.GetProtectedPacks() {
+			if len(matches[pack.Key]) == 0 {
+				continue
+			}
+			incarnations, err := member.NameHistory.LoadRepositoryIDs(ctx, member.State)
+			if err != nil {
+				return nil, err
+			}
+			incarnation, _ := incarnations.FindBySequence(pack.AddedAt)
+			root, isLoaded := rootsByID[incarnation.RepositoryID]
+			if !isLoaded {
+				formerNames, sources, err := lineage.LoadAncestry(ctx, p.Environment, incarnation)
+				if err != nil {
+					return nil, err
+				}
+				root = findRoot(lineage.LogSegment{SyncedRepository: member, Incarnation: incarnation, Incarnations: incarnations}, formerNames, sources)
+				rootsByID[incarnation.RepositoryID] = root
+			}
+			rootsByKey[pack.Key] = root
+		}
+		return rootsByKey, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	roots := make(packRoots)
+	for index, member := range network {
+		roots[member.Name] = loaded[index]
+	}
+	return roots, nil
+}
+
+// listUnrelatedCopies returns the objects of scope that an unrelated repository stores.
+func (m packMatches) listUnrelatedCopies(scope searchScope) (ids inventory.ObjectIDs) {
+	for _, rootsByKey := range scope.packRoots {
+		for key, root := range rootsByKey {
+			if scope.isUnrelated(root) {
+				ids = append(ids, m[key]...)
+			}
+		}
+	}
+	return inventory.NewObjectIDs(slices.DeleteFunc(ids, func(id object.ID) bool { return !scope.ids.Contains(id) }))
+}

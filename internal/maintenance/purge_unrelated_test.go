@@ -1,0 +1,74 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+func TestPurgeOfOneDeletionIgnoresUnrelatedRepositories(t *testing.T) {
+	for _, reusedName := range []reponame.Name{project, fork} {
+		for _, isDeleted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s deleted=%t", reusedName, isDeleted), func(t *testing.T) {
+				runOnCluster(t, func(t *testing.T, c *cluster) {
+					c.Push(project, "topic", noCommit, topicCommit)
+					c.forkRepository(project, fork)
+					deleteRepository(c, project)
+					deleteRepository(c, fork)
+					request := purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(project).DeletedSlot}}
+					remedy := purge.Request{ObjectsOf: project, KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(fork).DeletedSlot}}
+					work := maintenancetest.NewCommit("topic") // It shares only the file with topicCommit.
+					c.Push(reusedName, "main", noCommit, maintenancetest.NewCommit("later"))
+					c.Push(reusedName, "work", noCommit, work)
+					c.Push(reusedName, "work", work, noCommit)
+					if isDeleted {
+						deleteRepository(c, reusedName)
+					}
+					listHolders := func(name reponame.Name, request purge.Request) []purge.Holder {
+						result, err := c.RunPurge(t.Context(), name, request, maintenance.Observer{})
+						require.NoError(t, err)
+						return result.Holders
+					}
+
+					holders := listHolders(project, request)
+
+					require.Len(t, holders, 1)
+					assert.Equal(t, []any{fork, remedy.DeletionSlots}, []any{holders[0].Repository, holders[0].DeletionSlots})
+					assert.Empty(t, listHolders(fork, remedy))
+					assert.Empty(t, listHolders(project, request))
+					assert.NotEmpty(t, c.listPacksWithSecret())
+				})
+			})
+		}
+	}
+}
+
+func TestPurgeOfAnotherDeletionKeepsTheRecordOfAnUnfinishedPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		deleteRepository(c, project)
+		firstSlot := c.Sync(project).DeletedSlot
+		c.Push(project, "main", noCommit, maintenancetest.NewCommit("later"))
+		deleteRepository(c, project)
+		countHolders := func(slot uint64) int {
+			result, err := c.RunPurge(t.Context(), project, purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{slot}}, maintenance.Observer{})
+			require.NoError(t, err)
+			return len(result.Holders)
+		}
+		require.Equal(t, 1, countHolders(firstSlot))
+
+		assert.Zero(t, countHolders(c.Sync(project).DeletedSlot))
+
+		ids, err := c.ListUnfinishedObjects(t.Context(), project)
+		require.NoError(t, err)
+		assert.Contains(t, ids, baseCommit.ID)
+		assert.Equal(t, 1, countHolders(firstSlot))
+	})
+}
