@@ -185,6 +185,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The record of an unfinished purge blocked every later purge of its name](stale-purge-record.md)
 - [A branch that a template had deleted blocked the purge of a tenant](template-blocks-namespace-purge.md)
 - [A slot that MinIO could not read blocked `erase-logs`](unreadable-slot-blocks-erasure.md)
+- [A purge named an unrelated repository as a holder](purge-blames-unrelated-repository.md)
 
 ## A copy of the bucket was no snapshot
 
