@@ -576,6 +576,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge with two merge bases conflicted where git merges](rename-onto-common-addition-in-merge-base.md)
 - [A required check refused the annotated tag of a checked commit](required-check-refuses-annotated-tag.md)
 - [`--shallow-exclude` refused the tag of a tree](shallow-exclude-refuses-tree-tag.md)
+- [The chaos run failed if its own control listing met a faulty instance](chaos-run-blames-fetch-for-failed-listing.md)
 
 ## The behavior of git-lfs was guessed
 

@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // unchangedMessage is in the error of a push that failed before it was submitted.
@@ -166,7 +168,7 @@ func (c *client) sendFetch(ctx context.Context, repository Repository, wants []*
 
 // classifyPurgedFetch excuses a failed fetch unless all of wants are still the tips of refs.
 func (c *client) classifyPurgedFetch(ctx context.Context, repository Repository, wants []object.ID, outcome historycheck.Outcome) historycheck.Outcome {
-	ids, err := c.requestListing(ctx, c.options.URLs[c.pickInstance()], repository, group{})
+	ids, err := c.listRefsOnAnyInstance(ctx, repository)
 	if err != nil {
 		return historycheck.OutcomeUnknown
 	}
@@ -175,6 +177,30 @@ func (c *client) classifyPurgedFetch(ctx context.Context, repository Repository,
 		return historycheck.OutcomeExcused
 	}
 	return outcome
+}
+
+// listRefsOnAnyInstance returns the first listing of all refs that some instance gives. It fails only when ctx ends.
+func (c *client) listRefsOnAnyInstance(ctx context.Context, repository Repository) (map[string]object.ID, error) {
+	const retryDelay = 200 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listings := make(chan map[string]object.ID, len(c.options.URLs))
+	for _, url := range c.options.URLs {
+		go func() {
+			for delay := time.Duration(0); ctxtime.Sleep(ctx, delay); delay = retryDelay {
+				if ids, err := c.requestListing(ctx, url, repository, group{}); err == nil {
+					listings <- ids
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case ids := <-listings:
+		return ids, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // setOutcome accepts only a broken connection, unavailability and the refusal of a late write as reasons for a request
