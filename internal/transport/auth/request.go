@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 )
 
@@ -44,7 +46,8 @@ func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Gra
 
 // extractToken returns the Bearer token or the Basic password of request. It
 // returns the user name if only that has the form of a token, as in
-// https://TOKEN@host/ and https://TOKEN:x-oauth-basic@host/.
+// https://TOKEN@host/ and https://TOKEN:x-oauth-basic@host/. A JWT counts under
+// any other scheme too, since its holder would otherwise be anonymous.
 func extractToken(request *http.Request) string {
 	if user, password, isBasic := request.BasicAuth(); isBasic {
 		if hasTokenForm(user) && !hasTokenForm(password) {
@@ -52,12 +55,18 @@ func extractToken(request *http.Request) string {
 		}
 		return strings.TrimSpace(password)
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
+	header := request.Header.Get("Authorization")
+	scheme, value, _ := strings.Cut(header, " ")
+	value = strings.TrimSpace(value)
+	if strings.EqualFold(scheme, "Bearer") {
+		return value
 	}
-	return strings.TrimSpace(token)
+	decoded, _ := base64.StdEncoding.DecodeString(value)
+	return jwtSyntax.FindString(header + " " + string(decoded))
 }
+
+// jwtSyntax matches three parts, of which the first encodes a JSON object.
+var jwtSyntax = regexp.MustCompile(`\bey[\w-]+\.[\w-]+\.[\w-]+`)
 
 // hasTokenForm reports whether text has the three parts of a JWT.
 func hasTokenForm(text string) bool {

@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -171,7 +172,7 @@ func TestAnonymousAccess(t *testing.T) {
 
 func TestTokenLocationsInRequest(t *testing.T) {
 	publicKey, key := generateKey(t)
-	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone)
+	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeWrite)
 	token := signToken(t, key, time.Now().Add(time.Hour))
 	for name, addToken := range map[string]func(*http.Request){
 		"password":                              func(r *http.Request) { r.SetBasicAuth("anyone", token) },
@@ -180,6 +181,12 @@ func TestTokenLocationsInRequest(t *testing.T) {
 		"user name with a placeholder password": func(r *http.Request) { r.SetBasicAuth(token, "x-oauth-basic") },
 		"password of a user name with dots":     func(r *http.Request) { r.SetBasicAuth("first.last@example.com", token) },
 		"bearer":                                func(r *http.Request) { r.Header.Set("Authorization", "bearer  "+token) },
+		"another scheme":                        func(r *http.Request) { r.Header.Set("Authorization", "token "+token) },
+		"no scheme":                             func(r *http.Request) { r.Header.Set("Authorization", token) },
+		"basic without encoding":                func(r *http.Request) { r.Header.Set("Authorization", "Basic "+token) },
+		"basic without a colon": func(r *http.Request) {
+			r.Header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(token+"\n")))
+		},
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		addToken(request)
@@ -187,6 +194,18 @@ func TestTokenLocationsInRequest(t *testing.T) {
 		require.NoError(t, err, name)
 		_, err = authorizeRequest(authenticator, request, "other/app", auth.ScopeRead)
 		require.ErrorIs(t, err, auth.ErrForbidden, name)
+	}
+}
+
+func TestForeignAuthorizationIsAnonymous(t *testing.T) {
+	publicKey, _ := generateKey(t)
+	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeRead)
+	for _, header := range []string{"Negotiate YIIFzw==", "Basic Og==", "Bearer", `Digest username="a.b", realm="c.d"`, "Custom 10.0.1"} {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.Header.Set("Authorization", header)
+		grant, err := authorizeRequest(authenticator, request, "a/b", auth.ScopeRead)
+		require.NoError(t, err, header)
+		assert.Equal(t, "anonymous", grant.Subject, header)
 	}
 }
 
