@@ -22,7 +22,7 @@ const MemoryPerByte = 12
 
 const byteOrderMark = "\ufeff"
 
-var unicodeNameSyntax = regexp.MustCompile(`^UTF-?(16|32)(LE|BE)?(?:-BOM)?$`)
+var unicodeNameSyntax = regexp.MustCompile(`^UTF-?(16|32)(LE|BE)?(-BOM)?$`)
 
 // FindEncoding returns nil for an unknown name. The HTML index adds aliases such as "cp1251" and "sjis".
 func FindEncoding(name string) encoding.Encoding {
@@ -44,7 +44,7 @@ func IsStoredForm(name string, content []byte) bool {
 func ConvertWorkingTreeFile(name string, content []byte) ([]byte, error) {
 	switch declared, match := FindEncoding(name), unicodeNameSyntax.FindStringSubmatch(strings.ToUpper(name)); {
 	case match != nil:
-		return decodeUnicode(match[1], match[2], content)
+		return decodeUnicode(match[1], match[2], match[2] == "" || match[3] != "", content)
 	case declared == charmap.ISO8859_1:
 		return decodeExactly(declared, content)
 	default:
@@ -52,17 +52,22 @@ func ConvertWorkingTreeFile(name string, content []byte) ([]byte, error) {
 	}
 }
 
-// decodeUnicode takes the byte order from a byte order mark if byteOrder is empty, and removes that mark.
-func decodeUnicode(unitSize, byteOrder string, content []byte) ([]byte, error) {
+// decodeUnicode removes a byte order mark. That must agree with byteOrder, unless allowsAnyMark.
+func decodeUnicode(unitSize, byteOrder string, allowsAnyMark bool, content []byte) ([]byte, error) {
 	encodingByOrder := map[string]encoding.Encoding{"LE": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), "BE": unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)}
 	if unitSize == "32" {
 		encodingByOrder = map[string]encoding.Encoding{"LE": utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM), "BE": utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM)}
 	}
 	for order, candidate := range encodingByOrder {
 		mark, _ := candidate.NewEncoder().Bytes([]byte(byteOrderMark))
-		if text, hasMark := bytes.CutPrefix(content, mark); order == byteOrder || byteOrder == "" && hasMark {
+		if text, hasMark := bytes.CutPrefix(content, mark); hasMark && (allowsAnyMark || order == byteOrder) {
 			return decodeExactly(candidate, text)
+		} else if hasMark {
+			return nil, fmt.Errorf("the content has the byte order mark of UTF-%s%s", unitSize, order)
 		}
+	}
+	if byteOrder != "" {
+		return decodeExactly(encodingByOrder[byteOrder], content)
 	}
 	return nil, fmt.Errorf("the content is not UTF-8, and lacks the byte order mark of UTF-%s", unitSize)
 }

@@ -18,8 +18,10 @@ func TestCommitStoresAWorkingTreeEncodingAsUTF8(t *testing.T) {
 			{"UTF-16LE", "a\x00", "a"}, {"UTF-16BE", "\x00a", "a"}, {"UTF-32", "\xff\xfe\x00\x00a\x00\x00\x00", "a"}, {"UTF-32BE", "\x00\x00\x00a", "a"},
 			{"ISO-8859-1", "\xe9", "é"}, {"SHIFT-JIS", "¥‾〜", "¥‾〜"}, {"EUC-JP", "〜\x00", "〜\x00"},
 			{"UTF-16LE-BOM", "é\r\n", "é\n"}, {"ISO-8859-1", "é", "é"}, {"unknown", "a", "a"}, {"UTF-8", "\xff", "\xff"},
+			{"UTF-16LE-BOM", "\xfe\xff\x00\xe9", "é"}, {"UTF-16LE-BOM", "\xe9\x00", "é"},
 			// An empty value of stored stands for a refusal.
 			{"UTF-16", "a\x00", ""}, {"UTF-16LE", "a\x00b", ""}, {"UTF-16LE", "\x00\xd8", ""}, {"SHIFT-JIS", "\x81\x60", ""}, {"unknown", "\xff", ""},
+			{"UTF-16LE", "\xfe\xff\x00\xe9", ""}, {"UTF-16BE", "\xff\xfe\xe9\x00", ""},
 		}
 		attributes := ""
 		for index, test := range tests {
