@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -14,8 +15,8 @@ const commitAllowance = 3 * time.Minute
 func (s *Sweeper) visitForDelivery(ctx context.Context, visit visit) error {
 	repo := s.OpenRepository(visit.Name)
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil {
-		return err
+	if err != nil { // Only the next two sweeps would look for this write again.
+		return errors.Join(err, s.PutDueMarker(ctx, repo, visit.NextSweepAt.Truncate(time.Minute)))
 	}
 	return s.DeliverEvents(ctx, repo, state.Slot, visit.NextSweepAt)
 }

@@ -7,13 +7,16 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -90,4 +93,30 @@ func TestResetFollowsEveryPositionOfTheLostHistory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeliveryResumesAfterTheLogWasUnreadableForSeveralSweeps(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var isUnreadable atomic.Bool
+		server := f.startServerOn(objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if isUnreadable.Load() && strings.HasPrefix(request.Key, keys.LogRoot) {
+				return objstore.Response{}, errors.New("unreadable")
+			}
+			return send(ctx)
+		}))
+		require.NoError(t, server.Node.Webhooks.Subscribe(t.Context()))
+		sweepOnce := func() {
+			time.Sleep(sweepInterval)
+			require.NoError(t, server.Sweep(t.Context(), maintenance.Policy{Grace: 24 * time.Hour, Retention: maintenance.DefaultRetention}, sweepInterval))
+		}
+		slots := f.pushBranches(f.startCommand(), 3)
+		isUnreadable.Store(true)
+		for range 4 {
+			sweepOnce()
+		}
+		require.Empty(t, f.listDeliveredSlots())
+		isUnreadable.Store(false)
+		sweepOnce()
+		require.Equal(t, slots, f.listDeliveredSlots())
+	})
 }
