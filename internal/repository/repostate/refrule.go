@@ -64,8 +64,21 @@ func (r RefRule) checkFields() Verdict {
 	return Verdict{}
 }
 
-// CheckRefRules rejects assigned if every repository would.
-func CheckRefRules(assigned []RefRule) Verdict { return new(Settings).checkRefRules(assigned) }
+// CheckRefRules rejects assigned if every repository would, or if no commit can pass the checks of a rule.
+// The log accepts the latter, as stored slots require.
+func CheckRefRules(assigned []RefRule) Verdict {
+	if verdict := new(Settings).checkRefRules(assigned); !verdict.IsAccepted() {
+		return verdict
+	}
+	for _, rule := range assigned {
+		for _, check := range rule.RequiredChecks {
+			if index := slices.IndexFunc(rule.RequiredChecks, func(other string) bool { return strings.HasPrefix(other, check+"/") }); index >= 0 {
+				return reject(Invalid, "the refs of the checks %q and %q cannot both exist, since one is a directory of the other", check, rule.RequiredChecks[index])
+			}
+		}
+	}
+	return Verdict{}
+}
 
 // checkRefRules rejects assigned, the rules that replace those of s with the same patterns.
 func (s *Settings) checkRefRules(assigned []RefRule) Verdict {
