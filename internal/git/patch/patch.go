@@ -93,7 +93,8 @@ func (w *Writer) formatHeader(oldPath, path string, before, after Version) []byt
 	if oldPath != path {
 		header = fmt.Appendf(header, "rename from %s\nrename to %s\n", quotePath(oldPath), quotePath(path))
 	}
-	if before.hasSameContent(after) {
+	// Without the mode of a renamed link, "git apply" refuses the files of a directory that replaces it.
+	if before.hasSameContent(after) && before.Mode != object.ModeSymlink {
 		return header
 	}
 	return fmt.Appendf(header, "index %s..%s%s\n", w.Format.FormatID(before.ID), w.Format.FormatID(after.ID), commonMode)

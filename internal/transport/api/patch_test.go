@@ -208,6 +208,18 @@ func TestUnusualPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt(t *testing.T) {
 	}
 }
 
+// Git refuses its own patch here, since the header of an exact rename does not state that the file is a link.
+func TestPatchThatReplacesARenamedLinkByADirectoryHasTheTreeThatItWasMadeFrom(t *testing.T) {
+	t.Parallel()
+	p := importHistory(t, importedCommit+formatImportedFile("120000", "a", "target")+importedCommit+"R a b\n"+formatImportedFile("644", "a/c", "new\n"))
+	expected := strings.TrimSpace(p.runGit("rev-parse", "main^{tree}"))
+	actual, response := p.commitPatch("main~", p.runGit("diff", "--find-renames", "main~", "main"))
+	assert.Equal(t, expected, actual, response)
+
+	actual, diagnostics := p.applyWithGit("main~", p.getResource("/diff?renames=true").Body.String())
+	assert.Equal(t, expected, actual, diagnostics)
+}
+
 func TestPatchWithALongHeaderIsRefusedQuickly(t *testing.T) {
 	t.Parallel()
 	p := importHistory(t, importedCommit+formatImportedFile("644", "x", "x\n"))
