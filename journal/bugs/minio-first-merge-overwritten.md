@@ -18,6 +18,12 @@ so the delayed copy reads the same bytes as if it were alone. Recording it in th
 **Third fix.** On a store that may overwrite, each call stores an empty claim under the ID of the first copy that it has read, and then lists the claims of its key.
 Of two calls with different first copies at least one sees the other's claim, and reports an unknown outcome. So does every later copy. That costs a PUT and a listing per keyed merge on MinIO and versitygw.
 
-**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsNoOtherAnswer` and `TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse` cover the third fix.
+**Fourth fix.** That left a call whose first copy had an answer with 504 for an hour, and the profile `generic` with another answer. A call that lists only its own claim now stores its request
+as a confirmation before it goes on, and a call that lists a confirmation answers by that request. An unknown outcome remains only while no copy has an answer or has applied anything.
+Every profile that may lose writes, which is all but `aws`, now uses claims.
 
-**Cost.** One GET and one round trip for each first copy of a keyed merge. A later copy saves a PUT and a round trip.
+**Tried.** Listing the claims before writing one, and adopting the request of an existing claim. A copy that was delayed between that listing and its claim still made all later ones get 504.
+
+**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer` and `TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse` cover the claims.
+
+**Cost.** One GET and one round trip for each first copy of a keyed merge. Except with the profile `aws`, also two PUTs and a listing, in three round trips; a later copy sends one PUT less.

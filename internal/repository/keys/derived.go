@@ -27,7 +27,7 @@ const ClonePack DerivedKind = "clone"
 // MergeRequest is a request that waits to be merged into a ref.
 const MergeRequest DerivedKind = "merge"
 
-// FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message, or the claim of one.
+// FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message, the claim of one, or which sources it deleted.
 const FirstMergeRequest DerivedKind = "first-merge"
 
 // ResetCopy holds the bytes of a slot that a repair appended.
@@ -51,7 +51,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
-	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32})$`),
+	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32})$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),

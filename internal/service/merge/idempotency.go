@@ -6,17 +6,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
-
-// maxClaimAge separates the claims of a key from those of its earlier use, whose first copy was kept for an hour.
-const maxClaimAge = 45 * time.Minute
 
 // copyGroupID is the prefix of a MergeRequestID. Copies of a keyed request share it, even if the store let each of them be the first.
 type copyGroupID uint64
@@ -55,44 +50,30 @@ func (s *Service) chooseRequest(ctx context.Context, target *target, request Req
 	if err != nil {
 		return nil, err
 	}
+	return restoreFirstCopy(first, own, request), nil
+}
+
+// encodeFirstCopy omits the messages and authors, because the key outlives a purge, and every copy has them.
+func encodeFirstCopy(request repostate.MergeRequest) []byte {
+	request.Message, request.Sources = "", slices.Clone(request.Sources)
+	for index := range request.Sources {
+		request.Sources[index].Message, request.Sources[index].Author = "", ""
+	}
+	return request.Encode()
+}
+
+// restoreFirstCopy completes first, which was read from the store, with the fields of request and of own, its stored form.
+func restoreFirstCopy(first, own *repostate.MergeRequest, request Request) *repostate.MergeRequest {
 	first = cmp.Or(first.Decided, first)
 	first.Method, first.Message, first.Credential = own.Method, own.Message, own.Credential
 	for index := range first.Sources {
 		first.Sources[index].Message, first.Sources[index].Author = request.Sources[index].Message, request.Sources[index].Author
 	}
-	return first, nil
-}
-
-// claimFirstCopy fails if the store has let another request be the first copy too, and a call may answer by that one.
-// Each call writes its claim before it lists, so of two calls with different requests at least one sees the other's.
-func (s *Service) claimFirstCopy(ctx context.Context, target *target, first *repostate.MergeRequest) error {
-	if !s.store.GetProfile().MayOverwrite {
-		return nil
-	}
-	prefix := keys.GetDerivedKey(target.repo.Name, keys.FirstMergeRequest, fmt.Sprintf("claims/%016x/", getCopyGroupID(first.ID)))
-	ownKey := fmt.Sprintf("%s%012x-%x", prefix, int64(first.CreatedAt), first.ID)
-	if err := s.store.Put(ctx, ownKey, objstore.NewBody(nil)); err != nil {
-		return err
-	}
-	oldest := repostate.NewTimestamp(first.CreatedAt.ToTime().Add(-maxClaimAge))
-	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: prefix, StartAfter: fmt.Sprintf("%s%012x", prefix, int64(oldest))}) {
-		if err != nil {
-			return err
-		}
-		if info.Key != ownKey {
-			return markOutcomeUnknown(errors.New("the store has overwritten the first copy of the request"))
-		}
-	}
-	return nil
+	return first
 }
 
 func (s *Service) createFirstCopy(ctx context.Context, key string, request repostate.MergeRequest) error {
-	// The key outlives a purge, and every copy has the messages and authors.
-	request.Message, request.Sources = "", slices.Clone(request.Sources)
-	for index := range request.Sources {
-		request.Sources[index].Message, request.Sources[index].Author = "", ""
-	}
-	data, startedAt := request.Encode(), time.Now()
+	data, startedAt := encodeFirstCopy(request), time.Now()
 	if err := s.store.Create(ctx, key, data); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package merge_test
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -113,22 +111,4 @@ func TestRenewalThatOverlapsTheEndOfItsMergeReservesNothing(t *testing.T) {
 			assert.Empty(t, maintenancetest.StartInstance(t, store).Sync(testRepository).Reservations, attemptDuration)
 		})
 	}
-}
-
-// See journal/bugs/merge-copy-reports-other-deletion.md.
-func TestCopyReportsTheDeletionOfASourceThatWasCreatedAgain(t *testing.T) {
-	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		instance := maintenancetest.StartInstance(t, newStore(t))
-		request, source := newDeletingRequest(instance, "0"), readBranch(t, instance, "0")
-		request.ID = 1
-		require.True(t, requireResults(t, instance, request)[0].IsSourceDeleted)
-		instance.Push(testRepository, "0", maintenancetest.Commit{}, source)
-		if !requireResults(t, instance, request)[0].IsSourceDeleted {
-			violation = errors.New("the copy reports no deletion")
-		}
-		require.Equal(t, source, readBranch(t, instance, "0"))
-	})
-	knownbug.ExpectFailure(t, violation, "^the copy reports no deletion")
 }

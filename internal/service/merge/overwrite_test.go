@@ -2,8 +2,10 @@ package merge_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // startOverwritingInstance returns an instance whose write of a first copy calls beforeWrite, and then ignores its condition.
@@ -67,27 +70,51 @@ func TestDelayedCopyOnAStoreThatIgnoresConditions(t *testing.T) {
 	assert.NoError(t, violation)
 }
 
-// The first answer changes nothing, so only the overwritten key holds it.
-func TestDelayedCopyWithAnotherSourceCommitGetsNoOtherAnswer(t *testing.T) {
+// checkDelayedCopyWithAnotherSourceCommit delays a copy, whose source is a new commit, before its write of the first copy and, if
+// isClaimDelayed, before that of its claim. The first answer changes nothing, so only the overwritten key holds it.
+func checkDelayedCopyWithAnotherSourceCommit(t *testing.T, profile objstore.Profile, isClaimDelayed bool) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
-		store, base := objstore.WithProfile(objstore.NewMemory(), objstore.VersityProfile), maintenancetest.NewCommit("base")
+		store, base := objstore.WithProfile(objstore.NewMemory(), profile), maintenancetest.NewCommit("base")
 		instance, topic := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("topic", base)
 		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
 		instance.Fork(testRepository, testFork)
 		instance.Push(testFork, "0", maintenancetest.Commit{}, topic)
-		_, err := sendKeyedRequest(t, startOverwritingInstance(t, store, func() {
+		var first []merge.Result
+		sendFirst := func() {
 			instance.Push(testFork, "0", topic, base)
-			first, err := sendKeyedRequest(t, instance)
-			if assert.NoError(t, err) {
-				assert.Equal(t, repostate.UpToDate, first[0].Status)
-			}
+			first, _ = sendKeyedRequest(t, instance)
 			instance.Push(testFork, "0", base, topic)
-		}))
-		assert.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
-		_, err = sendKeyedRequest(t, instance)
-		assert.ErrorIs(t, err, repolog.ErrOutcomeUnknown, "a later copy reads the overwritten key")
+		}
+		delayed := startOverwritingInstance(t, store, sendFirst)
+		if isClaimDelayed { // The store fails to read the first copy, so the other call overwrites it.
+			isClaim := func(request objstore.Request) bool {
+				return request.Kind == objstore.KindPut && strings.Contains(request.Key, "/claims/")
+			}
+			delayed = startInstanceWithHook(t, store, isClaim, sync.OnceFunc(func() {
+				assert.NoError(t, store.Delete(t.Context(), keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, fmt.Sprintf("%016x", 1))))
+				sendFirst()
+			}))
+		}
+		for _, sender := range []*maintenancetest.Instance{delayed, instance} {
+			results, err := sendKeyedRequest(t, sender)
+			require.Len(t, first, 1)
+			require.Equal(t, repostate.UpToDate, first[0].Status)
+			if err == nil && !assert.ObjectsAreEqual(first, results) {
+				err = fmt.Errorf("the answers are %s and %s", first[0].Status, results[0].Status)
+			}
+			violation = errors.Join(violation, err)
+		}
 		assert.Equal(t, base.ID, readMain(instance).ID)
 	})
+	return violation
+}
+
+func TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer(t *testing.T) {
+	for _, profile := range []objstore.Profile{objstore.VersityProfile, objstore.MinIOProfile, objstore.UnknownProfile, objstore.GenericProfile} {
+		for _, isClaimDelayed := range []bool{false, true} {
+			assert.NoError(t, checkDelayedCopyWithAnotherSourceCommit(t, profile, isClaimDelayed), "%s, isClaimDelayed %t", profile.Name, isClaimDelayed)
+		}
+	}
 }
 
 func TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse(t *testing.T) {

@@ -130,7 +130,7 @@ func (s *Service) mergeSources(
 	}
 	own, err := s.chooseRequest(ctx, target, request, resolved, err)
 	if err == nil && request.ID != 0 {
-		err = s.claimFirstCopy(ctx, target, own)
+		own, err = s.claimFirstCopy(ctx, target, request, own)
 	}
 	if err != nil {
 		return nil, err
@@ -152,7 +152,12 @@ func (s *Service) submitRequest(ctx context.Context, target *target, request Req
 	results, err := describeOutcome(ctx, target, own, outcome)
 	if err == nil && request.AuthorizeDeletion != nil {
 		deletion := sourceDeletion{target: target, history: call.history, request: own, results: results, decidedSlot: outcome.slot}
-		if err := deletion.deleteSources(ctx); err != nil {
+		if request.ID == 0 {
+			err = deletion.deleteSources(ctx)
+		} else {
+			err = deletion.deleteSourcesOnce(ctx, outcome.RequestID, call.isCopy)
+		}
+		if err != nil {
 			return nil, markOutcomeUnknown(fmt.Errorf("the sources are merged, but their deletion failed: %w", err))
 		}
 	}

@@ -36,9 +36,11 @@ type sourceDeletion struct {
 	// results, in which IsSourceDeleted is set, were decided in decidedSlot.
 	results     []Result
 	decidedSlot uint64
+	// hasPushed means that a push of this call has deleted a source.
+	hasPushed bool
 }
 
-func (d sourceDeletion) deleteSources(ctx context.Context) error {
+func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 	t := d.target
 	var reservation *refReservation
 	for err := t.syncState(ctx); ; err = t.advanceState(ctx) {
@@ -57,6 +59,7 @@ func (d sourceDeletion) deleteSources(ctx context.Context) error {
 		ignoreReservations := func([]repostate.Reservation) []repostate.Reservation { return nil }
 		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectReservations: ignoreReservations})
 		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
+			d.hasPushed = err == nil
 			return err
 		}
 		if needsUnchangedTarget && reservation == nil {
@@ -70,7 +73,7 @@ func (d sourceDeletion) deleteSources(ctx context.Context) error {
 }
 
 // planDeletions returns the deletions that are valid on the target's state, and sets IsSourceDeleted as it is after them.
-func (d sourceDeletion) planDeletions(ctx context.Context) (updates []repostate.RefUpdate, err error) {
+func (d *sourceDeletion) planDeletions(ctx context.Context) (updates []repostate.RefUpdate, err error) {
 	t := d.target
 	for index := range d.results {
 		d.results[index].IsSourceDeleted = false
@@ -108,7 +111,7 @@ func (d sourceDeletion) planDeletions(ctx context.Context) (updates []repostate.
 }
 
 // hasResult reports whether the target's ref still reaches tip, the value that it had after a source.
-func (d sourceDeletion) hasResult(ctx context.Context, tip object.ID) (bool, error) {
+func (d *sourceDeletion) hasResult(ctx context.Context, tip object.ID) (bool, error) {
 	t := d.target
 	if err := d.history.readMissingSlots(ctx, d.request.ObservedSlot); err != nil || t.ref.ID.IsZero() {
 		return false, err
@@ -121,7 +124,7 @@ func (d sourceDeletion) hasResult(ctx context.Context, tip object.ID) (bool, err
 
 // readFormerSettings returns whether a branch may have been protected or the default one at some time since
 // the decision. The first call may have kept it for that reason, and so its copies keep it too.
-func (d sourceDeletion) readFormerSettings(ctx context.Context) (wasKept func(refName string) bool, _ error) {
+func (d *sourceDeletion) readFormerSettings(ctx context.Context) (wasKept func(refName string) bool, _ error) {
 	var former repostate.Settings
 	hasNewHead := false
 	for record, err := range d.target.repo.Log.History.ReadCachedRecords(ctx, d.decidedSlot+1, d.target.state.ConfiguredSlot) {

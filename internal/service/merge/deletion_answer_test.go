@@ -1,0 +1,65 @@
+package merge_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+func newKeyedDeletingRequest(instance *maintenancetest.Instance) merge.Request {
+	request := newDeletingRequest(instance, "0")
+	request.ID = 1
+	return request
+}
+
+func TestCopyReportsTheDeletionOfASourceThatWasCreatedAgain(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		instance := maintenancetest.StartInstance(t, store)
+		source := readBranch(t, instance, "0")
+		require.True(t, requireResults(t, instance, newKeyedDeletingRequest(instance))[0].IsSourceDeleted)
+		instance.Push(testRepository, "0", maintenancetest.Commit{}, source)
+		cold := maintenancetest.StartInstance(t, store)
+		assert.True(t, requireResults(t, cold, newKeyedDeletingRequest(cold))[0].IsSourceDeleted)
+		assert.Equal(t, source, readBranch(t, instance, "0"))
+
+		time.Sleep(2 * maintenance.DefaultGrace)
+		instance.RequireCollect(testRepository, maintenance.Policy{})
+		assert.Empty(t, maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, "")))
+	})
+}
+
+func TestCopyReportsNoDeletionOfAKeptSourceThatWasDeletedLater(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		configureRepository(instance, repostate.Configure{Protect: []string{"refs/heads/0"}})
+		require.False(t, requireResults(t, instance, newKeyedDeletingRequest(instance))[0].IsSourceDeleted)
+		configureRepository(instance, repostate.Configure{Unprotect: []string{"refs/heads/0"}})
+		instance.Push(testRepository, "0", readBranch(t, instance, "0"), maintenancetest.Commit{})
+		assert.False(t, requireResults(t, instance, newKeyedDeletingRequest(instance))[0].IsSourceDeleted)
+	})
+}
+
+func TestPausedCallReportsTheDeletionThatItsCopyReported(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	runPausedCalls(t, newStore, newKeyedDeletingRequest, func(t *testing.T, call pausedCall) {
+		other, recreated := call.other, maintenancetest.NewCommit("recreated")
+		require.True(t, requireResults(t, other, newKeyedDeletingRequest(other))[0].IsSourceDeleted)
+		other.Push(testRepository, "0", maintenancetest.Commit{}, recreated)
+		results, err := call.resume()
+		require.NoError(t, err)
+		assert.True(t, results[0].IsSourceDeleted)
+		assert.Equal(t, recreated.ID, readBranch(t, other, "0").ID)
+	})
+}
