@@ -159,6 +159,9 @@ func (w *Write) findConflict(ctx context.Context, operation *repostate.Operation
 		if err != nil {
 			return repostate.Verdict{}, err
 		}
+		if record.IsLost && w.request.Precondition.ObservedSlot == nil { // No conflict is known, and a repetition observes a later slot.
+			return repostate.Verdict{}, w.refuseLateWrite(ctx)
+		}
 		if verdict := operation.CheckRecord(record); !verdict.IsAccepted() {
 			return verdict, nil
 		}
