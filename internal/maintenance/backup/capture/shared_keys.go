@@ -10,16 +10,18 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// captureSharedKeys captures what belongs to no repository. It runs last, so the revocations are newer than every log.
+// captureSharedKeys captures what belongs to no repository. It runs last, so these keys are newer than every log.
 func (a *attempt) captureSharedKeys(ctx context.Context) error {
 	a.index.EmptyKeys = nil
-	for _, root := range []string{keys.PeriodsRoot, keys.LinksRoot} {
+	for _, root := range []string{keys.PeriodsRoot, keys.LinksRoot, keys.RelatedLogsRoot} {
 		for info, err := range objstore.ListAll(ctx, a.source, objstore.ListQuery{Prefix: root}) {
 			if err != nil {
 				return err
 			}
 			_, _, isPeriods := keys.ParsePeriodsKey(info.Key)
-			if _, isLink := keys.ParseLinkKey(info.Key); isPeriods || isLink {
+			_, isRelatedSlot := keys.ParseRelatedSlotKey(info.Key)
+			// An unchecked link is omitted, because a restore compares every fork with its sources.
+			if _, isLink := keys.ParseLinkKey(info.Key); isPeriods || isLink || isRelatedSlot {
 				a.index.EmptyKeys = append(a.index.EmptyKeys, info.Key)
 			}
 		}
