@@ -44,6 +44,8 @@ type backupFlags struct {
 	BackupRegion       string `placeholder:"REGION" help:"Region of the backup's bucket. The default is the AWS configuration's."`
 	BackupProfile      string `placeholder:"NAME" help:"Profile in the AWS configuration files with the backup's credentials. The default is the credentials of --store."`
 	Concurrency        int    `default:"256" positive:"" help:"Repositories in progress, and requests in flight to each store."`
+	// backupClock follows the store of openBackup.
+	backupClock objstore.Clock
 }
 
 // openStore returns a store with at most --concurrency requests in flight. It sends no request.
@@ -59,7 +61,7 @@ func (f *backupFlags) openStore(ctx context.Context, options s3store.Options) (o
 func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {
 	store, err := f.openStore(ctx, s3store.Options{
 		URL: f.BackupStore, Endpoint: f.BackupS3Endpoint, Region: f.BackupRegion, AWSProfile: f.BackupProfile,
-		Addressing: f.BackupS3Addressing, Encryption: f.BackupS3Encryption, KMSKeyID: f.BackupS3KMSKeyID,
+		Addressing: f.BackupS3Addressing, Encryption: f.BackupS3Encryption, KMSKeyID: f.BackupS3KMSKeyID, Clock: &f.backupClock,
 		DisableGuard: true, // Its probe needs DELETE. A snapshot checks put-if-absent before its only conditional write.
 	})
 	if err != nil {

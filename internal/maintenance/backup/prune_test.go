@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -93,5 +94,45 @@ func TestPolicySelectsSnapshotsRelativeToTheNewest(t *testing.T) {
 			require.NoError(t, err)
 			assert.Equal(t, expected, result.KeptNumbers, policy)
 		}
+	})
+}
+
+func TestPruneKeepsTheRecentSnapshotsAfterOneOfAHostWithAWrongClock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		storeTime := time.Now()
+		for _, clockStep := range []time.Duration{0, 400 * 24 * time.Hour} {
+			time.Sleep(clockStep)
+			storeTime = storeTime.Add(5 * time.Minute)
+			_, err := f.tryCreate(f.source, func(options *capture.Options) {
+				options.Clock = new(objstore.Clock)
+				options.Clock.AddSample(storeTime, time.Now())
+			})
+			require.NoError(t, err)
+		}
+		result, err := prune.PruneBackup(t.Context(), f.backup, prune.Options{Policy: prune.Policy{KeepWithin: time.Hour}})
+		require.NoError(t, err)
+		assert.Equal(t, []uint64{1, 2}, result.KeptNumbers)
+	})
+}
+
+func TestPruneDeletesThePurgedPackThatAnEarlierCreateStoredAfterThePreviousPrune(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		secret := f.pushBranch(project, "secret")
+		secretPack := readObject(t, f.source, f.Sync(project).Packs[1].Key)
+		blobKey := archive.Open(f.backup).OpenRepository(project).GetKey(archive.BlobRef{Generation: 1, Hash: sha256.Sum256(secretPack)})
+		paused := runBefore(f.backup, blobKey, func() {
+			f.Push(project, "secret", secret, noCommit)
+			_, err := f.Purge(t.Context(), project, nil, maintenance.Observer{})
+			require.NoError(t, err)
+			f.createSnapshot()
+			f.pruneBackup(1)
+		})
+		_, err := capture.Create(t.Context(), f.source, paused, newCaptureOptions())
+		require.NoError(t, err)
+		require.False(t, newFixture(t, f.restoreSnapshot(0), nil).HasObject(project, secret.BlobID))
+		require.Equal(t, blobKey, findBlobKey(t, f.backup, secretPack))
+		f.pruneBackup(1)
+		assert.Empty(t, maintenancetest.ListKeys(t, f.backup, blobKey))
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
@@ -35,6 +34,8 @@ type Options struct {
 	// Full is Rescan, and also checks every blob and copies again what is damaged or missing. Recopy does so for those repositories.
 	Full   bool
 	Recopy []reponame.Name
+	// Clock dates the snapshot. It must follow the backup's store, since a prune compares the times of all hosts. Nil selects the system clock.
+	Clock *objstore.Clock
 	// ShardSize defaults to archive.DefaultShardSize.
 	ShardSize int
 }
@@ -86,6 +87,7 @@ type attempt struct {
 // loses the race for a number builds on the winner, and after a second loss returns the winner's snapshot.
 func Create(ctx context.Context, source, backupStore objstore.Store, options Options) (Result, error) {
 	options.ShardSize = cmp.Or(options.ShardSize, archive.DefaultShardSize)
+	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	source = markReadErrors(objstore.ConfirmListings(source))
 	var err error
 	if options.Source.RestoreID, err = restore.CheckFinished(ctx, source); err != nil {
@@ -123,7 +125,7 @@ func (a *attempt) createSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.snapshot = archive.Snapshot{Number: parentNumber + 1, StartedAt: time.Now().UTC(), Source: a.options.Source}
+	a.snapshot = archive.Snapshot{Number: parentNumber + 1, StartedAt: a.options.Clock.ReadTime().UTC(), Source: a.options.Source}
 	for _, step := range []func(context.Context) error{
 		a.loadParent, a.captureChanges, a.meetRequirements, a.captureSharedKeys, a.commitSnapshot,
 	} {
@@ -188,7 +190,7 @@ func (a *attempt) commitSnapshot(ctx context.Context) (err error) {
 	if err := a.newIndexWriter().CheckPutIfAbsent(ctx, a.index); err != nil {
 		return cmp.Or(a.checkNotSuperseded(ctx), err) // A prune may have deleted the index.
 	}
-	a.snapshot.Totals, a.snapshot.FinishedAt = a.index.SumTotals(), time.Now().UTC()
+	a.snapshot.Totals, a.snapshot.FinishedAt = a.index.SumTotals(), a.options.Clock.ReadTime().UTC()
 	return a.backup.CommitSnapshot(ctx, a.snapshot)
 }
 
