@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -31,12 +33,13 @@ func (p *planner) executePlan(ctx context.Context) error {
 	}
 	for _, step := range []func(context.Context, *draft) error{
 		p.storeDueMarker,
-		p.storeHeadMarker,
+		p.storeChangeMarkers,
 		p.truncateLog,
 		p.fillErasedGaps,
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[:d.releaseIndex]) },
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[d.releaseIndex:]) },
 		func(ctx context.Context, d *draft) error { return p.deleteKeys(ctx, d.garbageKeys) },
+		p.deleteUploadMarker,
 	} {
 		if err := runConcurrently(ctx, p.Concurrency, drafts, step); err != nil {
 			return err
@@ -80,12 +83,28 @@ func (p *planner) storeDueMarker(ctx context.Context, d *draft) error {
 	return p.Store.Put(ctx, keys.GetDueKey(p.Clock.ReadTime().Truncate(time.Minute), d.name, [8]byte{}), objstore.NewBody(nil))
 }
 
-// storeHeadMarker precedes the changes, because a run that follows a crash does not see those that were completed.
-func (p *planner) storeHeadMarker(ctx context.Context, d *draft) error {
+// storeChangeMarkers precedes the changes, because a run that follows a crash does not see those that were completed.
+// The deletion of the upload marker shows them again to a backup that has read the log in between.
+func (p *planner) storeChangeMarkers(ctx context.Context, d *draft) error {
 	if d.report.isEmpty() && len(d.appended) == 0 {
 		return nil
 	}
+	if err := p.Store.Put(ctx, getUploadMarkerKey(d.name), objstore.NewBody(nil)); err != nil {
+		return err
+	}
 	return job.PutHeadMarker(ctx, p.Store, d.name, d.state.GetPosition())
+}
+
+// getUploadMarkerKey returns the key of an empty upload whose window is slot 1. After a crash, the next run deletes it as garbage.
+func getUploadMarkerKey(name reponame.Name) string {
+	return keys.Upload{Expiry: 1, Hash: sha256.Sum256([]byte(actor))}.GetKey(name)
+}
+
+func (p *planner) deleteUploadMarker(ctx context.Context, d *draft) error {
+	if d.report.isEmpty() && len(d.appended) == 0 {
+		return nil
+	}
+	return p.Store.Delete(ctx, getUploadMarkerKey(d.name))
 }
 
 // truncateLog deletes what may have been computed from a lost slot, and then the discarded slots.
