@@ -9,8 +9,10 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 func TestRepeatedRestoreReportsAndKeepsALogThatAnotherCommandHasCreated(t *testing.T) {
@@ -61,4 +63,48 @@ func TestRepeatedRestoreReportsAndKeepsALogThatAnotherCommandHasCreated(t *testi
 			})
 		})
 	}
+}
+
+// restoreWithoutManifest returns a restore of the newest snapshot in which the backup's store has failed the reads of the manifest of name.
+func (f *fixture) restoreWithoutManifest(name reponame.Name) objstore.Store {
+	backup := archive.Open(f.backup)
+	index, err := backup.ReadIndex(f.t.Context(), f.createSnapshot().Snapshot)
+	require.NoError(f.t, err)
+	repo, err := backup.NewLocator(index).LoadRepository(f.t.Context(), name)
+	require.NoError(f.t, err)
+	target, _ := f.withCorruptBackupKey(repo.Directory.GetKey(repo.Entry.Manifest)).restoreDamagedSnapshot(0)
+	return target
+}
+
+func TestRepeatedRestoreWritesNoSlotToALogThatACommandCreatesMeanwhile(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, branch := range []string{"first", "second", "third"} {
+			f.pushBranch(project, branch)
+		}
+		target := f.restoreWithoutManifest(project)
+		racing := runBefore(target, keys.GetUploadsPrefix(project, 0), func() {
+			command := maintenancetest.StartInstance(t, target)
+			defer command.Stop()
+			_, _ = command.Node.Admin.Create(t.Context(), "tester", project, repoadmin.CreateOptions{}) // A refusal is correct.
+		})
+		result, err := restore.RestoreBucket(t.Context(), f.backup, racing, f.newRestoreOptions(0))
+		require.NoError(t, err)
+		if refCount := maintenancetest.RequireIntact(t, target, project).RefCount; refCount != 3 {
+			require.Equal(t, []reponame.Name{project}, listProblemNames(result.Problems))
+		}
+	})
+}
+
+func TestRepeatedRestoreReportsAForkWhosePinACollectionHasReleased(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		f.forkRepository(project, fork)
+		f.deleteRepository(project)
+		target := f.restoreWithoutManifest(fork)
+		newFixture(t, target, nil).collectForAMonth()
+		require.Empty(t, replayLog(t, target, project).Pins)
+		result, err := restore.RestoreBucket(t.Context(), f.backup, target, f.newRestoreOptions(0))
+		require.NoError(t, err)
+		require.Equal(t, []reponame.Name{fork}, listProblemNames(result.Problems))
+	})
 }

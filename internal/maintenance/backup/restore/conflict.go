@@ -16,6 +16,21 @@ import (
 const conflictMessage = "the target has another log under this name, so the snapshot's log and the files that its forks inherit are not restored; " +
 	"restore these repositories by name with --as, or the snapshot into an empty prefix"
 
+// errConflictingSlot reports a slot that a command has written during the repetition.
+var errConflictingSlot = errors.New(conflictMessage)
+
+// createSlot stores data unless key exists. In a repetition it returns errConflictingSlot if key holds other bytes.
+func (w *worker) createSlot(ctx context.Context, key string, data []byte) error {
+	if !w.hasRepeatedShard.Load() {
+		return createIfAbsent(ctx, w.target, key, data)
+	}
+	isStored, err := objstore.CreateOrCompare(ctx, w.target, key, data)
+	if err == nil && !isStored {
+		return errConflictingSlot
+	}
+	return err
+}
+
 // findConflictingManifest returns the manifest of entry if the target has a slot 1 that differs from the snapshot's, and otherwise nil.
 func (w *worker) findConflictingManifest(ctx context.Context, entry archive.Entry) (*archive.Manifest, error) {
 	if entry.Slot == 0 {
@@ -50,10 +65,14 @@ func (w *worker) findConflictingManifest(ctx context.Context, entry archive.Entr
 // repeatLog is restoreLog for a repeated shard. It reports a conflicting log in problems, writes nothing to it, and returns all files as lostKeys.
 func (w *worker) repeatLog(ctx context.Context, entry archive.Entry, problems *archive.ProblemList) (lostKeys []string, _ error) {
 	manifest, err := w.findConflictingManifest(ctx, entry)
+	if err == nil && manifest == nil {
+		if lostKeys, err := w.restoreLog(ctx, entry); !errors.Is(err, errConflictingSlot) {
+			return lostKeys, err
+		}
+		manifest, err = w.backup.OpenRepository(entry.Name).ReadManifest(ctx, entry)
+	}
 	if err != nil {
 		return nil, err
-	} else if manifest == nil {
-		return w.restoreLog(ctx, entry)
 	}
 	problems.Add(entry.Name, conflictMessage)
 	for _, file := range manifest.Files {

@@ -125,7 +125,11 @@ func (w *worker) writeSlots(ctx context.Context, name reponame.Name, firstSlot u
 		}
 		slot++
 		key := keys.GetSlotKey(name, slot)
-		group.Go(func() error { return createIfAbsent(ctx, w.target, key, data) })
+		if slot > 1 || !w.hasRepeatedShard.Load() {
+			group.Go(func() error { return w.createSlot(ctx, key, data) })
+		} else if err := w.createSlot(ctx, key, data); err != nil { // A log that a command has created must get no later slot.
+			return err
+		}
 	}
 	return group.Wait()
 }
