@@ -8,7 +8,7 @@ A model ran each of 8,640 commands on two copies of one client, against packlog 
 | Commands | Difference | Verdict |
 |---:|---|---|
 | 143 | Both refuse an empty shallow selection | No bug |
-| 120 | A fetch corrupts a shallow clone of go-git or dulwich, with both servers | The libraries' bug |
+| 120 | A fetch corrupts a shallow clone of go-git or dulwich, with both servers | The libraries' bugs, [mostly avoided](library-corrupts-shallow-clone.md) |
 | 79 | Both fail with `error in object: unshallow` | [Open](unshallow-of-unsent-commit.md) |
 | 68 | Objects of a partial clone with `tree:N` or `blob:limit` | Optional: `git fsck` accepts both, and git fetches them on demand |
 | 46 | Above 1.2 times git's bytes | [Fixed](shallow-clone-exceeds-size-bound.md), except 3 with `tree:2`, which were not rerun after [the fix of a likely cause](delta-base-below-tree-filter.md) |

@@ -37,7 +37,7 @@ func (s objectSelector) findClientObjects(ctx context.Context, query *Query, his
 	}
 	commits, maxObjectCount := slices.Concat(history.clientCommits, haves), minSearchedObjectCount+searchedObjectRatio*candidates.Len()
 	// A bitmap would also cover the history below a shallow commit.
-	if len(query.ClientShallow) == 0 && !s.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
+	if len(query.ClientShallow) == 0 && !query.MayOmitShallow && !s.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
 		indexed := slices.DeleteFunc(slices.Clone(commits), func(commit *Commit) bool { return !commit.hasGeneration() })
 		isAdded, err := objects.TryAddHistory(ctx, getCommitIDs(indexed), maxObjectCount)
 		if err != nil || isAdded && len(indexed) == len(commits) {

@@ -18,8 +18,10 @@ type Query struct {
 	Haves []object.ID
 	// ClientShallow holds the client's shallow commits before ShallowUpdate is applied.
 	ClientShallow []object.ID
-	ShallowUpdate ShallowUpdate
-	Filter        Filter
+	// MayOmitShallow means that the client may have shallow commits that ClientShallow lacks.
+	MayOmitShallow bool
+	ShallowUpdate  ShallowUpdate
+	Filter         Filter
 	// IsThin requests Selection.ClientObjects and the client's versions in Selection.DeltaHints.
 	IsThin bool
 	// HasHistoryLimit requests the new deltas of a shallow fetch, even if the whole history is within the limit.

@@ -39,6 +39,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	}
 	fetch := &fetch{source: opened, request: request, startedAt: time.Now(), isCommon: map[object.ID]bool{}}
 	fetch.query.Filter, fetch.query.IsThin, fetch.query.HasHistoryLimit = request.filter, request.isThin, request.limitsHistory()
+	fetch.query.MayOmitShallow = request.mayOmitShallow()
 	if len(request.wants) >= minRememberedWantCount && !fetch.isLazy(request.wants) {
 		ctx = fetch.markBulkIfClone(ctx)
 	}

@@ -107,8 +107,8 @@ func addFollowingTags(ctx context.Context, walker *revwalk.Walker, objects *reac
 func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 	request, query := f.request, &f.query
 	digest := sha256.New()
-	_, _ = fmt.Fprintf(digest, "%s\x00%d %s %t %t %t\x00", f.repo.Name, f.state.CreatedSlot,
-		query.Filter, query.HasHistoryLimit, request.isThin, request.usesOffsetDeltas)
+	_, _ = fmt.Fprintf(digest, "%s\x00%d %s %t %t %t %t\x00", f.repo.Name, f.state.CreatedSlot,
+		query.Filter, query.HasHistoryLimit, query.MayOmitShallow && len(query.Haves) > 0, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
 		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, object.SortIDs(query.Haves),
 		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow, request.offeredTips,

@@ -92,7 +92,7 @@ func TestConversations(t *testing.T) {
 		"v2 implied ACK":       {false, fetch + "want <5>|have <3>|have <2>|0000", "acknowledgments|ACK <3>|ready|0001|packfile", 6},
 		"v2 up to date":        {false, fetch + "want <3>|have <5>|done|0000", "packfile", 0},
 		"v2 wait-for-done":     {false, fetch + "wait-for-done|have <3>|have <?>|0000", "acknowledgments|ACK <3>|0000", noPack},
-		"v2 unknown shallow":   {false, fetch + "want <1>|shallow <?>|done|0000", "shallow-info|0001|packfile", 3},
+		"v2 unknown shallow":   {false, fetch + "want <1>|shallow <?>|done|0000", "packfile", 3},
 		"v2 deepen-since":      {false, fetch + "want <5>|deepen-since 103|done|0000", "shallow-info|shallow <4>|0001|packfile", 9},
 		"v2 several commands": {
 			true, "command=ls-refs|0001|ref-prefix refs/|0000|" + fetch + "want <5>|have <?>|0000|" + fetch + "want <5>|have <4>|done|0000|0000",

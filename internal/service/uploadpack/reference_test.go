@@ -173,6 +173,10 @@ func (c *comparison) compareFetch(t *testing.T) {
 		return
 	}
 	require.NoError(t, err, arguments)
+	if !strings.Contains(limit, "deepen") && expected.lines[0] == "shallow-info" { // The protocol lets a server omit this empty section.
+		require.Equal(t, "0001", expected.lines[1])
+		expected.lines = expected.lines[2:]
+	}
 	slices.Sort(expected.lines) // Git may repeat a shallow line.
 	require.ElementsMatch(t, slices.Compact(expected.lines), actual.lines, arguments)
 	bases := clientObjects

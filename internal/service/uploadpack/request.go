@@ -22,8 +22,13 @@ type fetchRequest struct {
 	hasFilter    bool
 	// offeredTips holds the commits whose history the client downloads from the store.
 	offeredTips []object.ID
+	// agent is the value of the client's capability of that name.
+	agent string
 	packOptions
 }
+
+// mayOmitShallow reports go-git, which names its shallow commits only in a fetch with a depth.
+func (r *fetchRequest) mayOmitShallow() bool { return strings.HasPrefix(r.agent, "go-git/") }
 
 // packOptions selects the encoding of the response.
 type packOptions struct {

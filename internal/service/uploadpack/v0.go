@@ -53,6 +53,7 @@ func (r *requestV0) parseLine(line string) error {
 			r.format = object.SHA256
 		}
 		r.capabilities = protocol.ParseCapabilities(capabilities)
+		r.agent, _ = r.capabilities.GetValue("agent")
 		for _, name := range r.capabilities {
 			r.setFlag(name)
 		}

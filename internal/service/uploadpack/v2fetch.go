@@ -72,7 +72,7 @@ func (s *session) prepareFetchV2(ctx context.Context, request *requestV2) (*fetc
 	if isComplete, err := s.negotiateV2(ctx, fetch, request); err != nil || !isComplete {
 		return nil, err
 	}
-	if request.limitsHistory() || len(request.shallow) > 0 {
+	if request.limitsHistory() { // Otherwise the section would be empty and optional, and dulwich takes it for an empty pack.
 		s.addLine("shallow-info")
 		if err := s.addShallowUpdateWithinBudget(ctx, fetch); err != nil {
 			return nil, err
