@@ -14,6 +14,9 @@ const hunkPrefix = "@@ -"
 
 var hunkHeaderSyntax = regexp.MustCompile(`^@@ -(\d{1,18})(?:,(\d{1,18}))? \+(\d{1,18})(?:,(\d{1,18}))? @@`)
 
+// commitHeaderSyntax matches the first line of a commit in the output of "git format-patch" and "git log".
+var commitHeaderSyntax = regexp.MustCompile(`^(From [0-9a-f]{40,64} Mon Sep 17 00:00:00 2001|commit [0-9a-f]{40,64}( \(.*\))?)\r?\n`)
+
 // File is the change of one file in a patch.
 type File struct {
 	// OldName is empty for a new file, and NewName for a deleted one.
@@ -23,7 +26,9 @@ type File struct {
 	IsRename, IsCopy bool
 	// MayBeNew means that the patch creates the file if it is absent. A header of "diff -u" need not say so.
 	MayBeNew bool
-	Hunks    []Hunk
+	// StartsCommit marks the first file after the header of a commit in a series.
+	StartsCommit bool
+	Hunks        []Hunk
 }
 
 // Hunk replaces adjacent lines. Each line has its terminator, if the file has one there.
@@ -46,12 +51,16 @@ type parser struct {
 // Unlike that, it accepts a text without its final newline, and no binary file.
 func Parse(text string, maxFileCount int) (files []*File, _ error) {
 	p := &parser{remaining: strings.TrimSuffix(text, "\n") + "\n", hasPrefixes: true}
-	for p.remaining != "" {
+	for startsCommit := false; p.remaining != ""; {
+		if commitHeaderSyntax.MatchString(p.remaining) {
+			startsCommit, p.hasPrefixes = true, true
+		}
 		file, err := p.parseFile()
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", p.lineNumber, err)
 		}
 		if file != nil {
+			file.StartsCommit, startsCommit = startsCommit, false
 			if files = append(files, file); len(files) > maxFileCount {
 				return nil, fmt.Errorf("its file count exceeds the limit of %d", maxFileCount)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/patch"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
@@ -37,20 +38,20 @@ type patchedFile struct {
 	content string
 }
 
-// patchApplication applies the files of one patch in order.
+// patchApplication applies the files of one patch in order, and the commits of a series one by one.
 type patchApplication struct {
 	*Reader
-	// entries holds the entry of each named path in the base tree.
-	entries map[string]Entry
-	// latest holds the last version that the patch gave each path, or nil if it has deleted or renamed it since.
+	// base holds the version of each named path before the current commit. Its mode is 0 unless the path is a file.
+	base map[string]patchedFile
+	// latest holds the last version that the commit gave each path, or nil if it has deleted or renamed it since.
 	latest map[string]*patchedFile
-	// isFreed marks the paths that some file of the patch deletes or renames. Any other may take such a path, also an earlier one.
+	// isFreed marks the paths that some file of the commit deletes or renames. Any other may take such a path, also an earlier one.
 	isFreed map[string]bool
-	// changes holds the result. As in git, writing a path overrides every removal of it.
-	changes map[string]commitbuilder.Change
+	// results holds the commit's result for each changed path. As in git, writing a path overrides every removal of it.
+	results map[string]patchedFile
 }
 
-// ApplyPatch returns the changes that "git apply" makes of text in tree.
+// ApplyPatch returns the changes that "git apply" makes of each commit of text in tree.
 func (r *Reader) ApplyPatch(ctx context.Context, tree object.ID, text string) ([]commitbuilder.Change, error) {
 	patchMemory := memoryPerPatchLine * int64(strings.Count(text, "\n"))
 	if err := r.reserveIfLarge(patchMemory); err != nil {
@@ -60,25 +61,63 @@ func (r *Reader) ApplyPatch(ctx context.Context, tree object.ID, text string) ([
 	if err != nil {
 		return nil, fmt.Errorf("%w: patch: %w", commitbuilder.ErrInvalidChange, err)
 	}
-	application := patchApplication{Reader: r, latest: map[string]*patchedFile{}, isFreed: map[string]bool{}, changes: map[string]commitbuilder.Change{}}
-	if application.entries, err = r.loadPatchedFiles(ctx, tree, files, patchMemory); err != nil {
+	original, err := r.loadPatchedFiles(ctx, tree, files, patchMemory)
+	if err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		if file.NewName == "" || file.IsRename {
-			application.isFreed[file.OldName] = true
+	application := patchApplication{Reader: r, base: maps.Clone(original)}
+	for len(files) > 0 {
+		fileCount := len(files)
+		if index := slices.IndexFunc(files[1:], func(file *patch.File) bool { return file.StartsCommit }); index >= 0 {
+			fileCount = 1 + index
 		}
-	}
-	for _, file := range files {
-		if err := cmp.Or(application.applyFile(ctx, file), ctx.Err()); err != nil {
+		if err := application.applyCommit(ctx, files[:fileCount]); err != nil {
 			return nil, err
 		}
+		files = files[fileCount:]
 	}
-	return slices.Collect(maps.Values(application.changes)), nil
+	return application.listChanges(original)
 }
 
-// loadPatchedFiles returns the entry at each path of files, and prefetches the contents. The caller holds heldMemory.
-func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*patch.File, heldMemory int64) (map[string]Entry, error) {
+func (a *patchApplication) applyCommit(ctx context.Context, files []*patch.File) error {
+	a.latest, a.isFreed, a.results = map[string]*patchedFile{}, map[string]bool{}, map[string]patchedFile{}
+	for _, file := range files {
+		if file.NewName == "" || file.IsRename {
+			a.isFreed[file.OldName] = true
+		}
+	}
+	for _, file := range files {
+		admission.Yield(ctx)
+		if err := cmp.Or(a.applyFile(ctx, file), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	maps.Copy(a.base, a.results)
+	return nil
+}
+
+// listChanges returns the differences of the result from original.
+func (a *patchApplication) listChanges(original map[string]patchedFile) (changes []commitbuilder.Change, err error) {
+	for path, version := range a.base {
+		if version == original[path] {
+			continue
+		}
+		change := commitbuilder.Change{Path: path, IsDelete: version.mode == 0, Mode: version.mode, ID: version.id}
+		if version.mode != object.ModeSubmodule {
+			change.Content = []byte(version.content)
+		} else if version.id.IsZero() { // A suffix, such as "-dirty", describes the submodule's work tree.
+			digits, _, _ := strings.Cut(strings.TrimSpace(strings.TrimPrefix(version.content, submodulePrefix)), "-")
+			if change.ID, err = a.GetFormat().ParseID(digits); err != nil {
+				return nil, newPatchConflict(path, err.Error())
+			}
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// loadPatchedFiles returns the version at each path of files, and prefetches the contents. The caller holds heldMemory.
+func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*patch.File, heldMemory int64) (map[string]patchedFile, error) {
 	var paths []string
 	for _, file := range files {
 		paths = append(paths, cmp.Or(file.OldName, file.NewName), cmp.Or(file.NewName, file.OldName))
@@ -87,22 +126,15 @@ func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*
 	if err != nil {
 		return nil, err
 	}
-	entries, edited := map[string]Entry{}, map[[2]string]Entry{}
+	entries, versions := map[string]Entry{}, map[string]patchedFile{}
 	for index, entry := range found {
 		if entries[paths[index]] = entry; entry.Path != paths[index] {
 			return nil, fmt.Errorf("%w: patch: invalid path %.200q", commitbuilder.ErrInvalidChange, paths[index])
+		} else if isFileMode(entry.Mode) {
+			versions[entry.Path] = patchedFile{mode: entry.Mode.Canonicalize(), id: entry.ID}
 		}
 	}
-	for _, file := range files {
-		edited[[2]string{file.OldName, file.NewName}] = entries[file.OldName]
-	}
-	// A later file of the patch may edit what an earlier one renamed or copied.
-	isEdited := map[string]bool{}
-	for _, file := range slices.Backward(files) {
-		isEdited[file.OldName] = isEdited[file.OldName] || isEdited[file.NewName] && file.NewName != "" || len(file.Hunks) > 0
-	}
-	maps.DeleteFunc(edited, func(names [2]string, _ Entry) bool { return !isEdited[names[0]] })
-	sources := slices.Collect(maps.Values(edited))
+	sources := listEditedSources(files, entries)
 	sizes, err := r.GetBlobSizes(ctx, sources)
 	if err != nil {
 		return nil, err
@@ -118,7 +150,36 @@ func (r *Reader) loadPatchedFiles(ctx context.Context, tree object.ID, files []*
 	if err := r.reserveIfLarge(heldMemory + 2*totalSize + (1+patch.MemoryPerContentLine)*maxSize); err != nil {
 		return nil, err
 	}
-	return entries, r.objects.Prefetch(ctx, listBlobIDs(sources))
+	return versions, r.objects.Prefetch(ctx, listBlobIDs(sources))
+}
+
+// listEditedSources returns the entry that each edited file started as, and again for each copy of it.
+func listEditedSources(files []*patch.File, entries map[string]Entry) (sources []Entry) {
+	type lineage struct {
+		source   Entry
+		isEdited bool
+	}
+	// As in findOldVersion, a rename or copy reads base, and any other file latest.
+	base, latest := map[string]lineage{}, map[string]lineage{}
+	for path, entry := range entries {
+		base[path], latest[path] = lineage{source: entry}, lineage{source: entry}
+	}
+	for _, file := range files {
+		if file.StartsCommit {
+			maps.Copy(base, latest)
+		}
+		old := latest[file.OldName]
+		if file.IsRename || file.IsCopy {
+			old = base[file.OldName]
+		}
+		if old.isEdited && file.NewName != file.OldName && file.NewName != "" || !old.isEdited && len(file.Hunks) > 0 {
+			sources, old.isEdited = append(sources, old.source), true
+		}
+		if file.NewName != "" {
+			latest[file.NewName] = old
+		}
+	}
+	return sources
 }
 
 func newPatchConflict(path, problem string) error {
@@ -143,7 +204,8 @@ func (a *patchApplication) applyFile(ctx context.Context, file *patch.File) erro
 			return err
 		}
 	}
-	return a.recordVersion(file, &result)
+	a.recordVersion(file, result)
+	return nil
 }
 
 // findOldVersion returns the zero value for a new file. A rename or copy ignores the earlier files, so that two can swap their names.
@@ -157,8 +219,8 @@ func (a *patchApplication) findOldVersion(file *patch.File) (patchedFile, error)
 		}
 		return *latest, nil
 	}
-	if entry := a.entries[file.OldName]; isFileMode(entry.Mode) {
-		return patchedFile{mode: entry.Mode.Canonicalize(), id: entry.ID}, nil
+	if version := a.base[file.OldName]; version.mode != 0 {
+		return version, nil
 	} else if !file.MayBeNew {
 		return patchedFile{}, newPatchConflict(file.OldName, "is not a file")
 	}
@@ -168,7 +230,7 @@ func (a *patchApplication) findOldVersion(file *patch.File) (patchedFile, error)
 func (a *patchApplication) checkNewName(file *patch.File, isNew bool) error {
 	latest, isChanged := a.latest[file.NewName]
 	isFree := isChanged && latest == nil || !isChanged && a.isFreed[file.NewName]
-	if (isNew || file.IsRename || file.IsCopy) && isFileMode(a.entries[file.NewName].Mode) && !isFree {
+	if (isNew || file.IsRename || file.IsCopy) && a.base[file.NewName].mode != 0 && !isFree {
 		return newPatchConflict(file.NewName, "exists")
 	}
 	if file.NewMode == object.ModeTree {
@@ -217,26 +279,16 @@ func (a *patchApplication) readPatchedBlob(ctx context.Context, id object.ID, ex
 	return content.String(), err
 }
 
-func (a *patchApplication) recordVersion(file *patch.File, version *patchedFile) (err error) {
-	if _, isWritten := a.changes[file.OldName]; !isWritten && !file.IsCopy && isFileMode(a.entries[file.OldName].Mode) {
-		a.changes[file.OldName] = commitbuilder.Change{Path: file.OldName, IsDelete: true}
+func (a *patchApplication) recordVersion(file *patch.File, version patchedFile) {
+	if _, isWritten := a.results[file.OldName]; !isWritten && !file.IsCopy {
+		a.results[file.OldName] = patchedFile{}
 	}
 	if file.NewName != "" {
-		change := commitbuilder.Change{Path: file.NewName, Mode: version.mode, ID: version.id}
-		if version.mode != object.ModeSubmodule {
-			change.Content = []byte(version.content)
-		} else if version.id.IsZero() { // A suffix, such as "-dirty", describes the submodule's work tree.
-			digits, _, _ := strings.Cut(strings.TrimSpace(strings.TrimPrefix(version.content, submodulePrefix)), "-")
-			if change.ID, err = a.GetFormat().ParseID(digits); err != nil {
-				return newPatchConflict(file.NewName, err.Error())
-			}
-		}
-		a.latest[file.NewName], a.changes[file.NewName] = version, change
+		a.latest[file.NewName], a.results[file.NewName] = &version, version
 	}
 	if file.NewName == "" || file.IsRename {
 		a.latest[file.OldName] = nil
 	}
-	return nil
 }
 
 func isFileMode(mode object.Mode) bool { return mode != 0 && mode.GetType() != object.TypeTree }

@@ -27,13 +27,19 @@ func (p repositoryPair) commitPatch(parent, patch string) (tree, response string
 	return result.Commit.Tree, recorded.Body.String()
 }
 
-// applyWithGit is commitPatch for "git apply".
+var mailSeparator = regexp.MustCompile(`(?m)^From [0-9a-f]{40} Mon Sep 17 00:00:00 2001\n`)
+
+// applyWithGit is commitPatch for "git apply", which gets the commits of a series one by one.
 func (p repositoryPair) applyWithGit(parent, patch string) (tree, diagnostics string) {
 	p.runGit("read-tree", parent)
-	if _, diagnostics, err := p.git.TryRun(p.t, patch, "apply", "--cached"); err != nil {
-		return "", diagnostics
+	for _, commit := range mailSeparator.Split(patch, -1) {
+		if _, diagnostics, err := p.git.TryRun(p.t, commit, "apply", "--cached"); err == nil {
+			tree = strings.TrimSpace(p.runGit("write-tree"))
+		} else if !strings.Contains(diagnostics, "No valid patches in input") {
+			return "", diagnostics
+		}
 	}
-	return strings.TrimSpace(p.runGit("write-tree")), ""
+	return tree, ""
 }
 
 func (p repositoryPair) assertPatchAgreesWithGit(parent, patch string) (isApplied bool) {
@@ -218,6 +224,37 @@ func TestPatchThatReplacesARenamedLinkByADirectoryHasTheTreeThatItWasMadeFrom(t 
 
 	actual, diagnostics := p.applyWithGit("main~", p.getResource("/diff?renames=true").Body.String())
 	assert.Equal(t, expected, actual, diagnostics)
+}
+
+func TestSeriesHasTheTreeOfItsLastCommit(t *testing.T) {
+	t.Parallel()
+	lines := strings.Repeat("line\n", 20)
+	edit := importedCommit + formatImportedFile("644", "a", lines+"edit\n")
+	for _, series := range []string{
+		importedCommit + formatImportedFile("644", ".env", "secret\n") + importedCommit + "D .env\n" + formatImportedFile("644", "b", "b\n"),
+		edit + importedCommit + "D a\n",
+		edit + importedCommit + "R a b\n" + importedCommit + "R b a/c\n" + importedCommit + formatImportedFile("644", "a/c", lines),
+		edit + importedCommit + "C a b\n",
+		importedCommit + "R a b\n" + importedCommit + "R b a\n" + formatImportedFile("644", "c", "c\n") + edit,
+	} {
+		p := importHistory(t, importedCommit+formatImportedFile("644", "a", lines)+formatImportedFile("644", "kept", "kept\n")+series)
+		base := fmt.Sprint("main~", strings.Count(series, importedCommit))
+		for _, command := range [][]string{{"format-patch", "--stdout"}, {"log", "--patch", "--reverse"}} {
+			actual, response := p.commitPatch(base, p.runGit(append(command, "--find-copies-harder", base+"..main")...))
+			assert.Equal(t, strings.TrimSpace(p.runGit("rev-parse", "main^{tree}")), actual, "%s\n%s", series, response)
+		}
+	}
+}
+
+func TestCopiesOfAnEditedFileCountTowardTheSizeOfASeries(t *testing.T) {
+	t.Parallel()
+	p := importHistory(t, importedCommit+formatImportedFile("644", "a", strings.Repeat("x", 1<<20)+"\nold\n"))
+	patch := "--- a/a\n+++ b/a\n@@ -2 +2 @@\n-old\n+new\ncommit " + strings.Repeat("1", 40) + "\ndiff --git a/a b/b\nrename from a\nrename to b\ncommit " + strings.Repeat("2", 40) + "\n"
+	for index := range 100 {
+		patch += fmt.Sprintf("diff --git a/b b/c%d\ncopy from b\ncopy to c%[1]d\n", index)
+	}
+	_, response := p.commitPatch("main", patch)
+	assert.Contains(t, response, "exceed the limit")
 }
 
 func TestPatchWithALongHeaderIsRefusedQuickly(t *testing.T) {
