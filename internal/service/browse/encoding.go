@@ -2,6 +2,7 @@ package browse
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 
@@ -16,7 +17,7 @@ func parseCommitAsUTF8(format object.Format, content []byte) (object.Commit, err
 	return commit, err
 }
 
-// ConvertCommitToUTF8 is the conversion of parseCommitAsUTF8. It returns false unless commit declares a known encoding.
+// ConvertCommitToUTF8 is the conversion of parseCommitAsUTF8. It returns false unless commit declares a known encoding, and is valid in it.
 func ConvertCommitToUTF8(commit *object.Commit) (isConverted bool) {
 	var declared encoding.Encoding
 	for line := range bytes.Lines(commit.ExtraHeaders) {
@@ -32,10 +33,18 @@ func ConvertCommitToUTF8(commit *object.Commit) (isConverted bool) {
 	if declared == nil {
 		return false
 	}
-	for _, text := range []*[]byte{&commit.Author, &commit.Committer, &commit.Message} {
-		if decoded, err := declared.NewDecoder().Bytes(*text); err == nil {
-			*text = decoded
+	// The decoders replace invalid input, where iconv fails and git keeps the whole commit. No commit is in an encoding that changes ASCII.
+	const asciiText = " <a> 0\n"
+	texts := [...][]byte{commit.Author, commit.Committer, commit.Message, []byte(asciiText)}
+	for index, text := range texts {
+		decoded, err := declared.NewDecoder().Bytes(text)
+		if texts[index] = decoded; err != nil || bytes.ContainsRune(decoded, utf8.RuneError) {
+			return false
 		}
 	}
+	if string(texts[3]) != asciiText {
+		return false
+	}
+	commit.Author, commit.Committer, commit.Message = texts[0], texts[1], texts[2]
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -210,5 +211,18 @@ func TestNewCommitsHaveTheDecodedAuthorOfTheirSource(t *testing.T) {
 		_, content, err := p.instance.Open(testRepository).OpenObjects(p.instance.Sync(testRepository)).ReadObject(t.Context(), id)
 		require.NoError(t, err)
 		require.Regexp(t, `\nauthor André <a@example.com> [^\n]*\ncommitter [^\n]*\n\nCafé`, string(content))
+	}
+}
+
+func TestRebaseKeepsTextThatIsInvalidInItsDeclaredEncoding(t *testing.T) {
+	for encoding, text := range map[string]string{"GBK": "张三丰", "EUC-KR": "수정", "cp1251": "Иван", "Shift_JIS": "山田です", "ISO-2022-KR": "Kim", "UTF-16": "Even"} {
+		p := importHistory(t, "commit refs/heads/main\ncommitter C <c@example.com> 1000 +0000\ndata 0\n"+
+			fmt.Sprintf("commit refs/heads/topic\ncommitter %s <a@example.com> 1001 +0000\nencoding %s\ndata %d\n%[1]s\nfrom refs/heads/main\nM 644 inline a\ndata 0\n", text, encoding, len(text))+
+			"commit refs/heads/main\ncommitter C <c@example.com> 1002 +0000\ndata 0\nM 644 inline b\ndata 0\n")
+		id, err := object.SHA1.ParseID(p.mergeTopic(`"method": "rebase"`).ID)
+		require.NoError(t, err)
+		_, content, err := p.instance.Open(testRepository).OpenObjects(p.instance.Sync(testRepository)).ReadObject(t.Context(), id)
+		require.NoError(t, err)
+		assert.Regexp(t, `(?s)\nauthor `+text+` <a@example.com> .*\n\n`+text, string(content), encoding)
 	}
 }
