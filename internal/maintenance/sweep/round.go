@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -92,6 +93,9 @@ func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time
 		if visit.NextSweepAt = r.start.Add(r.interval); isSelected || visit.isForDelivery {
 			selected = append(selected, visit)
 		}
+	}
+	if sendsEvents { // A receiver that times out gets only the first messages of a sweep, which must not always be the same.
+		rand.New(rand.NewPCG(uint64(roundIndex), 0)).Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
 	}
 	return selected, nil
 }

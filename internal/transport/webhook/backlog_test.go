@@ -1,10 +1,13 @@
 package webhook_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
@@ -179,3 +183,38 @@ func TestSweepReadsFewLargeSlotsAtOnce(t *testing.T) {
 		require.LessOrEqual(t, firstReadCount, slotCount/2)
 	})
 }
+
+func TestRepositoriesWhoseMessagesTimeOutBlockNoLaterOne(t *testing.T) {
+	// Above 64 repositories the receiver counts as unavailable, and only the first ones of a sweep are tried.
+	for _, test := range []struct{ repositoryCount, slotCount, sweepCount int }{{16, 4, 1}, {80, 1, 12}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var isDelivered atomic.Bool
+				endpoint, err := webhook.NewEndpoint("https://receiver.invalid/hook", newSecret)
+				require.NoError(t, err)
+				endpoint.SetTransport(roundTripFunc(func(request *http.Request) (*http.Response, error) {
+					if body, _ := io.ReadAll(request.Body); !bytes.Contains(body, []byte("zeta/app")) {
+						<-request.Context().Done()
+						return nil, request.Context().Err()
+					}
+					isDelivered.Store(true)
+					return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+				}))
+				server, command := maintenancetest.StartInstanceWithOptions(t, f.store, node.Options{Webhooks: &webhook.Options{Endpoint: endpoint}}), f.startCommand()
+				require.NoError(t, server.Node.Webhooks.Subscribe(t.Context()))
+				for index := range test.repositoryCount * test.slotCount {
+					branch := fmt.Sprint("branch", index)
+					command.Push(reponame.Name(fmt.Sprint("acme/app-", index/test.slotCount)), branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
+				}
+				f.runSweeps(server, 1)
+				command.Push("zeta/app", "main", maintenancetest.Commit{}, maintenancetest.NewCommit("main"))
+				f.runSweeps(server, test.sweepCount)
+				require.True(t, isDelivered.Load())
+			})
+		})
+	}
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }

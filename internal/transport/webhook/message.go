@@ -20,9 +20,10 @@ const minUpdateSize = 100
 // message is the request for one slot.
 type message struct {
 	// id is the same on every instance. It differs for a slot number that a restored bucket uses again.
-	id        string
-	body      []byte
-	writtenAt time.Time
+	id         string
+	repository reponame.Name
+	body       []byte
+	writtenAt  time.Time
 }
 
 type payload struct {
@@ -55,7 +56,7 @@ func newMessage(name reponame.Name, record *repostate.Record) *message {
 		body, _ = json.Marshal(content)
 	}
 	hash := sha256.Sum256(fmt.Appendln(nil, name, record.Slot, record.Time, record.WriterID))
-	return &message{id: fmt.Sprintf("msg_%x", hash[:16]), body: body, writtenAt: content.Timestamp}
+	return &message{repository: name, id: fmt.Sprintf("msg_%x", hash[:16]), body: body, writtenAt: content.Timestamp}
 }
 
 func (m *message) getSize() int64 {

@@ -95,7 +95,7 @@ func (s *Service) postMessage(ctx context.Context, posted *message) error {
 	case ctx.Err() != nil:
 		return err
 	case os.IsTimeout(err):
-		s.timeouts.recordTimeout(posted.id)
+		s.timeouts.recordTimeout(posted.repository)
 	}
 	if err != nil {
 		s.failureLog.Do(func() { s.options.Logger.Warn("webhook delivery failed, and will be repeated", "error", err) })
