@@ -27,8 +27,8 @@ func (r *Run) VisitRetainedOperations(
 				return err
 			}
 			recentSlot, now := predecessorSlot, r.Clock.ReadTime()
-			if !HasElapsed(period, record.Time.ToTime(), now) {
-				if recentSlot = record.Slot; record.Time.ToTime().Before(now.Add(DefaultGrace)) {
+			if start := r.GetRetentionStart(record); !HasElapsed(period, start, now) {
+				if recentSlot = record.Slot; start.Before(now.Add(DefaultGrace)) {
 					predecessorSlot = record.Slot
 				}
 			}
@@ -48,17 +48,25 @@ func (r *Run) areSuccessorsExpired(ctx context.Context, damagedSlot uint64, peri
 		return false
 	}
 	record, err := r.Repository.Log.History.ReadRecord(ctx, damagedSlot+oldRecordRunLength)
-	return err == nil && HasElapsed(period, record.Time.ToTime(), r.Clock.ReadTime())
+	return err == nil && HasElapsed(period, r.GetRetentionStart(record), r.Clock.ReadTime())
+}
+
+// GetRetentionStart returns the latest time at which record may have been written. It ignores a LatestTime that is over DefaultGrace in the future.
+func (r *Run) GetRetentionStart(record *repostate.Record) time.Time {
+	if record.LatestTime > record.Time && record.LatestTime.ToTime().Before(r.Clock.ReadTime().Add(DefaultGrace)) {
+		return record.LatestTime.ToTime()
+	}
+	return record.Time.ToTime()
 }
 
 // ReadSlotTime returns the time from which period counts for slot. If period has passed since timestamp, its writer's clock may have been
-// behind, so the result is the latest time among a sample of its predecessors. It ignores damaged slots, and times in the future.
+// behind, so the result is the latest time among it and a sample of its predecessors. It ignores damaged slots, and times in the future.
 func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate.Timestamp, period time.Duration) (time.Time, error) {
 	latest, now := timestamp.ToTime(), r.Clock.ReadTime()
 	if period == 0 || !HasElapsed(period, latest, now) {
 		return latest, nil
 	}
-	var sampledSlots []uint64
+	sampledSlots := []uint64{slot}
 	for distance := uint64(1); distance < slot; distance++ {
 		if sampledSlots = append(sampledSlots, slot-distance); distance >= adjacentSampleCount {
 			distance *= 2
@@ -71,10 +79,10 @@ func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate
 		} else if err != nil {
 			return time.Time{}, err
 		}
-		return record.Time.ToTime(), nil
+		return r.GetRetentionStart(record), nil
 	})
 	for _, sampled := range times {
-		if sampled.After(latest) && !sampled.After(now) {
+		if sampled.After(latest) && sampled.Before(now.Add(DefaultGrace)) {
 			latest = sampled
 		}
 	}

@@ -105,7 +105,7 @@ func (p *Pruner) GetPruneTime(ctx context.Context, state *repostate.State) (time
 	if err != nil {
 		return time.Time{}, err
 	}
-	return record.Time.ToTime().Add(p.Policy.Retention).Add(p.Policy.Retention / pruneDelayDivisor), nil // Their sum may overflow a Duration.
+	return p.GetRetentionStart(record).Add(p.Policy.Retention).Add(p.Policy.Retention / pruneDelayDivisor), nil // Their sum may overflow a Duration.
 }
 
 func (p *Pruner) pruneIfDue(ctx context.Context, state *repostate.State) error {

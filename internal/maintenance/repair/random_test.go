@@ -141,7 +141,30 @@ func repairRandomLog(t *testing.T, seed uint64, hasDigests bool) (result string)
 		return "ambiguous"
 	}
 	r.checkVerdicts(plan, checkpointSlot)
+	r.checkSlotRanges(plan)
 	return "rebuilt"
+}
+
+// checkSlotRanges requires each accepted push to have its original slot, or a range that contains it.
+func (r *randomLog) checkSlotRanges(plan *repair.Plan) {
+	ranges := map[repostate.UploadID]repostate.SlotRange{}
+	for _, record := range plan.Records {
+		for _, decision := range record.Decisions {
+			if decision.Verdict.IsAccepted() && decision.Operation.Push != nil {
+				ranges[decision.ID] = repostate.SlotRange{FirstSlot: record.Slot, LastSlot: record.Slot}
+			}
+		}
+		for _, bounds := range record.SlotRanges {
+			ranges[bounds.ID] = bounds
+		}
+	}
+	for _, record := range r.records {
+		for _, decision := range record.Decisions {
+			if bounds, isRebuilt := ranges[decision.ID]; isRebuilt && decision.Verdict.IsAccepted() {
+				assert.True(r.t, bounds.FirstSlot <= record.Slot && record.Slot <= bounds.LastSlot, "slot %d is outside %v", record.Slot, bounds)
+			}
+		}
+	}
 }
 
 func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) { repairRandomLogs(t, false) }

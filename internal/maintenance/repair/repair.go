@@ -139,6 +139,7 @@ func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []strin
 	if search.best.contradictionCount > 0 || !tail.keepsReplacementVerdicts(search.best) {
 		return fmt.Errorf("%w %v of %s: %w; nothing was changed", ErrUnrepairable, tail.missingSlots, p.name, errUnexplained)
 	}
+	tail.addSlotRanges(search.best)
 	p.Records, p.state, p.DamagedForks = search.best.rebuilt, search.best.state, tail.damagedForks
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
 	for slot := range tail.replacements {

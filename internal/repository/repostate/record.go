@@ -50,6 +50,10 @@ type Record struct {
 	AcceptedDigest UploadDigest `cbor:"9,keyasint,omitzero"`
 	// IsLost means that the record is the Substitute of a slot whose decisions are unknown.
 	IsLost bool `cbor:"10,keyasint,omitempty"`
+	// LatestTime, unless 0, is the time by a clock of the writer that was ahead of Time. Retention counts from it.
+	LatestTime Timestamp `cbor:"20,keyasint,omitempty"`
+	// SlotRanges, in a Substitute, holds the accepted pushes that the lost history may have had in another slot.
+	SlotRanges []SlotRange `cbor:"21,keyasint,omitempty"`
 
 	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
 	LegacyVersion byte `cbor:"-"`
@@ -58,6 +62,13 @@ type Record struct {
 
 	// hash is set by Seal, and by DecodeRecord unless the record has a LegacyVersion.
 	hash SlotHash
+}
+
+// SlotRange bounds the slot in which an upload was accepted.
+type SlotRange struct {
+	_                   struct{} `cbor:",toarray"`
+	ID                  UploadID
+	FirstSlot, LastSlot uint64
 }
 
 // Decision is an operation with its verdict.
