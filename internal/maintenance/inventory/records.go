@@ -34,7 +34,10 @@ func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.
 			return err
 		}
 	}
-	return env.Store.Delete(ctx, obsoleteKeys...)
+	if err := env.Store.Delete(ctx, obsoleteKeys...); err != nil || len(obsoleteKeys) == 0 {
+		return err
+	}
+	return MarkRecordsChanged(ctx, env, member.Name)
 }
 
 // Record lists objects that a purge must search for, because pruning destroys the only other evidence of them.

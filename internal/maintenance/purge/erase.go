@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -127,7 +128,7 @@ func (p *Purger) deleteCopiesOfSlots(ctx context.Context, name reponame.Name, la
 			return err
 		}
 	}
-	return nil
+	return inventory.MarkRecordsChanged(ctx, p.Environment, name)
 }
 
 // parseKnownSlot returns the newest slot that the writer of key knew, or 0 if key does not name it.

@@ -101,6 +101,7 @@ func findOperation(ctx context.Context, segment lineage.LogSegment, slot uint64,
 
 // EraseRelatedLogs erases each log that RecordRelatedLogs has found for name, if it holds no other repository.
 // It returns ErrRelatedLogRemains for the others, until their own namespaces are erased.
+// It deletes no record, because a running backup may have read a log before its erasure.
 func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error {
 	slotsByLog := make(map[reponame.Name][]uint64)
 	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.RelatedLogsRoot, name)}) {
@@ -118,12 +119,6 @@ func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error
 			return fmt.Errorf("erase the log of the former name %s: %w", log, err)
 		} else if !isErased {
 			remainingLogs = append(remainingLogs, log)
-			continue
-		}
-		for _, slot := range slotsByLog[log] {
-			if err := p.Store.Delete(ctx, keys.RelatedSlot{Name: name, Log: log, Slot: slot}.GetKey()); err != nil {
-				return err
-			}
 		}
 	}
 	if len(remainingLogs) > 0 {

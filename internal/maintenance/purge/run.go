@@ -63,6 +63,9 @@ func (p *purgeRun) runSteps(ctx context.Context) error {
 		}
 	}
 	p.runForEachTarget(ctx, p.updateRecords)
+	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
+		return inventory.MarkRecordsChanged(ctx, p.Environment, target.initial.Name)
+	})
 	return nil
 }
 
