@@ -33,25 +33,29 @@ func (p *Purger) EraseLog(ctx context.Context, name reponame.Name) error {
 	repo, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return err
-	} else if !repo.State.IsErasable() {
-		return p.explainUnerasableLog(ctx, repo)
+	}
+	linkedHolders, err := p.listLinkedHolders(ctx, name)
+	if err != nil {
+		return err
+	} else if !repo.State.IsErasable() || len(linkedHolders) > 0 {
+		return p.explainUnerasableLog(ctx, repo, linkedHolders)
 	}
 	return p.eraseSlots(ctx, repo)
 }
 
 // explainUnerasableLog returns ErrNotErasable, which names the forks unless the repository itself exists under some name.
-func (p *Purger) explainUnerasableLog(ctx context.Context, repo lineage.SyncedRepository) error {
+func (p *Purger) explainUnerasableLog(ctx context.Context, repo lineage.SyncedRepository, linkedHolders []reponame.Name) error {
 	if current, err := lineage.LocateLastRepository(ctx, p.Environment, repo.Name); err != nil || current.Repository != nil {
 		return cmp.Or(err, ErrNotErasable)
 	}
 	descendants, err := lineage.ListDescendants(ctx, p.Environment, repo)
-	if err != nil || len(descendants) == 0 {
+	if descendants = append(descendants, linkedHolders...); err != nil || len(descendants) == 0 {
 		return cmp.Or(err, ErrNotErasable)
 	}
 	return fmt.Errorf("%w: %w %v; if the log must go, delete and purge those", ErrNotErasable, ErrHasDescendants, descendants)
 }
 
-// eraseSlots erases the log through the slot of repo.State, which must have no repository, pin or source.
+// eraseSlots erases the log through the slot of repo.State, which must have no repository, pin, source or linked holder.
 func (p *Purger) eraseSlots(ctx context.Context, repo lineage.SyncedRepository) error {
 	name := repo.Name
 	nonce := repo.Log.Runtime.DrawNonce()

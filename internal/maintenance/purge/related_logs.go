@@ -145,5 +145,8 @@ func (p *Purger) eraseRelatedLog(ctx context.Context, name reponame.Name, slots 
 	if err != nil || slices.ContainsFunc(incarnations, isOther) {
 		return isCommitted, err
 	}
+	if holders, err := p.listLinkedHolders(ctx, name); err != nil || len(holders) > 0 {
+		return isCommitted, err
+	}
 	return true, p.eraseSlots(ctx, repo) // After a crash, that replaces the remaining slots.
 }

@@ -2,6 +2,7 @@ package offboard_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -178,4 +179,39 @@ func TestErasureReplacesASlotWhoseReadsTheStoreFails(t *testing.T) {
 		require.NoError(t, eraser.EraseLog(t.Context(), erasedName))
 		requireErased(t, store)
 	})
+}
+
+func TestErasureKeepsTheLogAndPacksOfALinkedRepository(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *maintenancetest.Instance) (owner reponame.Name){
+		"new name": func(t *testing.T, server *maintenancetest.Instance) reponame.Name {
+			renameRepository(t, server, erasedName, "acme/web")
+			return erasedName
+		},
+		"fork of a former name": func(t *testing.T, server *maintenancetest.Instance) reponame.Name {
+			pushBranch(server, "trial/app", "main")
+			server.Fork("trial/app", "acme/web")
+			renameRepository(t, server, "trial/app", "globex/moved")
+			return "trial/app"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+				owner := prepare(t, server)
+				link := keys.Link{Owner: owner, Holder: "acme/web", AddedAt: server.Sync("acme/web").Sources[0].AddedAt}
+				require.NoError(t, store.Create(t.Context(), link.GetKey(), nil))
+				server.Submit(owner, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{server.Sync(owner).Pins[0].ID}}})
+
+				purgeNamespace(t, maintenancetest.StartInstance(t, store), false)
+				eraser := maintenancetest.StartInstance(t, store)
+				assert.NotEmpty(t, runOnAllNames(t, newPurger(eraser), offboard.Purger.EraseLogs))
+				require.NoError(t, eraser.RecordRelatedLogs(t.Context(), "globex/moved"))
+				assert.Error(t, errors.Join(eraser.EraseLog(t.Context(), erasedName), eraser.EraseRelatedLogs(t.Context(), "globex/moved")))
+				maintenancetest.RequireIntact(t, store, "acme/web")
+
+				deleteAndPurge(t, server, "acme/web")
+				assert.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), true))
+				requireErased(t, store)
+			})
+		})
+	}
 }
