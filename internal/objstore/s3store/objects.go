@@ -33,6 +33,9 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkKeyDigest(result, key); err != nil {
+		return nil, c.describeError(r, err)
+	}
 	if isRanged && objstore.IsRangeSupportRequired(ctx) && result.header.Get("Content-Range") == "" {
 		return nil, c.describeError(r, fmt.Errorf("the answer to Range %q is the whole object", formatRange(byteRange)))
 	}
@@ -63,7 +66,7 @@ func (c *client) Create(ctx context.Context, key string, data []byte) error {
 }
 
 func (c *client) sendObject(ctx context.Context, key string, header http.Header, body *io.SectionReader) error {
-	result, err := c.send(ctx, request{method: http.MethodPut, key: key, header: header, body: body, confirm: confirmWrite})
+	result, err := c.send(ctx, request{method: http.MethodPut, key: key, header: c.addKeyDigest(header, key), body: body, confirm: confirmWrite})
 	if err == nil && c.guard != nil {
 		versionID := result.header.Get("X-Amz-Version-Id")
 		c.guard.ObserveWrite(versionID != "" && versionID != "null") // "null" is the ID while versioning is suspended.

@@ -3,6 +3,8 @@ package lfs
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +22,8 @@ const downloadChunkSize = 8 << 20
 
 var errObjectNotFound = httperror.Errorf(http.StatusNotFound, "the object does not exist in this repository")
 
+var errOtherContent = errors.New("the store returned content of another size or SHA-256")
+
 func (h *Handler) serveDownload(response http.ResponseWriter, request Request, oid string) error {
 	state, err := syncState(request, OperationDownload)
 	if err != nil {
@@ -30,7 +34,7 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 		return errObjectNotFound
 	}
 	output := clientio.NewOutput(request.Context(), h.options.SpoolDirectory, response)
-	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.LFSPrefix + oid, size: stored.Size, output: output}
+	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.LFSPrefix + oid, oid: oid, size: stored.Size, output: output}
 	defer content.reservation.Release()
 	if err := content.reserveChunk(); err != nil { // Until the header is sent, a refusal can have its own status.
 		return err
@@ -76,11 +80,11 @@ func (r *redirectedResponse) sendStatus() {
 
 // chunkReader reads a stored object one chunk at a time. It is not safe for concurrent use.
 type chunkReader struct {
-	ctx    context.Context
-	store  objstore.Store
-	key    string
-	size   int64
-	output *clientio.Output
+	ctx      context.Context
+	store    objstore.Store
+	key, oid string
+	size     int64
+	output   *clientio.Output
 
 	reservation admission.Reservation
 	chunk       []byte
@@ -118,9 +122,14 @@ func (r *chunkReader) loadChunk(offset int64) error {
 		}
 	}
 	defer r.reservation.ReleaseCount()
+	isWhole := r.size <= downloadChunkSize
+	if isWhole {
+		offset = 0
+	}
 	chunk, err := r.store.Get(r.ctx, r.key, objstore.Range{Offset: offset, Length: downloadChunkSize})
-	if err == nil && len(chunk) == 0 {
-		err = io.ErrUnexpectedEOF
+	// The client would notice other bytes too, but they may be those of another tenant's small object.
+	if err == nil && (int64(len(chunk)) != min(r.size-offset, downloadChunkSize) || isWhole && fmt.Sprintf("%x", sha256.Sum256(chunk)) != r.oid) {
+		err = errOtherContent
 	}
 	if err != nil {
 		return fmt.Errorf("read %s at offset %d: %w", r.key, offset, err)
