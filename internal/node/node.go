@@ -22,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
@@ -99,6 +100,10 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
 	options.Ingest.Clock = n.Clock
+	revocations := auth.NewRevocations(store, n.Clock)
+	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.Reservation) (bool, error) {
+		return n.Merger.MergeForHolder(ctx, repo, reservation, revocations.CheckMergeCredential)
+	}
 	n.Ingester = ingest.NewService(options.Ingest)
 	n.ReceivePack = receivepack.NewService(n.Ingester, n.Advertisements)
 	if packs := options.ClonePacks; packs.Signer != nil {

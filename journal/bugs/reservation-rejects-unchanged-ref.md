@@ -6,12 +6,15 @@
 - **Cause:** The wait for a reservation ended with a rejection.
 - **Fix:** A push waits until the reservations that it found first have ended, and the log then decides it. A holder that has lost no race stops renewing after
   45 s. A push that holds contended memory proceeds after 45 s, because the merge may need that memory.
-- **Still open:** A write waits as long as the merge's attempt lasts: 103.6 s behind one of 2 minutes. No rule can bound the wait, accept the push and finish a longer attempt.
-  `TestPushYieldsForLessThanTheTimeoutOfHAProxy` has its former workload and limit again, and is expected to fail. A first change had loosened it.
-- **Tried:** Letting a push proceed after 80 s. That test then failed in another way, as did four tests of slow merges, such as `TestRequestThatIsSlowerThanTheLongestYieldIsMerged`.
+- **Second fix:** A write then waited as long as the merge's attempt lasted: 103.6 s behind one of 2 minutes. A push that has waited for 65 s now merges the holder's queue on its own instance,
+  as any merge call may, and goes on waiting meanwhile. It is then `stale` because the ref has moved. That ends the wait if only the holder's instance or its link is slow.
+- **Wrong guess:** That the merge alone suffices. The slow holder kept renewing the reservation of its decided request, and the next push waited for 134 s. After 65 s a push now also ignores such a holder.
+- **Still open:** The attempt takes over 25 s on the push's instance too, or no other call may do the holder's work: a request from before a pruning, or the deletion of sources.
+  No rule can bound that wait, accept the push and finish the attempt. `TestPushYieldsBrieflyToAMergeThatIsSlowOnEveryInstance` is expected to fail.
+- **Tried:** Letting a push proceed after 80 s. `TestPushYieldsForLessThanTheTimeoutOfHAProxy` then failed in another way, as did four tests of slow merges, such as `TestRequestThatIsSlowerThanTheLongestYieldIsMerged`.
   Rejecting the push after 80 s passed that test, but is this bug again, and failed `TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints`.
 - **Test:** `TestPushIsAcceptedAfterTheMergeThatDelayedItFails`, `TestPushThatWaitsForAReservationDoesNotKeepContendedMemory`,
   `TestMergeThatOutlastsTheTimeoutOfHAProxyRejectsOnlyPushesThatItMakesStale`, `TestPushYieldsToASlowUploadOnlyUntilTheProxyEndsItsCall`,
-  `TestPushYieldsBrieflyToMergeCallsThatPassThroughHAProxy`.
+  `TestPushYieldsBrieflyToMergeCallsThatPassThroughHAProxy`, `TestPushYieldsForLessThanTheTimeoutOfHAProxy`, `TestWaitingPushMergesNoRequestOfARevokedCredential`.
 - **Cost:** A write can wait as long as a merge call lasts. That exceeds a proxy's timeout only if the merge's caller bypasses the proxy. A merge whose attempt
-  takes over 45 s may lose one more attempt.
+  takes over 45 s may lose one more attempt. After 65 s, each instance with a waiting push repeats the work of the merge.

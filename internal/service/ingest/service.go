@@ -30,6 +30,9 @@ type Options struct {
 	SpoolDirectory string
 	// MaxIndexMemory limits the inflated objects that one push holds; 0 selects 256 MiB.
 	MaxIndexMemory int64
+	// MergeForHolder, if not nil, tries to end a reservation that has delayed a push for takeoverDelay.
+	// The push no longer waits for a holder that isDecided. The error is ignored.
+	MergeForHolder func(context.Context, *repository.Repository, repostate.Reservation) (isDecided bool, _ error)
 	// OnPhase, if not nil, receives the duration of each phase of each push.
 	OnPhase func(phase trace.Phase, duration time.Duration)
 }

@@ -16,7 +16,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return err
 	}
 	if c.reservation == nil {
-		c.reservation = c.target.startReservation(ctx, c.own.ID)
+		c.reservation = c.target.startReservation(ctx, c.target.refName, c.own.ID)
 	}
 	basisSlot, startedAt := c.target.state.Slot, time.Now()
 	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectReservations)
@@ -26,7 +26,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return c.finishBatch(ctx, requests[:len(outcomes)])
 	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
 		refusal.Code == repostate.Protected && c.target.repo.Log.NewCursor().State.Slot > basisSlot: // A source lost its check.
-		c.reservation.recordLoss(startedAt)
+		c.recordLoss(ctx, refusal.Ref, startedAt)
 		return c.target.advanceState(ctx)
 	}
 	c.builder.releaseIfOwned(c)
@@ -85,7 +85,7 @@ func (c *queuedCall) recordFailure(err error) {
 
 // selectRequests returns the oldest pending requests that fit one batch, which need not include the call's own.
 func (c *queuedCall) selectRequests(ctx context.Context) (requests []*repostate.MergeRequest, err error) {
-	if !c.history.isDecided(c.own.MergeRequestHeader) {
+	if c.own.Credential != nil && !c.history.isDecided(c.own.MergeRequestHeader) {
 		requests = append(requests, c.own)
 	}
 	for _, other := range c.others {

@@ -36,7 +36,8 @@ const (
 
 // queuedCall waits until a push, its own or another call's, has decided its request.
 type queuedCall struct {
-	target  *target
+	target *target
+	// own is the zero value in MergeForHolder.
 	own     *repostate.MergeRequest
 	queue   *queue
 	history *refHistory
@@ -59,6 +60,8 @@ type queuedCall struct {
 	failure error
 	// reservation is nil until the call has tried to merge.
 	reservation *refReservation
+	// sourceReservations is nil until an attempt has lost to an update of a source.
+	sourceReservations map[string]*refReservation
 }
 
 func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
@@ -118,11 +121,7 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	}
 	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
 	defer closeBuilder()
-	defer func() {
-		if c.reservation != nil {
-			c.reservation.stop()
-		}
-	}()
+	defer c.stopReservations()
 	c.builder = builder
 	return c.waitForDecision(ctx)
 }

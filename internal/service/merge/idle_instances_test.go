@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -18,6 +19,9 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
 // pushPastCheckpoints creates so many branches that an idle instance catches up by a checkpoint.
@@ -117,24 +121,72 @@ func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 	})
 }
 
-// See journal/bugs/reservation-rejects-unchanged-ref.md.
-func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
+// pushThroughNode is pushToMain with the ingester of a server, which merges for the holder of a reservation.
+func pushThroughNode(t *testing.T, instance *maintenancetest.Instance, round int) (time.Duration, repostate.Verdict) {
+	startedAt, tip := time.Now(), readMain(instance)
+	child := maintenancetest.NewCommit(strconv.Itoa(round), tip)
+	request := ingest.Request{Updates: []repostate.RefUpdate{{Name: mainRef, Old: tip.ID, New: child.ID}}, Pack: bytes.NewReader(child.Pack)}
+	result, err := instance.Node.Ingester.Push(t.Context(), instance.Open(testRepository), request)
+	require.NoError(t, err)
+	assert.NotEqual(t, tip, readMain(instance), result.Verdict)
+	return time.Since(startedAt), result.Verdict
+}
+
+// checkPushesBesideASlowMerge pushes to main through an instance on the result of wrapStore, while every upload of a merge call takes 2 minutes.
+func checkPushesBesideASlowMerge(t *testing.T, wrapStore func(objstore.Store) objstore.Store) (violation error) {
 	const attemptDuration, proxyTimeout = 2 * time.Minute, 90 * time.Second
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store, result := newStore(t), make(chan error, 1)
-		committer := maintenancetest.StartInstance(t, store)
+		committer := maintenancetest.StartInstance(t, wrapStore(store))
 		go func() { result <- squashSlowly(t, store, attemptDuration, 8*attemptDuration) }()
 		for round := 0; len(result) == 0; round++ {
 			time.Sleep(17 * time.Second)
-			if duration := pushToMain(t, committer, committer, round); duration >= proxyTimeout {
+			if duration, _ := pushThroughNode(t, committer, round); duration >= proxyTimeout {
 				violation = fmt.Errorf("a push yielded for %s, expected less than %s", duration, proxyTimeout)
 			}
 		}
 		require.NoError(t, <-result)
+		_, batchCount := readOutcomes(t, store)
+		assert.Equal(t, 1, batchCount)
+	})
+	return violation
+}
+
+func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
+	require.NoError(t, checkPushesBesideASlowMerge(t, func(store objstore.Store) objstore.Store { return store }))
+}
+
+// The delay stands for a merge that takes minutes to compute. See journal/bugs/reservation-rejects-unchanged-ref.md.
+func TestPushYieldsBrieflyToAMergeThatIsSlowOnEveryInstance(t *testing.T) {
+	violation := checkPushesBesideASlowMerge(t, func(store objstore.Store) objstore.Store {
+		return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if kind, _, _ := keys.ParseDerivedKey(request.Key); kind == keys.MergeRequest && request.Kind == objstore.KindGet {
+				ctxtime.Sleep(ctx, 2*time.Minute)
+			}
+			return send(ctx)
+		})
 	})
 	knownbug.ExpectFailure(t, violation, "^a push yielded for")
+}
+
+func TestWaitingPushMergesNoRequestOfARevokedCredential(t *testing.T) {
+	const attemptDuration = 3 * time.Minute
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), attemptDuration*19/10)
+		defer cancel()
+		store := newStore(t)
+		committer, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
+		time.Sleep(attemptDuration / 2)
+		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its reservation.
+		time.Sleep(attemptDuration/2 + 10*time.Second)
+		require.NoError(t, revocation.AddEntry(t.Context(), store, revocation.NewSubjectTarget("agent-1"), revocation.Entry{RevokedAt: time.Now()}))
+		duration, verdict := pushThroughNode(t, committer, 1)
+		assert.Greater(t, duration, 90*time.Second)
+		assert.Zero(t, verdict)
+		assert.Error(t, <-result)
+	})
 }
 
 func TestPushYieldsToASlowUploadOnlyUntilTheProxyEndsItsCall(t *testing.T) {

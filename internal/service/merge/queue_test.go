@@ -44,6 +44,7 @@ type mergeMethod func(*merge.Service, context.Context, *repository.Repository, m
 func squashBranchWith(ctx context.Context, method mergeMethod, instance *maintenancetest.Instance, branch string) (merge.Result, error) {
 	repo := instance.Open(testRepository)
 	request := merge.Request{Actor: "agent-" + branch, Ref: mainRef, Method: repostate.BySquash, Sources: []merge.Source{{Repository: repo, Revision: branch}}}
+	request.Credential = repostate.MergeCredential{IssuedAt: time.Now().Unix(), ExpiresAt: time.Now().Add(time.Hour).Unix()}
 	results, err := method(instance.Node.Merger, ctx, repo, request)
 	if err != nil {
 		return merge.Result{}, err

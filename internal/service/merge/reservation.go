@@ -36,6 +36,8 @@ const (
 // deletionHolder is the holder for every deletion of sources, which no batch decides.
 var deletionHolder repostate.MergeRequestID
 
+func ignoreReservations([]repostate.Reservation) []repostate.Reservation { return nil }
+
 // selectReservations returns the reservations that delay the call's push. The queue orders the calls that share batches, which
 // wait only for the holders that no batch may serve. Those wait for no call. Any other call waits for the reservations before its own.
 func (c *queuedCall) selectReservations(reservations []repostate.Reservation) (selected []repostate.Reservation) {
@@ -51,6 +53,34 @@ func (c *queuedCall) selectReservations(reservations []repostate.Reservation) (s
 	return selected
 }
 
+// recordLoss reports that an update of refName, which may be "", has defeated the attempt that began at startedAt. From
+// the second loss to a source, the call reserves each such source too, since forced updates could defeat every attempt.
+func (c *queuedCall) recordLoss(ctx context.Context, refName string, startedAt time.Time) {
+	c.reservation.recordLoss(startedAt)
+	if refName == "" || refName == c.target.refName {
+		return
+	}
+	if c.sourceReservations == nil {
+		c.sourceReservations = map[string]*refReservation{}
+		return
+	}
+	if c.sourceReservations[refName] == nil {
+		c.sourceReservations[refName] = c.target.startReservation(ctx, refName, c.own.ID)
+	}
+	c.sourceReservations[refName].recordLoss(startedAt)
+}
+
+func (c *queuedCall) stopReservations() {
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	for _, reservation := range c.sourceReservations {
+		stopping.Go(reservation.stop)
+	}
+	if c.reservation != nil {
+		c.reservation.stop()
+	}
+}
+
 // refReservation controls the renewals of one reservation.
 type refReservation struct {
 	// recordLoss reports that another update of the ref has defeated the attempt that began at startedAt.
@@ -58,9 +88,9 @@ type refReservation struct {
 	stop       func()
 }
 
-// startReservation keeps the ref reserved for holder from reservationDelay until stop. The push that decides holder
+// startReservation keeps refName reserved for holder from reservationDelay until stop. The push that decides holder
 // ends the reservation by itself. Errors are ignored, because no answer depends on a reservation.
-func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) *refReservation {
+func (t *target) startReservation(ctx context.Context, refName string, holder repostate.MergeRequestID) *refReservation {
 	renewalContext, cancel := context.WithCancel(ctx)
 	// A canceled write can still apply, and would reserve the ref after its release.
 	writeContext, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
@@ -74,7 +104,7 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 			interval, lifetime := latencies.computeSchedule(time.Since(firstSentAt))
 			renewals.Go(func() { // A slow renewal does not delay the next one.
 				startedAt := time.Now()
-				panicguard.RunPrefetch(func() { t.reserveRef(writeContext, holder, lifetime+margin.getMargin()) })
+				panicguard.RunPrefetch(func() { t.reserveRef(writeContext, refName, holder, lifetime+margin.getMargin()) })
 				margin.firstRenewalAt.CompareAndSwap(nil, new(time.Now()))
 				latencies.addLatency(time.Since(startedAt))
 			})
@@ -90,11 +120,13 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 		renewals.Wait()
 		timeout.Stop()
 		cancelWrites()
-		isOwn := func(reservation repostate.Reservation) bool { return reservation.Holder == holder }
+		isOwn := func(reservation repostate.Reservation) bool {
+			return reservation.Ref == refName && reservation.Holder == holder
+		}
 		if slices.ContainsFunc(t.repo.Log.NewCursor().State.Reservations, isOwn) {
 			releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), minReservationLifetime)
 			defer cancel()
-			t.reserveRef(releaseContext, holder, 0)
+			t.reserveRef(releaseContext, refName, holder, 0)
 		}
 	}
 	recordLoss := func(startedAt time.Time) {
@@ -123,8 +155,8 @@ func (m *skewMargin) getMargin() time.Duration {
 	return objstore.MaxClockSkew * time.Duration(min(max(m.lossCount.Load()-1, 0), 2))
 }
 
-func (t *target) reserveRef(ctx context.Context, holder repostate.MergeRequestID, lifetime time.Duration) {
-	reserve := &repostate.ReserveRef{Ref: t.refName, Holder: holder, LifetimeSeconds: uint16(lifetime / time.Second)}
+func (t *target) reserveRef(ctx context.Context, refName string, holder repostate.MergeRequestID, lifetime time.Duration) {
+	reserve := &repostate.ReserveRef{Ref: refName, Holder: holder, LifetimeSeconds: uint16(lifetime / time.Second)}
 	write := t.repo.Committer.StartWrite(ctx, commit.Request{Actor: t.actor, CheckAccess: t.checkAccess})
 	_, _ = write.CommitOperation(ctx, repostate.Operation{ReserveRef: reserve})
 }

@@ -71,8 +71,11 @@ type Request struct {
 	CheckAccess  func(context.Context) error
 	// Credential is that of Actor. CheckCredential, if not nil, fails for a revoked one, also of another call's request.
 	Credential      repostate.MergeCredential
-	CheckCredential func(ctx context.Context, actor string, credential repostate.MergeCredential) error
+	CheckCredential CredentialCheck
 }
+
+// CredentialCheck fails if the credential of actor is revoked.
+type CredentialCheck func(ctx context.Context, actor string, credential repostate.MergeCredential) error
 
 // Source is a revision of a repository that the caller may read.
 type Source struct {
@@ -108,12 +111,10 @@ func (s *Service) mergeSources(
 	if err != nil {
 		return nil, err
 	}
-	target := &target{repo: repo, store: s.store, ingester: s.ingester, pointers: s.pointers, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
-	target.checkCredential, target.spoolBudget = request.CheckCredential, newSpoolBudget(ctx)
+	target := s.newTarget(ctx, repo, request)
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
-	target.checkAccess, target.policy, target.openRepository = request.CheckAccess, request.Policy, s.openRepository
 	resolved, err := s.newStoredRequest(target, request, write.GetObservedSlot())
 	if err != nil {
 		return nil, err
@@ -136,6 +137,15 @@ func (s *Service) mergeSources(
 		return nil, err
 	}
 	return s.submitRequest(ctx, target, request, own, own.ID != resolved.ID)
+}
+
+// newTarget returns a target without a state.
+func (s *Service) newTarget(ctx context.Context, repo *repository.Repository, request Request) *target {
+	return &target{
+		repo: repo, store: s.store, ingester: s.ingester, pointers: s.pointers, openRepository: s.openRepository, spoolBudget: newSpoolBudget(ctx),
+		refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited, policy: request.Policy,
+		checkAccess: request.CheckAccess, checkCredential: request.CheckCredential,
+	}
 }
 
 // submitRequest waits for the decision of own, which is the stored form of request or of its first copy.

@@ -56,14 +56,13 @@ func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 		if needsUnchangedTarget { // This update makes the log reject the push if the ref has changed.
 			updates = append(updates, repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: t.ref.ID})
 		}
-		ignoreReservations := func([]repostate.Reservation) []repostate.Reservation { return nil }
 		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectReservations: ignoreReservations})
 		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
 			d.hasPushed = err == nil
 			return err
 		}
 		if needsUnchangedTarget && reservation == nil {
-			reservation = t.startReservation(ctx, deletionHolder)
+			reservation = t.startReservation(ctx, t.refName, deletionHolder)
 			defer reservation.stop()
 		}
 		if reservation != nil {

@@ -1,8 +1,10 @@
 package merge_test
 
 import (
-	"errors"
+	"context"
+	"fmt"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -72,14 +74,35 @@ func TestSourceThatIsReplacedByAStoredCommitDuringAReservationIsNotMerged(t *tes
 	assert.Equal(t, repostate.Stale, getVerdictCode(err), err)
 }
 
-// See journal/bugs/merge-starves-while-source-fast-forwards.md.
+// Each update keeps the merged commit, is no fast-forward, and follows the previous one within an upload of the merge.
 func TestSourceWhoseLaterCommitIsAmendedDuringEveryUploadIsMerged(t *testing.T) {
-	attemptCount, violation := mergeWithSourceUpdates(t, func(instance *maintenancetest.Instance, name string, merged, tip maintenancetest.Commit) maintenancetest.Commit {
-		instance.Push(testRepository, "0", tip, maintenancetest.NewCommit("draft of "+name, merged))
-		return maintenancetest.NewCommit(name, merged)
-	})
-	if violation == nil && attemptCount > sourceUpdateCount {
-		violation = errors.New("the merge ended only after the last forced update")
+	const uploadDuration, updateInterval = 3 * time.Second, 500 * time.Millisecond
+	newStore := exportBranches(t, newAgentHistory(3).createRepository(t))
+	for _, branches := range [][]string{{"0"}, {"0", "1", "2"}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), sourceUpdateCount*uploadDuration)
+			defer cancel()
+			store := newStore(t)
+			other, instance := maintenancetest.StartInstance(t, store), startInstanceWithHook(t, store, isPackUpload, func() { time.Sleep(uploadDuration) })
+			var updating sync.WaitGroup
+			for _, branch := range branches {
+				merged := readBranch(t, other, branch)
+				updating.Go(func() {
+					for index, tip := 0, merged; ctxtime.Sleep(ctx, updateInterval); index++ {
+						amended := maintenancetest.NewCommit(fmt.Sprint(branch, " draft ", index), merged)
+						result, err := other.TryPush(t.Context(), testRepository, branch, tip, amended)
+						assert.NoError(t, err)
+						assert.Zero(t, result.Verdict)
+						tip = amended
+					}
+				})
+			}
+			results, err := sendRequest(ctx, instance, newRequest(instance, repostate.BySquash, branches...))
+			cancel()
+			updating.Wait()
+			require.NoError(t, err)
+			assert.Equal(t, repostate.Merged, results[0].Status)
+			assert.Empty(t, other.Sync(testRepository).Reservations)
+		})
 	}
-	knownbug.ExpectFailure(t, violation, "^the merge ended only after")
 }

@@ -30,7 +30,7 @@ type target struct {
 	isRefLimited bool
 	policy       writelimit.Policy
 	// checkCredential is that of the Request.
-	checkCredential func(context.Context, string, repostate.MergeCredential) error
+	checkCredential CredentialCheck
 	spoolBudget     spoolBudget
 	pointers        *pointerFinder
 	openRepository  func(reponame.Name) *repository.Repository

@@ -2,16 +2,13 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
-	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 const (
@@ -83,7 +80,7 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 	request = merge.Request{
 		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
 		IsDryRun: body.DryRun, Message: strings.TrimSpace(body.Message), Policy: c.grant.GetWritePolicy(),
-		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.checkMergeCredential,
+		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.Revocations.CheckMergeCredential,
 		Credential: repostate.MergeCredential{
 			TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix(), Repositories: c.grant.Repositories,
 		},
@@ -120,13 +117,6 @@ func parseMergeMethod(text string, textSize int) (repostate.MergeMethod, error) 
 		return 0, newBadRequest("messages and authors together exceed the limit of %d bytes; send fewer sources per request", maxMergeTextSize)
 	}
 	return method, nil
-}
-
-func (c *call) checkMergeCredential(ctx context.Context, actor string, credential repostate.MergeCredential) error {
-	return c.Revocations.FinishCheck(ctx, &auth.Grant{
-		Subject: actor, TokenID: credential.TokenID, IssuedAt: time.Unix(credential.IssuedAt, 0), ExpiresAt: time.Unix(credential.ExpiresAt, 0),
-		Repositories: credential.Repositories,
-	})
 }
 
 func (r *mergeRequest) checkFields() error {
