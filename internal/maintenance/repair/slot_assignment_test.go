@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -14,7 +13,6 @@ import (
 )
 
 func TestRepairKeepsEachUpdateInItsAcknowledgedSlot(t *testing.T) {
-	var violation error
 	runOnFixture(t, "adjacent slots", func(t *testing.T, f *fixture) {
 		commit, absent := maintenancetest.NewCommit("topic"), maintenancetest.Commit{}
 		f.Push(project, "topic", absent, commit)
@@ -35,7 +33,40 @@ func TestRepairKeepsEachUpdateInItsAcknowledgedSlot(t *testing.T) {
 		require.NoError(t, f.executeRepair(f.store, project))
 
 		admin := maintenancetest.StartInstance(t, f.store).Node.Admin
-		_, violation = admin.RestoreRef(t.Context(), "admin", project, repoadmin.RestoreRefOptions{Ref: "topic", Slot: deletionSlot - 1})
+		restoration, err := admin.RestoreRef(t.Context(), "admin", project, repoadmin.RestoreRefOptions{Ref: "topic", Slot: deletionSlot - 1})
+		require.NoError(t, err)
+		require.Equal(t, commit.ID.String(), restoration.New)
 	})
-	knownbug.ExpectFailure(t, violation, "did not exist after slot")
+}
+
+func TestRestorationDoesNotGuessTheSlotOfARebuiltUpdate(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		g.hasDigests = true
+		g.commitToBranches("main")
+		update := g.uploadCommit("main")
+		g.commitToBranches("other")
+		g.writeSlot(update)
+		g.commitToBranches("other")
+		g.loseSlotRange(2, 3)
+		require.NoError(t, g.requireOriginalContent().Execute(t.Context()))
+
+		admin := maintenancetest.StartInstance(t, g.store).Node.Admin
+		_, err := admin.RestoreRef(t.Context(), "admin", project, repoadmin.RestoreRefOptions{Ref: "main", Slot: 2})
+		require.ErrorContains(t, err, "restore it to slot 1 or 3")
+	})
+}
+
+func TestRefIsRestoredToEachRebuiltSlotOfSuccessivePushes(t *testing.T) {
+	runOnFixture(t, "one branch", func(t *testing.T, f *fixture) {
+		f.pushCommits(6)
+		f.Stop()
+		f.loseSlots(2, 3, 4, 5)
+		f.requireRepaired(4)
+		admin := maintenancetest.StartInstance(t, f.store).Node.Admin
+		for slot := range uint64(5) {
+			restoration, err := admin.RestoreRef(t.Context(), "admin", project, repoadmin.RestoreRefOptions{Ref: "main", Slot: slot + 1})
+			require.NoError(t, err)
+			require.Equal(t, f.commits[slot+1].ID.String(), restoration.New)
+		}
+	})
 }

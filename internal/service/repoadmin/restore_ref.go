@@ -55,7 +55,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err != nil {
 		return nil, err
 	}
-	pastID, err := findPastValue(ctx, repo, state, refName, slot)
+	pastID, err := findRestoredValue(ctx, repo, state, refName, slot)
 	if err != nil {
 		return nil, err
 	}
