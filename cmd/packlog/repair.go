@@ -40,8 +40,8 @@ It changes no stored slot: it appends one with the repaired state, so instances 
 It protects each fork whose pin was lost, and then runs the check of 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
-changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
-conflicting operations won, or operations must be discarded. It is also 5 if other damage remains
+changed, if the uploads do not explain the later slots, a slot's upload is or may be lost, nothing shows which of
+two conflicting operations won, or operations must be discarded. It is also 5 if other damage remains
 after the repair, such as a lost pack.
 
 Examples:
@@ -116,7 +116,7 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	case err != nil:
 		return err
 	}
-	isAmbiguous := plan.IsAmbiguous() && !c.Force
+	isAmbiguous := !plan.IsProven() && !c.Force
 	report := newRepairReport(c.Name, plan, c.DryRun || isAmbiguous)
 	if !report.DryRun {
 		if err := plan.Execute(ctx); err != nil {
@@ -154,7 +154,9 @@ type repairReport struct {
 	Events     []logevent.Event `json:"events"`
 	Ambiguous  []logevent.Event `json:"ambiguous,omitempty"`
 	// AmbiguousSlots may have held an operation that Events lacks.
-	AmbiguousSlots  []uint64        `json:"ambiguous_slots,omitempty"`
+	AmbiguousSlots []uint64 `json:"ambiguous_slots,omitempty"`
+	// UnprovenSlots may have too, although nothing in the bucket indicates that.
+	UnprovenSlots   []uint64        `json:"unproven_slots,omitempty"`
 	DamagedForks    []reponame.Name `json:"damaged_forks,omitempty"`
 	UnreadableSlots []uint64        `json:"unreadable_slots,omitempty"`
 	// Discarded holds the accepted operations that --discard drops.
@@ -165,7 +167,7 @@ type repairReport struct {
 
 func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
 	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}, AmbiguousSlots: plan.UnexplainedSlots, DamagedForks: plan.DamagedForks}
-	report.UnreadableSlots = plan.UnreadableSlots
+	report.UnreadableSlots, report.UnprovenSlots = plan.UnreadableSlots, plan.UnprovenSlots
 	for _, record := range plan.Records {
 		report.Slots = append(report.Slots, record.Slot)
 		if len(record.Decisions) == 0 {
@@ -200,6 +202,9 @@ func (r repairReport) formatText() string {
 	}
 	if len(r.AmbiguousSlots) > 0 {
 		fmt.Fprintf(&text, "ambiguous: slots %v may have held operations that are not listed, such as one whose upload is lost\n", r.AmbiguousSlots)
+	}
+	if len(r.UnprovenSlots) > 0 {
+		fmt.Fprintf(&text, "ambiguous: no later slot or checkpoint confirms slots %v; if they held a push whose upload is lost too, it is not listed\n", r.UnprovenSlots)
 	}
 	if len(r.DamagedForks) > 0 {
 		fmt.Fprintf(&text, "ambiguous: the logs of the forks %v are damaged, so their pins were not checked; repair them first if possible\n", r.DamagedForks)

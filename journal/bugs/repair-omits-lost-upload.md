@@ -25,5 +25,9 @@ Seed 28195 was still refused with twenty times the steps. It needs an exchange o
 With exchanges from the start, seed 78486 was refused instead, so they begin at half of the bound. None of the first 160,000 logs with digests is refused now, and
 `TestRepairLeavesEveryLocalMinimum` requires both seeds to be rebuilt. The search remains a heuristic, and logs without digests were not measured again.
 
-Slots of format 3 have a digest of the accepted uploads, so part (1) remains only for the newest slot and for slots of earlier formats. Requiring `--force` for every
-repair of the newest slot was rejected: nothing could resolve that ambiguity, and operators would learn to pass the flag.
+**Part (1).** Slots of format 3 have a digest of the accepted uploads, so the part remained for the newest slot and for slots of earlier formats. No program can find that push, but exit code 0 claimed a proof.
+Requiring `--force` was first rejected, because operators would learn to pass the flag. Now `repair` changes nothing without it if no digest, checkpoint or later reset confirms a rebuilt slot, and says so.
+To keep that rare, it also accepts the digest in the damaged bytes of the newest slot, which survives a flipped bit. The tail's copy of the newest slot is no proof: it may be a proposal that lost.
+Tests: `TestRepairReportsALostUploadThatNothingRefersTo`, `TestDigestInTheDamagedNewestSlotProvesItsRepair`.
+
+**Cost.** The repair of an empty or truncated newest slot, or of a slot before format 3 without a later checkpoint, needs `--force`. One more read for a damaged newest slot.

@@ -2,9 +2,9 @@ package repair_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
@@ -114,22 +113,40 @@ func TestRepairReportsALostUpload(t *testing.T) {
 	})
 }
 
-// The bucket equals one in which the push was never sent. See journal/bugs/repair-omits-lost-upload.md.
 func TestRepairReportsALostUploadThatNothingRefersTo(t *testing.T) {
-	var violation error
+	for name, damageSlot := range map[string]func(g *generatedLog){
+		"slot without a digest": func(g *generatedLog) {
+			g.commitToBranches("main")
+			g.loseSlotRange(2, 2)
+		},
+		"empty newest slot":     func(g *generatedLog) { g.putKey(keys.GetSlotKey(project, 2), nil) },
+		"corrupted newest slot": func(g *generatedLog) { (&fixture{t: g.t, store: g.store}).corruptKey(keys.GetSlotKey(project, 2), 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
+				g.hasDigests = name != "slot without a digest"
+				g.commitToBranches("main")
+				lost := g.uploadCommit("topic")
+				g.writeSlot(g.uploadCommit("main"), lost)
+				damageSlot(g)
+				g.loseUpload(lost)
+				plan, err := g.planRepair()
+				require.NoError(g.t, err)
+				assert.Equal(g.t, []uint64{2}, slices.Concat(plan.UnexplainedSlots, plan.UnprovenSlots))
+			})
+		})
+	}
+}
+
+func TestDigestInTheDamagedNewestSlotProvesItsRepair(t *testing.T) {
 	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
-		lost := g.uploadCommit("topic")
-		g.writeSlot(g.uploadCommit("main"), lost)
-		g.commitToBranches("main")
-		g.loseUpload(lost)
-		g.loseSlotRange(1, 1)
-		plan, err := g.planRepair()
-		require.NoError(t, err)
-		if !plan.IsAmbiguous() {
-			violation = errors.New("the plan omits the push to topic without a report")
-		}
+		g.hasDigests = true
+		g.commitToBranches("main", "main")
+		g.writeSlot(g.uploadCommit("main"), g.uploadCommit("topic"))
+		g.loseSlotRange(2, 2)
+		(&fixture{t: t, store: g.store}).corruptKey(keys.GetSlotKey(project, 3), 20)
+		assert.Empty(t, g.requireOriginalContent().UnprovenSlots)
 	})
-	knownbug.ExpectFailure(t, violation, "omits the push to topic")
 }
 
 func TestRepairCopiesSlotsFromTheTail(t *testing.T) {

@@ -31,6 +31,8 @@ type Plan struct {
 	Ambiguous []repostate.UploadID
 	// UnexplainedSlots holds the slots that may have held an operation which Records lacks.
 	UnexplainedSlots []uint64
+	// UnprovenSlots holds the other slots of Records that no digest or checkpoint confirms. They may have held a push whose upload is lost too.
+	UnprovenSlots []uint64
 	// DamagedForks holds the forks that may contradict Records, but whose logs cannot be read.
 	DamagedForks []reponame.Name
 	// UnreadableSlots holds the slots of Records whose reads the store fails. They may be intact.
@@ -67,6 +69,9 @@ type Plan struct {
 func (p *Plan) IsAmbiguous() bool {
 	return len(p.Ambiguous)+len(p.UnexplainedSlots)+len(p.DamagedForks)+len(p.UnreadableSlots) > 0
 }
+
+// IsProven is false if the Plan is ambiguous, or if the bucket would be the same had Records omitted a push.
+func (p *Plan) IsProven() bool { return !p.IsAmbiguous() && len(p.UnprovenSlots) == 0 }
 
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
 // pushes was accepted, it chooses one that matches an element of preferredIDs (see SplitPreference), or else the oldest.
@@ -149,6 +154,7 @@ func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []strin
 	}
 	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
 	p.lastUnprovenSlot = tail.findLastUnprovenSlot(search.best)
+	p.UnprovenSlots = slices.DeleteFunc(p.listUnprovenSlots(ctx, tail, search.best), func(slot uint64) bool { return slices.Contains(p.UnexplainedSlots, slot) })
 	return p.checkUnreadPacks(ctx, tail.packReadErrors)
 }
 
