@@ -69,7 +69,11 @@ func (p *Plan) repairLog(ctx context.Context, logs *repolog.Client) error {
 func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute, _ error) {
 	for _, record := range p.Records {
 		original, isRestored := p.copies[record.Slot], false
-		if slices.Contains(p.stored.absentSlots, record.Slot) {
+		isIntact, isAbsent := false, slices.Contains(p.stored.absentSlots, record.Slot)
+		if slices.Contains(p.stored.damagedSlots, record.Slot) { // The store may have lost it after the listing.
+			isIntact, isAbsent = p.readSlotCondition(ctx, record.Slot)
+		}
+		if isAbsent {
 			content := original
 			if isRestored = original != nil; !isRestored {
 				content = (&repostate.Record{Slot: record.Slot, IsPlaceholder: true, LastResetSlot: p.stored.lastReset.Slot}).Encode()
@@ -79,7 +83,7 @@ func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute
 			} else if !isStored {
 				return nil, fmt.Errorf("%w: slot %d of %s: %w", ErrPlanOutdated, record.Slot, p.name, objstore.ErrExists)
 			}
-		} else if slices.Contains(p.stored.damagedSlots, record.Slot) && p.isSlotIntact(ctx, record.Slot) {
+		} else if isIntact {
 			return nil, fmt.Errorf("%w: slot %d of %s is intact again: %w", ErrPlanOutdated, record.Slot, p.name, objstore.ErrExists)
 		}
 		switch {
@@ -92,12 +96,12 @@ func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute
 	return substitutes, nil
 }
 
-// isSlotIntact reports whether one read of slot returns a record that readers can apply.
-func (p *Plan) isSlotIntact(ctx context.Context, slot uint64) bool {
+// readSlotCondition reports whether one read of slot returns a record that readers can apply, or finds no key.
+func (p *Plan) readSlotCondition(ctx context.Context, slot uint64) (isIntact, isAbsent bool) {
 	ctx = objstore.WithRetryCondition(ctx, func(error) bool { return false })
-	stored, _ := p.store.Get(ctx, keys.GetSlotKey(p.name, slot), objstore.Range{})
+	stored, readErr := p.store.Get(ctx, keys.GetSlotKey(p.name, slot), objstore.Range{})
 	record, err := repostate.DecodeRecord(stored, slot)
-	return err == nil && !record.IsPlaceholder
+	return err == nil && !record.IsPlaceholder, errors.Is(readErr, objstore.ErrNotFound)
 }
 
 // addEarlierSubstitutes returns substitutes with those of the last Reset, so that readers need only one Reset.
