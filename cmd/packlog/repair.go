@@ -108,6 +108,8 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)
+	case errors.Is(err, repair.ErrUnknownPreference):
+		return withExitCode(exitcode.Usage, err)
 	case errors.Is(err, repair.ErrUnlikelyVerdicts):
 		report := newRepairReport(c.Name, plan, true)
 		return cmp.Or(c.printResult(output, report, "%s", report.formatText()), withExitCode(exitcode.CheckFailed, err))

@@ -2,6 +2,8 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -45,10 +47,41 @@ func SplitPreference(preference string) (ref, idPrefix string) {
 
 // matchesPreference reports whether c may be an accepted push that gives the ref of preference, or any ref, its value.
 func (c *candidate) matchesPreference(preference string) bool {
+	return !c.isExcluded() && setsPreferredValue(c.Operation, preference)
+}
+
+func setsPreferredValue(operation *repostate.Operation, preference string) bool {
 	ref, idPrefix := SplitPreference(preference)
-	return !c.isExcluded() && slices.ContainsFunc(listUpdates(c.Operation), func(update repostate.RefUpdate) bool {
-		return (ref == "" || ref == update.Name) && strings.HasPrefix(c.Operation.Push.Format.FormatID(update.New), idPrefix)
+	return slices.ContainsFunc(listUpdates(operation), func(update repostate.RefUpdate) bool {
+		return (ref == "" || ref == update.Name) && strings.HasPrefix(operation.Push.Format.FormatID(update.New), idPrefix)
 	})
+}
+
+// ErrUnknownPreference reports a preference that is mistyped, or whose push has lost its upload.
+var ErrUnknownPreference = errors.New("no push in the log or among the uploads matches")
+
+// checkPreferences returns ErrUnknownPreference unless each of preferences matches a candidate or a push of a stored slot.
+func (t *tail) checkPreferences(ctx context.Context, preferences []string) error {
+	unmatched := slices.Clone(preferences)
+	removeMatches := func(operation *repostate.Operation) {
+		unmatched = slices.DeleteFunc(unmatched, func(preference string) bool { return setsPreferredValue(operation, preference) })
+	}
+	for _, c := range slices.Concat(t.candidates, t.recorded) {
+		removeMatches(c.Operation)
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	err := t.visitRecords(ctx, func(_ uint64, record *repostate.Record, readErr error) error {
+		for index := 0; readErr == nil && index < len(record.Decisions); index++ {
+			removeMatches(record.Decisions[index].Operation)
+		}
+		return readErr
+	})
+	if err != nil || len(unmatched) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w --prefer %s; nothing was changed. Correct it, or omit it if the upload of that push is lost", ErrUnknownPreference, strings.TrimPrefix(unmatched[0], "="))
 }
 
 // confirmPreferred confirms the pushes that match one of preferences, unless two of them conflict. Of those two, it confirms

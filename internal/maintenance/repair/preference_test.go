@@ -45,3 +45,19 @@ func TestPreferenceSelectsAmongPushesOfOneCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestPreferenceThatMatchesNoPushIsRefused(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		earlier := g.uploadCommit("main")
+		g.writeSlot(earlier)
+		winner := g.uploadCommit("main")
+		g.writeSlot(winner, g.uploadCommit("main"))
+		g.commitToBranches("other")
+		g.loseSlotRange(2, 2)
+		for _, preference := range []string{"1234567", "refs/heads/other=" + getNewID(winner).String()} {
+			_, err := g.planRepair(preference)
+			require.ErrorContains(t, err, "matches --prefer "+preference)
+		}
+		g.requireOriginalContent(getNewID(earlier).String(), getNewID(winner).String())
+	})
+}

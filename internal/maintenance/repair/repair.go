@@ -134,6 +134,9 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 }
 
 func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []string) error {
+	if err := tail.checkPreferences(ctx, preferredIDs); err != nil {
+		return err
+	}
 	if err := tail.applyEvidence(ctx, preferredIDs); err != nil {
 		return err
 	}
