@@ -40,9 +40,10 @@ It changes no stored slot: it appends one with the repaired state, so instances 
 It protects each fork whose pin was lost, and then runs the check of 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
-changed, if the uploads do not explain the later slots, a slot's upload is or may be lost, nothing shows which of
-two conflicting operations won, or operations must be discarded. It is also 5 if other damage remains
-after the repair, such as a lost pack.
+changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
+conflicting operations won, or operations must be discarded. It is also 5 if other damage remains
+after the repair, such as a lost pack, or if neither the bucket nor --prefer or --force confirms that
+the rebuilt slots are complete.
 
 Examples:
 
@@ -118,7 +119,7 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	case err != nil:
 		return err
 	}
-	isAmbiguous := !plan.IsProven() && !c.Force
+	isAmbiguous := plan.IsAmbiguous() && !c.Force
 	report := newRepairReport(c.Name, plan, c.DryRun || isAmbiguous)
 	if !report.DryRun {
 		if err := plan.Execute(ctx); err != nil {
@@ -130,12 +131,21 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	case err != nil:
 		return err
 	case !report.DryRun:
-		return c.checkRemainingDamage(ctx, bucket, plan)
+		return cmp.Or(c.checkRemainingDamage(ctx, bucket, plan), c.checkCompleteness(plan))
 	case !isAmbiguous:
-		return nil
+		return c.checkCompleteness(plan)
 	}
 	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have differed where the output says \"ambiguous\"; "+
 		"name each push that was acknowledged with --prefer REF=COMMIT, or accept the printed verdicts with --force"))
+}
+
+// checkCompleteness accepts --prefer as the list of the acknowledged pushes, since NewPlan fails if one of those is lost.
+func (c *repairCommand) checkCompleteness(plan *repair.Plan) error {
+	if len(plan.UnprovenSlots) == 0 || c.Force || len(c.Prefer) > 0 {
+		return nil
+	}
+	return withExitCode(exitcode.CheckFailed, fmt.Errorf("the repair makes %s usable, but slots %v may lack a push whose upload is lost too; "+
+		"ask the clients to compare their latest pushes with the refs", c.Name, plan.UnprovenSlots))
 }
 
 // checkRemainingDamage fails if `verify` would, as after the loss of a live pack, which no repair of the log restores.
@@ -206,7 +216,7 @@ func (r repairReport) formatText() string {
 		fmt.Fprintf(&text, "ambiguous: slots %v may have held operations that are not listed, such as one whose upload is lost\n", r.AmbiguousSlots)
 	}
 	if len(r.UnprovenSlots) > 0 {
-		fmt.Fprintf(&text, "ambiguous: no later slot or checkpoint confirms slots %v; if they held a push whose upload is lost too, it is not listed\n", r.UnprovenSlots)
+		fmt.Fprintf(&text, "unproven: no later slot or checkpoint confirms that slots %v held no other push\n", r.UnprovenSlots)
 	}
 	if len(r.DamagedForks) > 0 {
 		fmt.Fprintf(&text, "ambiguous: the logs of the forks %v are damaged, so their pins were not checked; repair them first if possible\n", r.DamagedForks)

@@ -26,8 +26,11 @@ With exchanges from the start, seed 78486 was refused instead, so they begin at 
 `TestRepairLeavesEveryLocalMinimum` requires both seeds to be rebuilt. The search remains a heuristic, and logs without digests were not measured again.
 
 **Part (1).** Slots of format 3 have a digest of the accepted uploads, so the part remained for the newest slot and for slots of earlier formats. No program can find that push, but exit code 0 claimed a proof.
-Requiring `--force` was first rejected, because operators would learn to pass the flag. Now `repair` changes nothing without it if no digest, checkpoint or later reset confirms a rebuilt slot, and says so.
+If no digest, checkpoint or later reset confirms a rebuilt slot, `repair` now rebuilds it, prints `unproven`, and exits with 5 unless `--force` is given, or `--prefer` names the acknowledged pushes.
 To keep that rare, it also accepts the digest in the damaged bytes of the newest slot, which survives a flipped bit. The tail's copy of the newest slot is no proof: it may be a proposal that lost.
-Tests: `TestRepairReportsALostUploadThatNothingRefersTo`, `TestDigestInTheDamagedNewestSlotProvesItsRepair`.
 
-**Cost.** The repair of an empty or truncated newest slot, or of a slot before format 3 without a later checkpoint, needs `--force`. One more read for a damaged newest slot.
+**Failed attempt.** Changing nothing without `--force`. Two end-to-end cases with a truncated newest slot, the usual result of a power cut, then left the repository at status 500, and no evidence could have resolved it.
+
+**Test of part (1).** `TestRepairReportsALostUploadThatNothingRefersTo`, `TestDigestInTheDamagedNewestSlotProvesItsRepair`, `TestRepairOfTheEmptyNewestSlotIsNotReportedAsProven`.
+
+**Cost.** The repair of an empty or truncated newest slot, or of a slot before format 3 without a later checkpoint, exits with 5 also if nothing is lost. One more read for a damaged newest slot.

@@ -55,6 +55,20 @@ func TestRepairFindsTheAcknowledgedPushAndOmitsItOnlyWithForce(t *testing.T) {
 	assert.Equal(t, abandonedID, r.requireIntact().RunGit("rev-parse", "main"))
 }
 
+func TestRepairOfTheEmptyNewestSlotIsNotReportedAsProven(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name, operator := NewRepositoryName(), cluster.NewWorkspace(t)
+	pushInitialCommit(t, cluster.GetRemote(name))
+	require.NoError(t, store.Put(t.Context(), keys.GetSlotKey(reponame.Name(name), 1), objstore.NewBody(nil)))
+	require.NoError(t, store.Delete(t.Context(), append(maintenancetest.ListKeys(t, store, keys.GetCheckpointsPrefix(reponame.Name(name))), keys.GetLatestKey(reponame.Name(name)))...))
+	assert.Equal(t, exitcode.Usage, operator.TryPacklog("repair", name, "--prefer", "1234567", "--force").ExitCode)
+	result := operator.TryPacklog("repair", name)
+	requireFailure(t, result, "slots [1] may lack a push")
+	assert.Equal(t, exitcode.CheckFailed, result.ExitCode)
+	operator.RunPacklog("verify", name)
+}
+
 func TestRepairReportsALostLivePack(t *testing.T) {
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)

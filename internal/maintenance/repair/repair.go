@@ -70,9 +70,6 @@ func (p *Plan) IsAmbiguous() bool {
 	return len(p.Ambiguous)+len(p.UnexplainedSlots)+len(p.DamagedForks)+len(p.UnreadableSlots) > 0
 }
 
-// IsProven is false if the Plan is ambiguous, or if the bucket would be the same had Records omitted a push.
-func (p *Plan) IsProven() bool { return !p.IsAmbiguous() && len(p.UnprovenSlots) == 0 }
-
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
 // pushes was accepted, it chooses one that matches an element of preferredIDs (see SplitPreference), or else the oldest.
 func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, preferredIDs []string) (*Plan, error) {
