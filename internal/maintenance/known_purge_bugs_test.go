@@ -1,7 +1,6 @@
 package maintenance_test
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
-	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -65,21 +63,4 @@ func TestPurgeRemovesALargeObjectThatNoRefReaches(t *testing.T) {
 		violation = c.checkKeyIsAbsent(key, "the Git LFS object")
 	})
 	knownbug.ExpectFailure(t, violation, "the Git LFS object remains")
-}
-
-func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		discardTopic(c)
-		deleteRepository(c, project)
-		purger := c.startInstance()
-		pause := purger.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindAbort })
-		running := startTask(t, func(ctx context.Context) { _, violation = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
-		<-pause.Reached
-		require.Empty(t, c.listPacksWithSecret())
-		c.Push(project, "main", noCommit, baseCommit)
-		pause.Resume()
-		<-running.done
-	})
-	knownbug.ExpectFailure(t, violation, "was created, restored or deleted")
 }

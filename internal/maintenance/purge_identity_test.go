@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -38,7 +39,10 @@ func TestPausedPurgeDoesNotApplyToALaterRepository(t *testing.T) {
 					return remainingCount < 0
 				})
 				var purgeErr error
-				purge := startTask(t, func(ctx context.Context) { _, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+				var purgeResult purge.Result
+				purge := startTask(t, func(ctx context.Context) {
+					purgeResult, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{})
+				})
 				select {
 				case <-pause.Reached:
 				case <-purge.done:
@@ -54,7 +58,9 @@ func TestPausedPurgeDoesNotApplyToALaterRepository(t *testing.T) {
 				pause.Resume()
 				<-purge.done
 
-				assert.ErrorContains(t, purgeErr, "the purge is incomplete")
+				if purgeErr != nil || len(purgeResult.Holders)+len(c.listPacksWithSecret()) > 0 {
+					assert.ErrorContains(t, purgeErr, "the purge is incomplete")
+				}
 				if isDeleted {
 					_, err := c.Node.Admin.Restore(t.Context(), "tester", project, repoadmin.RestoreOptions{})
 					require.NoError(t, err)
@@ -149,6 +155,70 @@ func TestLostPackDoesNotKeepADeletedRepository(t *testing.T) {
 				assert.Empty(t, c.listPacksWithSecret())
 				c.requireIntact(fork)
 			})
+		})
+	}
+}
+
+func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		deleteRepository(c, project)
+		purger := c.startInstance()
+		pause := purger.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindAbort })
+		var purgeErr error
+		running := startTask(t, func(ctx context.Context) { _, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+		<-pause.Reached
+		require.Empty(t, c.listPacksWithSecret())
+		c.Push(project, "main", noCommit, baseCommit)
+		pause.Resume()
+		<-running.done
+		require.NoError(t, purgeErr)
+		c.requireIntact(project)
+	})
+}
+
+func TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		time.AfterFunc(5*time.Minute, func() { deleteRepository(c, project) })
+		result, err := c.startInstance().RunPurge(t.Context(), project, purge.Request{AwaitsDelayedUploads: true}, maintenance.Observer{})
+		require.NoError(t, err)
+		assert.True(t, result.IsFinal)
+		assert.Empty(t, c.listPacksWithSecret())
+		_, err = c.Node.Admin.Restore(t.Context(), "tester", project, repoadmin.RestoreOptions{})
+		require.NoError(t, err)
+		c.requireIntact(project)
+	})
+}
+
+// At whichever request a name changes, a purge that succeeds has removed the secret and kept the later repository.
+func TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret(t *testing.T) {
+	for name, change := range map[string]func(c *cluster){
+		"deletion and reuse": func(c *cluster) {
+			deleteRepository(c, project)
+			c.Push(project, "main", noCommit, baseCommit)
+		},
+		"deletion and restoration": func(c *cluster) {
+			deleteRepository(c, project)
+			_, err := c.Node.Admin.Restore(c.t.Context(), "tester", project, repoadmin.RestoreOptions{})
+			require.NoError(c.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isComplete bool
+			interleaving{
+				prepare: func(c *cluster) { discardTopic(c) },
+				runPaused: func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
+					result, err := paused.Purge(ctx, project, nil, maintenance.Observer{})
+					isComplete = err == nil && len(result.Holders) == 0
+				},
+				runMeanwhile: change,
+				check: func(t *testing.T, c *cluster) {
+					if c.requireIntact(project); isComplete {
+						assert.Empty(t, c.listPacksWithSecret())
+					}
+				},
+			}.runAtEveryPause(t)
 		})
 	}
 }

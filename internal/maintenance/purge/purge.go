@@ -201,11 +201,15 @@ func (p *Purger) checkSameRepository(ctx context.Context, initial lineage.Synced
 	if err != nil {
 		return err
 	}
-	if current.State.CreatedSlot != initial.State.CreatedSlot || hasDeletionAfter(current.State, initial.State.Slot) {
+	if !isSameRepository(initial.State, current.State) {
 		return fmt.Errorf("%w after slot %d, so the purge is incomplete; see: packlog log %s --from-slot %d",
 			ErrRepositoryChanged, initial.State.Slot, initial.Name, initial.State.Slot+1)
 	}
 	return nil
+}
+
+func isSameRepository(initial, later *repostate.State) bool {
+	return later.CreatedSlot == initial.CreatedSlot && !hasDeletionAfter(later, initial.Slot)
 }
 
 // hasDeletionAfter reports whether a repository that was deleted after slot can be restored.

@@ -24,6 +24,8 @@ type purgeTarget struct {
 	recordKeys []string
 	// unrelatedIDs holds the objects of plan that an unrelated repository stores.
 	unrelatedIDs inventory.ObjectIDs
+	// isCollected means that the collection ended before the name gained a repository or a deletion.
+	isCollected bool
 }
 
 // purgeRun purges related names together, so that it searches and collects their fork network once.
@@ -128,6 +130,7 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 	}
 	policy.SkipsSources = true // searchRelatives collects them.
 	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, p.observer)
+	target.isCollected = isSameRepository(target.initial.State, target.initial.Log.NewCursor().State)
 	if target.AbortedUploadCount += abortedCount; collection.MayUploadRemain(err) { // searchRelatives reports that.
 		return nil
 	}
@@ -178,9 +181,12 @@ func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name)
 		isPruned := func(holder Holder) bool {
 			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.DeletionSlots) == 0)
 		}
-		switch err := p.checkSameRepository(ctx, target.initial); {
-		case err != nil:
-			return err
+		if !target.isCollected || len(target.Holders) > 0 || p.request.RequiresUnusedName || p.request.ObservedSlots != nil {
+			if err := p.checkSameRepository(ctx, target.initial); err != nil {
+				return err
+			}
+		}
+		switch {
 		case slices.ContainsFunc(target.Holders, isPruned):
 			return fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", job.ErrSuperseded)
 		case uploadErr != nil && len(target.Holders) == 0:

@@ -1,0 +1,13 @@
+# A purge failed although its objects were gone
+
+**Found by** an independent model test that recorded purges beside deletions and creations.
+
+**Symptom.** A purge exited with 1 if its name was created, restored or deleted at any time before its end, which includes the wait of 16 minutes. A repetition would have applied to the newer repository.
+
+**Cause.** Its last step required the same repository, although only the pruning and the release of deletions need that.
+
+**Fix.** A later change does not fail a purge whose collection has ended before it, and whose search finds no holder. The namespace commands still report every reused name.
+
+**Test.** `TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone`, `TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait`, and `TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret` at every store request.
+
+**Cost.** None.
