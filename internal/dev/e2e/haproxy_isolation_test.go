@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
@@ -43,9 +41,32 @@ func TestHAProxyServesOtherRepositoriesWhileSomeHoldTheirRequests(t *testing.T) 
 	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", "push").body)
 }
 
-// scaleConnectionLimits returns the replacements that give the backend "retrying" connectionLimit connections, and "overflow" 2.
+// scaleConnectionLimits returns the replacements that give the backend "retrying" connectionLimit shared connections and as many reserved ones, and "overflow" 2.
 func scaleConnectionLimits(connectionLimit int) []string {
-	return []string{"1400", fmt.Sprint(connectionLimit), "gt 700", fmt.Sprint("gt ", connectionLimit/2), "maxconn 600", "maxconn 2", "lt 600", "lt 2"}
+	return []string{
+		"1400", fmt.Sprint(connectionLimit), "1480", fmt.Sprint(2 * connectionLimit), "gt 700", fmt.Sprint("gt ", connectionLimit/2),
+		"maxconn 600", "maxconn 2", "lt 600", "lt 2",
+	}
+}
+
+func TestHAProxyServesAnotherRepositoryAfterSeveralHaveUsedTheSharedConnections(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, heldRepositoryCount = 40, 8
+	released := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/acme/held-") {
+			<-released
+		}
+		writeOK(response, request)
+	}), append(scaleConnectionLimits(connectionLimit), "timeout queue 90s", "timeout queue 10s")...)
+	defer close(released)
+	for index := range heldRepositoryCount {
+		for range connectionLimit {
+			_, err := fmt.Fprintf(dialServer(t, strings.TrimPrefix(url, "http://")), "GET /acme/held-%d.git/info/refs HTTP/1.1\r\nHost: git\r\n\r\n", index)
+			require.NoError(t, err)
+		}
+		require.Equal(t, "ok", sendHTTPRequest(t, "GET", url+"/acme/app.git/info/refs", "", "").body, "after %d held repositories", index+1)
+	}
 }
 
 func TestHAProxyForwardsABurstBesideARepositoryThatFillsTheOverflow(t *testing.T) {
@@ -113,25 +134,4 @@ func TestHAProxyRetriesAChunkedPushOnlyUpToTheSizeLimit(t *testing.T) {
 			assert.EqualValues(t, expectedAttemptCount, attemptCount.Load())
 		})
 	}
-}
-
-func TestHAProxyEndsAFetchWhoseInstanceIsPaused(t *testing.T) {
-	t.Parallel()
-	var isPaused atomic.Bool
-	url := startHAProxyWithoutCheckTimeouts(t, []http.Handler{http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		if request.Method == http.MethodPost {
-			isPaused.Store(true)
-			<-request.Context().Done()
-		} else if isPaused.Load() {
-			panic(http.ErrAbortHandler)
-		}
-		writeOK(response, request)
-	})}, "timeout server 90s", "timeout server 3s")
-	response := sendHTTPRequest(t, "POST", url+"/acme/app/git-upload-pack", "", "0000")
-	var violation error
-	if response.status == http.StatusGatewayTimeout {
-		violation = errors.New("the fetch ended only with the server timeout")
-	}
-	knownbug.ExpectFailure(t, violation, "only with the server timeout")
 }

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// holdingInstance answers its first fetch only once released is closed.
+type holdingInstance struct {
+	released           <-chan struct{}
+	server             atomic.Pointer[http.Server]
+	isPaused, isCutOff atomic.Bool
+	// arrivals receives the instance for its first fetch, and nil for later ones.
+	arrivals chan<- *holdingInstance
+}
+
+func (i *holdingInstance) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	switch {
+	case request.Method == http.MethodPost && i.server.CompareAndSwap(nil, request.Context().Value(http.ServerContextKey).(*http.Server)):
+		i.arrivals <- i
+		<-i.released
+	case request.Method == http.MethodPost:
+		i.arrivals <- nil
+	case i.isPaused.Load():
+		<-i.released
+	case request.URL.Path == "/storez" && i.isCutOff.Load():
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_, _ = io.WriteString(response, "ok")
+}
+
+// holdOneFetchPerInstance returns the client's connection of each instance's fetch.
+func holdOneFetchPerInstance(t *testing.T, instances []*holdingInstance) map[*holdingInstance]net.Conn {
+	arrivals := make(chan *holdingInstance, 1)
+	var handlers []http.Handler
+	for _, instance := range instances {
+		instance.arrivals, handlers = arrivals, append(handlers, instance)
+	}
+	url := startHAProxyWithoutCheckTimeouts(t, handlers)
+	connections := map[*holdingInstance]net.Conn{}
+	for index := 0; len(connections) < len(instances); index++ {
+		connection := dialServer(t, strings.TrimPrefix(url, "http://"))
+		_, err := fmt.Fprintf(connection, "POST /acme/app-%d/git-upload-pack HTTP/1.1\r\nHost: git\r\nContent-Length: 0\r\n\r\n", index)
+		require.NoError(t, err)
+		if instance := <-arrivals; instance != nil {
+			connections[instance] = connection
+		}
+	}
+	return connections
+}
+
+func TestHAProxyEndsAFetchOnlyIfItsInstanceIsPaused(t *testing.T) {
+	t.Parallel()
+	for backend, isStoreDown := range map[string]bool{"connected": false, "ready": true} {
+		t.Run(backend, func(t *testing.T) {
+			t.Parallel()
+			released := make(chan struct{})
+			instances := make([]*holdingInstance, 4)
+			for index := range instances {
+				instances[index] = &holdingInstance{released: released}
+				instances[index].isCutOff.Store(isStoreDown)
+			}
+			connections := holdOneFetchPerInstance(t, instances)
+			paused, draining, cutOff := instances[0], instances[1], instances[2]
+			go func() { _ = draining.server.Load().Shutdown(t.Context()) }() // It closes the port.
+			cutOff.isCutOff.Store(true)
+			time.Sleep(3 * time.Second) // Exceeds the interval of the checks, so that a wrong abort would precede the expected one.
+			paused.isPaused.Store(true)
+
+			require.NoError(t, connections[paused].SetReadDeadline(time.Now().Add(time.Minute)))
+			_, err := connections[paused].Read(make([]byte, 1))
+			close(released)
+			assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+			for _, instance := range instances[1:] {
+				assert.Equal(t, http.StatusOK, readStatusAndClose(t, connections[instance]))
+			}
+		})
+	}
+}
