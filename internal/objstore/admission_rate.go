@@ -37,6 +37,7 @@ type admissionRate struct {
 	// integralRate is the integral term, in admissions per second. 0 means no limit.
 	integralRate float64
 	futility     futilityDetector
+	baseline     throttleBaseline
 
 	intervalStart time.Time
 	// reads and admittedCount are halved after each interval, so they approximate the counts of the last second.
@@ -54,6 +55,7 @@ func (a *admissionRate) isLimited() bool { return a.integralRate > 0 }
 func (a *admissionRate) recordRead(isThrottled bool) {
 	a.reads.addRead(isThrottled)
 	a.futility.reads.addRead(isThrottled)
+	a.baseline.reads.addRead(isThrottled)
 	if !a.isLimited() && a.reads.throttled >= minThrottledCount && a.reads.getThrottledShare() > activationThrottleShare {
 		a.integralRate, a.emptyBacklogCount = max(a.admittedCount/2, minAdmissionRate), 0
 	}
@@ -64,21 +66,30 @@ func (a *admissionRate) admitsAllNewRequests() bool {
 	return !a.isLimited() || a.futility.isFutile()
 }
 
-// getProportionalFactor returns 2 without throttling, and 1 at targetThrottleShare.
+// getExcessShare returns the throttled share of the reads above the baseline.
+func (a *admissionRate) getExcessShare() float64 {
+	return max(a.reads.getThrottledShare()-a.baseline.getShare(), 0)
+}
+
+// getProportionalFactor returns 2 without an excess share, and 1 at targetThrottleShare.
 func (a *admissionRate) getProportionalFactor() float64 {
-	return max(2-a.reads.getThrottledShare()/targetThrottleShare, 0)
+	return max(2-a.getExcessShare()/targetThrottleShare, 0)
 }
 
 func (a *admissionRate) getNewRequestRate() float64 {
 	minRate := minAdmissionRate
-	if a.reads.getThrottledShare() < spareThrottleShare {
+	if a.getExcessShare() < spareThrottleShare {
 		minRate = minSpareAdmissionRate
 	}
 	return max(a.integralRate*a.getProportionalFactor(), minRate)
 }
 
 func (a *admissionRate) getBacklogRate() float64 {
-	rate := a.integralRate * max(1-a.reads.getThrottledShare()/spareThrottleShare, minBacklogShare)
+	rate := a.integralRate
+	if a.baseline.getShare() > 0 { // integralRate does not grow while minSpareAdmissionRate admits every new request.
+		rate = max(rate, a.admittedCount)
+	}
+	rate *= max(1-a.getExcessShare()/spareThrottleShare, minBacklogShare)
 	if a.futility.isFutile() { // An unlimited backlog would sustain an overload that was mistaken for futility.
 		return max(rate, a.admittedCount)
 	}
@@ -101,6 +112,7 @@ func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
 func (a *admissionRate) updateIntegralRate(hasBacklog bool) {
 	a.unthrottledCount = countConsecutive(a.unthrottledCount, hasBacklog && a.reads.throttled < negligibleThrottledCount)
 	a.emptyBacklogCount = countConsecutive(a.emptyBacklogCount, !hasBacklog && !a.hasDeferred)
+	a.baseline.endInterval(hasBacklog && !a.futility.hasQueuedRead)
 	gain := integralGain
 	if a.backlogCount = countConsecutive(a.backlogCount, hasBacklog); a.backlogCount > settlingIntervalCount {
 		gain = settledIntegralGain

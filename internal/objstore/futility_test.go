@@ -26,12 +26,12 @@ func (m *pushModel) startPolls(pollerCount int, duration time.Duration) {
 	}
 }
 
-func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int) (violation error) {
+func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64) (violation error) {
 	const seconds, onsetDuration = 130, 4 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		model := newPushModel(t, 1, func(model *pushModel, _ string) bool {
 			elapsed, draw := time.Since(model.start), model.drawFraction()
-			return elapsed < onsetDuration && draw < 0.5 || elapsed < seconds*time.Second && draw < 0.25
+			return elapsed < onsetDuration && draw < 0.5 || elapsed < seconds*time.Second && draw < share
 		})
 		model.startPolls(pollerCount, seconds*time.Second)
 		model.startPushes(4, seconds)
@@ -43,11 +43,15 @@ func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int) (violation er
 }
 
 func TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute(t *testing.T) {
-	require.NoError(t, checkWaitUnderRandomThrottling(t, 20))
+	require.NoError(t, checkWaitUnderRandomThrottling(t, 20, 0.25))
 }
 
 func TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, checkWaitUnderRandomThrottling(t, 4), "a request waited for")
+	for _, share := range []float64{0.15, 0.2, 0.25} {
+		for _, pollerCount := range []int{0, 4} {
+			require.NoError(t, checkWaitUnderRandomThrottling(t, pollerCount, share), "share %v, pollerCount %d", share, pollerCount)
+		}
+	}
 }
 
 // The model is a fifth of 500 instances on the initial quota of a bucket.

@@ -1,16 +1,37 @@
-# Random throttling beside event streams delayed requests for minutes (partly open)
+# Random throttling beside event streams delayed requests for minutes
 
 **Found by** an independent model test of store faults. The store throttled a quarter of the reads at random. Beside 20 event streams, 139-163 of 520 ref listings waited over 60 s.
 
 **Cause.** The admission rate has its equilibrium at that share, and so stays where the onset left it. The [detector of futile limits](../store-overload.md#throttling-that-ignores-the-load) waits for the answered reads to fall,
 and the streams' polls keep them constant.
 
-**Partial fix.** A limit is also futile if an instance has over 80 answered reads for each admission, twice those of a push. With 20 pollers in the model, the longest wait fell from 143 s to 26 s.
+**First fix.** A limit is also futile if an instance has over 80 answered reads for each admission, twice those of a push. With 20 pollers in the model, the longest wait fell from 143 s to 26 s.
 
-**What remains.** The reproduction has 52 to 70 reads per admission, and still fails: 137 of 520 requests waited over 60 s. A lower threshold would be within the noise of a large fleet under a real overload.
+**What remained.** The reproduction has 52 to 70 reads per admission, and still failed: 137 of 520 requests waited over 60 s. A lower threshold would be within the noise of a large fleet under a real overload.
 
 **Failed attempt.** Admitting all new requests after 30 s of deferrals, and twice as late after each proof of an overload, bounded the wait at 53 s. But in one of three runs each, a real overload lost a fifth of its minimum goodput
 (15.6 pushes a second, limit 20), and a large fleet's p90 after it was 5.1 s (limit 2). From the throttled share alone, an instance cannot tell the two cases apart without overloading the store.
 
-**Test.** `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute`. `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute` is an expected failure, and so is
-`TestOverloadOfAVeryLargeFleetKeepsGoodput`, for the opposite mistake: a real overload that looks futile.
+**The bug was wider.** Over 200 s in the model, requests waited for the whole fault at shares of 20% and 25% even without streams, at every share from 20% to 45% beside two pollers, and for up to 198 s at 15%.
+
+**Second fix.** The two cases need not be told apart, if the treatment is harmless to an overload. Between 10 and 20 s after a backlog began, the controller starts to subtract a baseline from the throttled share:
+its minimum since then, averaged over 5 s, and at most 45%. Under random throttling nothing is left, so the rate grows and the backlog drains. In a real overload the share rises once, from 25% to at most about 50%,
+and the quota stays saturated. Unlike the learned baseline of [an earlier attempt](../store-overload.md#throttling-that-ignores-the-load), a minimum cannot follow the load that it admits. A read that queues for 2 s resets it.
+
+Longest wait in seconds, for 0 to 4 pollers and 1 to 10 pushes a second; two or three runs of each:
+
+| Variant | 15% | 25% | 35% | 50% | Real overloads |
+|---|---:|---:|---:|---:|---|
+| Before | 198 | 212 | 214 | 212 | |
+| A fixed baseline of 25% | 39 | 62 | 186 | 214 | Goodput kept |
+| A fixed baseline of 35% | 57 | 71 | 98 | 203 | Goodput fell to 72%; p90 of up to 27 s afterwards |
+| The minimum, up to 40% | 41 | 64 | 86 | 184 | Goodput kept |
+| Also a growing rate whenever no excess is left | 37 | 38 | 60 | 198 | p99 of 20 s after an overload of 10 s |
+| The minimum, up to 50%, paused while the detector counts | 43 | 76 | 111 | 158 | Goodput kept |
+| **The minimum, up to 45%; the backlog gets at least the rate of new requests** | 34 | 41 | 56 | 76 | Goodput at least 84% |
+
+**Cost.** While the backlog of a long real overload drains, more reads are throttled, and an instance with a lower baseline than the others defers new requests. After overloads of 30 to 120 s, the p99 of the following minute
+exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its median rose from 0.8 to 1.0 s. Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 76 s.
+
+**Test.** `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
+`TestOverloadOfAVeryLargeFleetKeepsGoodput` is an expected failure for the opposite mistake: a real overload that looks futile.
