@@ -23,7 +23,8 @@ const (
 // that, so a busy instance needs no request of its own. The zero value is ready
 // for Wrap. See journal/balancer-retries.md.
 type Monitor struct {
-	store Store
+	store  Store
+	writes writeMonitor
 
 	mutex        sync.Mutex
 	pendingCount int
@@ -38,10 +39,13 @@ type Monitor struct {
 
 // Wrap returns a Store whose requests m observes. store must not retry. Wrap must precede every other call.
 func (m *Monitor) Wrap(store Store) Store {
-	m.store = Intercept(store, func(ctx context.Context, _ Request, send Sender) (Response, error) {
+	m.store = Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		m.recordRequest()
 		response, err := send(ctx)
 		m.recordResult(err)
+		if request.Kind == KindPut || request.Kind == KindCreate {
+			m.writes.recordResult(err)
+		}
 		return response, err
 	})
 	return m.store
@@ -49,7 +53,11 @@ func (m *Monitor) Wrap(store Store) Store {
 
 // CheckReachability returns nil at once if the store's last answer is at most maxAge
 // old and no request lacks one. Otherwise it waits for the next answer, and asks for one.
+// It fails at once while writes fail.
 func (m *Monitor) CheckReachability(ctx context.Context, maxAge time.Duration) error {
+	if err := m.writes.checkWrites(m.store); err != nil {
+		return err
+	}
 	if m.isSlow() {
 		// Only overlapping requests are answered within SilenceTimeout of each other. Without them, a client's request would fail the check.
 		m.startPing()
