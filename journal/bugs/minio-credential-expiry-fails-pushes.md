@@ -6,6 +6,6 @@
 
 **Fix.** `InvalidAccessKeyId` and `InvalidTokenId` renew the credentials and are retried, if those have an expiry. A wrong static key still fails at once.
 
-**Cost.** Wrong temporary credentials fail only after the retry period.
+**Cost.** Wrong temporary credentials fail only after [some retries](serve-waits-with-wrong-temporary-credentials.md).
 
 **Test.** `TestUnknownKeyIsRenewedOnlyIfItIsTemporary`.

@@ -12,6 +12,10 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
+// maxInitialRefusalCount requests with expired or unknown credentials are retried before the store has accepted any request.
+// Further ones show an error of configuration. The backoff before that many retries of one request is 1 to 3 s.
+const maxInitialRefusalCount = 8
+
 // responseError is an error response of the store.
 type responseError struct {
 	status  int
@@ -69,7 +73,9 @@ func (c *client) classifyResponse(method string, result response) error {
 		if cache, found := c.credentials.(*aws.CredentialsCache); found {
 			cache.Invalidate()
 		}
-		err.class = objstore.ErrTransient
+		if c.wasAuthenticated.Load() || c.initialRefusalCount.Add(1) <= maxInitialRefusalCount {
+			err.class = objstore.ErrTransient
+		}
 	case err.code == "RequestTimeTooSkewed" && result.header.Get("Date") != "":
 		// This answer has corrected the clock.
 		err.class = objstore.ErrTransient

@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -38,6 +39,33 @@ func TestUnknownKeyIsRenewedOnlyIfItIsTemporary(t *testing.T) {
 			require.NoError(t, err)
 			err = new(objstore.Retrier).Wrap(testClient).Create(t.Context(), "key", []byte("data"))
 			assert.Equal(t, canExpire, err == nil, "code %s, canExpire %t: %v", code, canExpire, err)
+		}
+	}
+}
+
+func TestRefusedCredentialsAreAnOutageOnlyAfterTheStoreHasAcceptedSome(t *testing.T) {
+	for _, code := range []string{"InvalidAccessKeyId", "ExpiredToken"} {
+		for _, wasAccepted := range []bool{false, true} {
+			server := httptest.NewServer(withETag(func(response http.ResponseWriter, request *http.Request) {
+				if !strings.HasSuffix(request.URL.Path, "/accepted") {
+					writeError(response, http.StatusForbidden, code)
+				}
+			}))
+			t.Cleanup(server.Close)
+			options := getTestOptions(server.URL)
+			options.Credentials = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+				return aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", CanExpire: true, Expires: time.Now().Add(time.Hour)}, nil
+			})
+			testClient, err := newClient(t.Context(), options)
+			require.NoError(t, err)
+			if wasAccepted {
+				require.NoError(t, testClient.Create(t.Context(), "accepted", nil))
+			}
+			for range 2 * maxInitialRefusalCount {
+				err = testClient.Create(t.Context(), "refused", nil)
+			}
+			require.ErrorContains(t, err, code)
+			assert.Equal(t, wasAccepted, errors.Is(err, objstore.ErrTransient), "code %s: %v", code, err)
 		}
 	}
 }

@@ -48,6 +48,9 @@ type client struct {
 	hadCredentials atomic.Bool
 	// hasTemporaryCredentials is true if the last retrieved credentials expire.
 	hasTemporaryCredentials atomic.Bool
+	// initialRefusalCount counts the responses that refused credentials before wasAuthenticated was set.
+	initialRefusalCount atomic.Int64
+	wasAuthenticated    atomic.Bool
 }
 
 type request struct {
@@ -125,6 +128,10 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 		httpRequest.Body, _ = httpRequest.GetBody()
 	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
+	if errors.Is(err, errStalled) && !c.congestion.isCongested() {
+		// A gateway may have dropped every connection without a reset. Each retry would then wait for another of them.
+		closeIdleConnections(c.transport, sentAt)
+	}
 	if err != nil {
 		return response{}, err
 	}
@@ -146,6 +153,9 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 		return result, err
 	}
 	result.err = c.checkResponse(r, result)
+	if result.err == nil || errors.Is(result.err, objstore.ErrNotFound) {
+		c.wasAuthenticated.Store(true)
+	}
 	if body, isPooled := httpResponse.Body.(pooledBody); isPooled && result.mayDependOnConnection() {
 		body.discardConnection()
 	}

@@ -47,6 +47,21 @@ func (t priorityTransport) RoundTrip(request *http.Request) (*http.Response, err
 	return t[admission.GetPriority(request.Context())].RoundTrip(request)
 }
 
+// closeIdleConnections closes at least the connections of transport that have been idle since idleSince.
+func closeIdleConnections(transport http.RoundTripper, idleSince time.Time) {
+	switch transport := transport.(type) {
+	case priorityTransport:
+		for _, member := range transport {
+			closeIdleConnections(member, idleSince)
+		}
+	case *directTransport:
+		transport.connections.CloseIdleConnections(idleSince)
+		transport.standard.CloseIdleConnections()
+	case standardTransport:
+		transport.CloseIdleConnections()
+	}
+}
+
 // pooledBody is the body of a response whose connection would serve later requests.
 type pooledBody interface{ discardConnection() }
 

@@ -67,13 +67,17 @@ func (p *Pool[C]) takeNewest() (connection C, isFound bool) {
 func (p *Pool[C]) closeExpired() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	expiredCount := 0
-	for ; expiredCount < len(p.idle) && time.Until(p.idle[expiredCount].expiresAt) <= 0; expiredCount++ {
-		p.idle[expiredCount].connection.Close()
-	}
-	if p.idle = slices.Delete(p.idle, 0, expiredCount); len(p.idle) == 0 {
+	if p.closeExpiredLocked(time.Now()); len(p.idle) == 0 {
 		p.expiryTimer = nil
 	} else {
 		p.expiryTimer.Reset(time.Until(p.idle[0].expiresAt))
 	}
+}
+
+func (p *Pool[C]) closeExpiredLocked(now time.Time) {
+	expiredCount := 0
+	for ; expiredCount < len(p.idle) && !p.idle[expiredCount].expiresAt.After(now); expiredCount++ {
+		p.idle[expiredCount].connection.Close()
+	}
+	p.idle = slices.Delete(p.idle, 0, expiredCount)
 }

@@ -83,3 +83,10 @@ func (d *Dialer[C]) ReleaseConnection(connection C) {
 		d.idle.AddConnection(connection)
 	}
 }
+
+// CloseIdleConnections closes the connections that have been idle since idleSince.
+func (d *Dialer[C]) CloseIdleConnections(idleSince time.Time) {
+	d.idle.mutex.Lock()
+	defer d.idle.mutex.Unlock()
+	d.idle.closeExpiredLocked(idleSince.Add(MaxIdleTime))
+}
