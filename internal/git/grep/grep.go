@@ -2,7 +2,6 @@
 package grep
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -10,8 +9,6 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"strings"
-
-	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -19,6 +16,8 @@ const (
 	maxPatternSize = 1000
 	// maxUninterruptedSize is the size of a line from which matching can be canceled.
 	maxUninterruptedSize = 64 << 10
+	// longLineStepSize bytes of a longer line are compared at a time.
+	longLineStepSize = 4 << 10
 )
 
 // Options holds git's --fixed-strings and --ignore-case.
@@ -27,6 +26,7 @@ type Options struct{ IsFixed, IgnoresCase bool }
 // Matcher searches for one pattern. It is not safe for concurrent use.
 type Matcher struct {
 	expression *regexp.Regexp
+	program    *syntax.Prog
 	filter     *literalFilter
 }
 
@@ -45,21 +45,25 @@ func Compile(pattern string, options Options) (*Matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !hasSmallProgram(parsed) {
+	program := compileSmallProgram(parsed)
+	if program == nil {
 		return nil, fmt.Errorf("its repetitions exceed the limit of %d elements", 2*maxPatternSize)
 	}
 	expression, err := regexp.Compile(pattern)
-	return &Matcher{expression, newLiteralFilter(parsed)}, err
+	return &Matcher{expression, program, newLiteralFilter(parsed)}, err
 }
 
-// hasSmallProgram compiles pattern only if an estimate shows that this is cheap.
-func hasSmallProgram(pattern *syntax.Regexp) bool {
+// compileSmallProgram returns nil for a large program. It compiles pattern only if an estimate shows that this is cheap.
+func compileSmallProgram(pattern *syntax.Regexp) *syntax.Prog {
 	const maxOverestimate = 8
 	if estimateProgramSize(pattern) > maxOverestimate*2*maxPatternSize {
-		return false
+		return nil
 	}
 	program, err := syntax.Compile(pattern.Simplify())
-	return err == nil && len(program.Inst) <= 2*maxPatternSize
+	if err != nil || len(program.Inst) > 2*maxPatternSize {
+		return nil
+	}
+	return program
 }
 
 // estimateProgramSize returns the count of nodes and literal characters in node after its repetitions are expanded.
@@ -86,10 +90,13 @@ type Line struct {
 	Number  int
 	Text    []byte
 	IsMatch bool
+	// Progress is set if only a part of a long line has been compared. The same line is then yielded again.
+	Progress LineProgress
 }
 
-// FindLines yields each line after the first skippedCount that may match, so the caller can stop between any two. It ends early if ctx is canceled.
-func (m *Matcher) FindLines(ctx context.Context, content []byte, skippedCount int) iter.Seq[Line] {
+// FindLines yields each line after the first skippedCount that may match, so the caller can stop between any two, and inside a long one.
+// progress is that of the line after those. It ends early if ctx is canceled.
+func (m *Matcher) FindLines(ctx context.Context, content []byte, skippedCount int, progress LineProgress) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		m.filter.setText(content)
 		for start, number := 0, 1; start < len(content) && ctx.Err() == nil; number++ {
@@ -100,28 +107,30 @@ func (m *Matcher) FindLines(ctx context.Context, content []byte, skippedCount in
 			skipped := content[start : start+bytes.LastIndexByte(content[start:candidate], '\n')+1]
 			number, start = number+bytes.Count(skipped, []byte("\n")), start+len(skipped)
 			line, _, _ := bytes.Cut(content[start:], []byte("\n"))
-			if start += len(line) + 1; number > skippedCount && !yield(Line{number, line, m.matchesLine(ctx, line)}) {
+			if start += len(line) + 1; number <= skippedCount {
+				continue
+			}
+			if !m.compareLine(ctx, Line{Number: number, Text: line, Progress: progress}, yield) {
 				return
 			}
+			progress = ""
 		}
 	}
 }
 
-func (m *Matcher) matchesLine(ctx context.Context, line []byte) bool {
-	if len(line) > maxUninterruptedSize {
-		return m.expression.MatchReader(bufio.NewReader(cancelableReader{ctx, bytes.NewReader(line)}))
+// compareLine continues from line.Progress. It returns false if the search must end.
+func (m *Matcher) compareLine(ctx context.Context, line Line, yield func(Line) bool) bool {
+	if len(line.Text) <= maxUninterruptedSize {
+		return yield(Line{Number: line.Number, Text: line.Text, IsMatch: m.expression.Match(line.Text)})
 	}
-	return m.expression.Match(line)
-}
-
-type cancelableReader struct {
-	ctx    context.Context // The reader lives as long as one call.
-	source *bytes.Reader
-}
-
-func (r cancelableReader) Read(buffer []byte) (int, error) {
-	if admission.Yield(r.ctx); r.ctx.Err() != nil {
-		return 0, r.ctx.Err()
+	scanner := newLineScanner(m.program, line.Text, line.Progress)
+	for ctx.Err() == nil {
+		if isMatch, isDecided := scanner.scanBytes(longLineStepSize); isDecided {
+			return yield(Line{Number: line.Number, Text: line.Text, IsMatch: isMatch})
+		}
+		if line.Progress = scanner.getProgress(); !yield(line) {
+			break
+		}
 	}
-	return r.source.Read(buffer)
+	return false
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A page of a search ends with the file in which it reaches maxSearchedBytes, or with the line in which it reaches maxSearchTime.
+	// A page of a search ends with the file in which it reaches maxSearchedBytes, or soon after maxSearchTime, also inside a long line.
 	maxSearchedBytes = 512 << 20
 	maxSearchTime    = 10 * time.Second
 	// bytesPerTimeCheck is the size of the lines that are matched between two checks of the time, and so the least progress of a page.
@@ -31,6 +31,8 @@ var errPageIsFull = errors.New("the page is full")
 type SearchPosition struct {
 	AfterPath string
 	LineCount int
+	// LineProgress is set if the point is inside the following line.
+	LineProgress grep.LineProgress
 }
 
 // SearchQuery selects one page of the lines that "git grep -I" finds in Tree. Path is that of a Comparison.
@@ -117,7 +119,7 @@ func (s *search) searchFile(ctx context.Context, path string, content []byte) er
 		return s.finishFile(path)
 	}
 	uncheckedBytes := 0
-	for line := range s.query.Matcher.FindLines(ctx, content, s.page.Next.LineCount) {
+	for line := range s.query.Matcher.FindLines(ctx, content, s.page.Next.LineCount, s.page.Next.LineProgress) {
 		if line.IsMatch {
 			if len(s.page.Matches) == s.query.Limit {
 				return errPageIsFull
@@ -125,7 +127,9 @@ func (s *search) searchFile(ctx context.Context, path string, content []byte) er
 			text := line.Text[:min(len(line.Text), maxMatchTextSize)]
 			s.page.Matches = append(s.page.Matches, Match{Path: path, Text: string(text), LineNumber: line.Number, IsTruncated: len(text) < len(line.Text)})
 		}
-		s.page.Next.LineCount = line.Number
+		if s.page.Next.LineCount, s.page.Next.LineProgress = line.Number, line.Progress; line.Progress != "" {
+			s.page.Next.LineCount--
+		}
 		if uncheckedBytes += len(line.Text) + 1; uncheckedBytes >= bytesPerTimeCheck {
 			uncheckedBytes = 0
 			if admission.Yield(ctx); time.Now().After(s.deadline) {

@@ -2,14 +2,12 @@ package browse_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/grep"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
@@ -58,17 +56,29 @@ func (c slowContext) Err() error {
 
 func TestSearchPageEndsInsideALineAfterItsTimeLimit(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, fixture *odbtest.Fixture) {
-		tip := fixture.AddCommit(map[string]object.ID{"file": fixture.AddObject(object.TypeBlob, "file", []byte(strings.Repeat("a", 2<<20)))})
+		filler := strings.Repeat("a", 1<<20)
+		content := strings.Join([]string{"short", "<" + filler + filler + ">", ">" + filler + "<", "<>", filler + "<" + filler + ">"}, "\n")
+		blob := fixture.AddObject(object.TypeBlob, "file", []byte(content))
+		tip := fixture.AddCommit(map[string]object.ID{"first": blob, "second": blob})
 		fixture.AddPack(fixture.ListReachable([]object.ID{tip}), nil)
-		matcher, err := grep.Compile(`\d`, grep.Options{})
+		matcher, err := grep.Compile(`<.*>`, grep.Options{})
 		require.NoError(t, err)
 
-		reader, startedAt := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot()), time.Now()
-		_, err = reader.SearchFiles(slowContext{t.Context(), 100 * time.Millisecond}, browse.SearchQuery{Tree: fixture.GetTree(tip), Matcher: matcher, Limit: 100})
-		require.NoError(t, err)
-		if elapsed := time.Since(startedAt); elapsed > 20*time.Second {
-			err = fmt.Errorf("the page took %v", elapsed)
+		for _, limit := range []int{1, 100} {
+			query := browse.SearchQuery{Tree: fixture.GetTree(tip), Matcher: matcher, Limit: limit}
+			var lineNumbers []int
+			for pageCount := 0; pageCount == 0 || query.Start != (browse.SearchPosition{}); pageCount++ {
+				reader, startedAt := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot()), time.Now()
+				page, err := reader.SearchFiles(slowContext{t.Context(), 100 * time.Millisecond}, query)
+				require.NoError(t, err)
+				require.Less(t, time.Since(startedAt), 20*time.Second)
+				require.Less(t, pageCount, 100)
+				for _, match := range page.Matches {
+					lineNumbers = append(lineNumbers, match.LineNumber)
+				}
+				query.Start = page.Next
+			}
+			require.Equal(t, []int{2, 4, 5, 2, 4, 5}, lineNumbers)
 		}
-		knownbug.ExpectFailure(t, err, "the page took")
 	})
 }

@@ -20,7 +20,7 @@ const (
 type cursor struct {
 	_ struct{} `cbor:",toarray"`
 	// From and To hold the commits that the first page resolved, so that later
-	// pages are consistent with it although refs move.
+	// pages are consistent with it although refs move. In a search, From is a grep.LineProgress.
 	From, To string
 	// Offset is the position in a history, and Key in any other list.
 	Key    []byte

@@ -22,14 +22,14 @@ func searchFiles(c *call) error {
 	}
 	found, err := reader.SearchFiles(c.ctx, browse.SearchQuery{
 		Tree: commit.Tree, Path: c.query.Get("path"), Matcher: matcher, Limit: page.limit,
-		Start: browse.SearchPosition{AfterPath: string(page.Key), LineCount: int(page.Offset)},
+		Start: browse.SearchPosition{AfterPath: string(page.Key), LineCount: int(page.Offset), LineProgress: grep.LineProgress(page.From)},
 	})
 	if err != nil {
 		return err
 	}
 	var link pageLink
 	if found.Next != (browse.SearchPosition{}) {
-		link = cursor{To: commit.ID.String(), Key: []byte(found.Next.AfterPath), Offset: uint32(found.Next.LineCount)}.toLink()
+		link = cursor{From: string(found.Next.LineProgress), To: commit.ID.String(), Key: []byte(found.Next.AfterPath), Offset: uint32(found.Next.LineCount)}.toLink()
 	}
 	return c.writePage(link, func(w *jsonWriter) error {
 		w.addID("commit", commit.ID)
