@@ -41,7 +41,7 @@ spec:
           startupProbe:
             httpGet: { path: /livez, port: http }
             periodSeconds: 1
-            failureThreshold: 60
+            failureThreshold: 86400 # The port is closed while the instance waits for the store. A restart would only add a backoff.
           livenessProbe:
             httpGet: { path: /livez, port: http }
             timeoutSeconds: 5
