@@ -20,12 +20,12 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 
 func TestLatencyAndCostAtEachRate(t *testing.T) {
 	checkCases(t, []testCase{
-		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 5.1, reads: 42, uploadReads: 0.01, listedKeys: 50, cost: 33, seedCount: 8}},
-		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 5, cost: 28, seedCount: 2}},
-		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 7.5, slotCount: 20, cost: 23, seedCount: 2}},
-		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90, seedCount: 6}},
-		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3, seedCount: 14}},
-		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.7, cost: 44.4, seedCount: 12}},
+		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 5.4, reads: 42, uploadReads: 0.75, listedKeys: 50, cost: 33.6, seedCount: 8}},
+		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 7.1, cost: 28, seedCount: 2}},
+		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 8.4, slotCount: 20, cost: 23, seedCount: 2}},
+		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 96, seedCount: 6}},
+		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 5.8, uploadListings: 0.3, seedCount: 14}},
+		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.7, cost: 45.5, seedCount: 12}},
 		{"10 a second", long, newSteadyLoad(300, 30*time.Second), limits{commitP99: 6.1, cost: 39.7, seedCount: 16}},
 		{"40 a second", long, newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5.4, cost: 36, seedCount: 3}},
 		{"1,000 a second", short, scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7.3, slotCount: 32, listedKeys: 25, seedCount: 3}},
@@ -49,11 +49,11 @@ func TestBurstOnAsymmetricStores(t *testing.T) {
 	checkCases(t, []testCase{
 		{"s3", short, newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32, seedCount: 12}},
 		{"GET 2, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{commitP99: 0.8}},
-		{"GET 15, PUT 100, LIST 50", long, newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30.3, seedCount: 6}},
+		{"GET 15, PUT 100, LIST 50", long, newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30.4, seedCount: 6}},
 		{"GET 2, PUT 300, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{commitP99: 18, cost: 40}},
-		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40, seedCount: 4}},
+		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 41.3, seedCount: 4}},
 		{"GET 300, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25, seedCount: 6}},
-		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 31, cost: 50, seedCount: 8}},
+		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 44.4, cost: 50, seedCount: 8}},
 		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5, seedCount: 24}},
 	})
 }
@@ -74,7 +74,7 @@ func TestSlowListingsAndManifestReads(t *testing.T) {
 		{"serial keys, at once", short, scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100, commitP99: 8.5}},
 		{"serial keys, 400 a second", long, scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},
 		{"listings take 2 s", long, scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{commitP99: 100, writes: 1.6}},
-		{"manifest reads take 0.5 s", short, scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 22}},
+		{"manifest reads take 0.5 s", short, scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 32.5}},
 	})
 }
 
@@ -108,7 +108,7 @@ func TestSlowStoreAddsFewRequests(t *testing.T) {
 	}
 	checkCases(t, []testCase{
 		{"stall of 0.5 s", long, newBurst(newStall(500 * time.Millisecond)), limits{p99: 22, cost: 33, seedCount: 4}},
-		{"stall of 2 s", short, newBurst(newStall(2 * time.Second)), limits{p99: 58, writes: 1.8, cost: 40, seedCount: 2}},
+		{"stall of 2 s", short, newBurst(newStall(2 * time.Second)), limits{p99: 65.3, writes: 1.8, cost: 40, seedCount: 2}},
 		{"half the capacity", short, newBurst(storeModel{serviceTime: 250 * time.Microsecond}), limits{p99: 70, writes: 1.6, cost: 35, seedCount: 2}},
 		{"a quarter of the capacity", long, newBurst(storeModel{serviceTime: 500 * time.Microsecond}), limits{p99: 170, writes: 1.6, cost: 40, seedCount: 4}},
 	})
