@@ -36,7 +36,15 @@ func countProjectRequests(c *cluster, duration time.Duration) (billed billedRequ
 }
 
 // docs/cost.md computes the bill from these counts.
-func TestRequestsOfMaintenance(t *testing.T) {
+func TestRequestsOfMaintenance(t *testing.T) { checkRequestsOfMaintenance(t, objstore.AWSProfile, 0) }
+
+// Each sync reads the last slot again.
+func TestRequestsOfMaintenanceIfTheStoreMayLoseWrites(t *testing.T) {
+	checkRequestsOfMaintenance(t, objstore.GenericProfile, 0.2)
+}
+
+// checkRequestsOfMaintenance raises the limits on GETs by extraGetShare.
+func checkRequestsOfMaintenance(t *testing.T, profile objstore.Profile, extraGetShare float64) {
 	for name, test := range map[string]struct {
 		change func(c *cluster)
 		limit  billedRequests
@@ -54,12 +62,13 @@ func TestRequestsOfMaintenance(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.store = objstore.WithProfile(c.store, profile)
 				c.RequireCollect(project, zeroGrace)
 				test.change(c)
 				time.Sleep(time.Second)
 				billed := countProjectRequests(c, 6*time.Hour)
 				assert.LessOrEqual(t, billed.putAndListCount, test.limit.putAndListCount)
-				assert.LessOrEqual(t, billed.getCount, test.limit.getCount)
+				assert.LessOrEqual(t, billed.getCount, int(float64(test.limit.getCount)*(1+extraGetShare)))
 				assert.Equal(t, test.limit.headMarkerCount, billed.headMarkerCount)
 				assert.Empty(t, maintenancetest.ListKeys(t, c.store, keys.UploadsRoot))
 			})

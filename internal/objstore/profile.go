@@ -12,8 +12,6 @@ type Profile struct {
 	Name string
 	// MayLoseWrites: an acknowledged write may be absent or truncated after a restart of the store.
 	MayLoseWrites bool
-	// MaySkipSync: by default the store acknowledges a write before it is on disk, so such a loss is likely enough for checks that cost reads on every log.
-	MaySkipSync bool
 	// MayOverwrite: Create replaces an existing object if the store fails to read that object.
 	MayOverwrite bool
 	// MayOmitKeys: List skips the keys that the store fails to read, and returns no error.
@@ -32,15 +30,15 @@ type Profile struct {
 var (
 	// AWSProfile has no defect.
 	AWSProfile = Profile{Name: "aws"}
-	// GenericProfile is for a store that syncs its writes, enforces conditions and lists every key, such as Ceph or the embedded one.
+	// GenericProfile is for a store that enforces conditions and lists every key, such as Ceph or the embedded one.
 	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayFailCorruptReads: true}
-	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MaySkipSync: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
-	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MaySkipSync: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
 	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
-	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MaySkipSync: true, MayFailCorruptReads: true, MayOverwrite: true}
+	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayFailCorruptReads: true, MayOverwrite: true}
 	// UnknownProfile applies to every store that is not recognized. It may be any of the others behind a proxy that hides its headers.
-	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MaySkipSync: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
+	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
 )
 
 // FindProfile returns the profile with name, in any letter case.

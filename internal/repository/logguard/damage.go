@@ -26,7 +26,7 @@ const maxComparisonAttemptCount = 2
 // maxBurstVerificationAge replaces logruntime.MaxProbeAge while a combiner is active. Checkpoints usually cover its own slots before that age.
 const maxBurstVerificationAge = 4 * logruntime.MaxProbeAge
 
-// maxComparedSize keeps each push after a fork from downloading all its refs. It does not apply with Profile.MaySkipSync.
+// maxComparedSize keeps each push after a fork from downloading all its refs. It does not apply with Profile.MayLoseWrites.
 const maxComparedSize = 1 << 20
 
 // damageTracker finds the damaged slots that a cold reader would need.
@@ -123,7 +123,7 @@ func (d *damageTracker) compareSlot(ctx context.Context, slot uint64) {
 		return
 	}
 	attemptCount, byteRange := 0, objstore.Range{Length: maxComparedSize + 1}
-	if d.log.getProfile().MaySkipSync {
+	if d.log.getProfile().MayLoseWrites {
 		byteRange = objstore.Range{}
 	}
 	stored, err := d.log.store.Bucket.Get(objstore.WithRetryCondition(ctx, func(error) bool {

@@ -83,6 +83,12 @@ func (c *ReadChecks) StartLastSlotCheck() (awaitRead func(context.Context) error
 	return c.evidence.startConfirmation(c.log.startEpoch(), c.evidence.getWindow()[0])
 }
 
+// DeferLastSlotCheck is StartLastSlotCheck, but only awaitRead sends the read, and it shares any that was sent after this call.
+func (c *ReadChecks) DeferLastSlotCheck() (awaitRead func(context.Context) error) {
+	epoch, last := c.log.startEpoch(), c.evidence.getWindow()[0]
+	return func(ctx context.Context) error { return c.evidence.startConfirmation(epoch, last)(ctx) }
+}
+
 // ConfirmSuspects precedes the use of a synced state. It reads a slot only after a failed request or a long gap between replies.
 func (c *ReadChecks) ConfirmSuspects(ctx context.Context) error {
 	return c.evidence.confirmSuspects(ctx)

@@ -115,12 +115,12 @@ func (t *evidenceTracker) confirmSuspects(ctx context.Context) error {
 	return t.log.getError()
 }
 
-// mayPrecedeRestart allows for the whole seconds of listings. anchor may be nil. With Profile.MaySkipSync, no timestamp replaces a later anchor.
+// mayPrecedeRestart allows for the whole seconds of listings. anchor may be nil. With Profile.MayLoseWrites, no timestamp replaces a later anchor.
 func (t *evidenceTracker) mayPrecedeRestart(storedAt time.Time, anchor *repostate.Position) bool {
 	t.mutex.Lock()
 	restart := t.suspects.lastRestart
 	t.mutex.Unlock()
 	hasLaterAnchor := anchor != nil && restart.firstAbsentSlot > 0 && anchor.Slot >= restart.firstAbsentSlot
-	isTimestampTrusted := !t.log.getProfile().MaySkipSync && t.log.runtime.ReadWallClock().Sub(storedAt).Abs() <= maxTrustedUploadAge
+	isTimestampTrusted := !t.log.getProfile().MayLoseWrites && t.log.runtime.ReadWallClock().Sub(storedAt).Abs() <= maxTrustedUploadAge
 	return !restart.recordedAt.IsZero() && (restart.storeTime.Sub(storedAt) >= time.Second || !isTimestampTrusted && !hasLaterAnchor)
 }

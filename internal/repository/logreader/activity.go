@@ -51,11 +51,6 @@ func (a *Activity) ExpectPush() {
 	a.applied.withPosition(func(current *Position) { current.pushAt = time.Now() })
 }
 
-// ExpectRefListing makes the next sync confirm the last slot, because no later step of a fetch or API read does.
-func (a *Activity) ExpectRefListing() {
-	a.applied.withPosition(func(current *Position) { current.refListingAt = time.Now() })
-}
-
 // observeRead leaves the last read of a push out of Position.ReadAt, because that push's upload probably follows.
 func (a *Activity) observeRead() {
 	a.applied.withPosition(func(current *Position) {

@@ -40,8 +40,6 @@ type Position struct {
 	pushAt time.Time
 	// uploadAt is the time of the last ExpectUpload, and creationAt that of the last Cursor.AssumeAbsence.
 	uploadAt, creationAt time.Time
-	// refListingAt is when a fetch or API read last asked for the refs.
-	refListingAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
 }

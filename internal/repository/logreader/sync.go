@@ -90,12 +90,11 @@ func (s *syncer) catchUpByListing(ctx context.Context, current Position) error {
 	return s.syncByListing(ctx, false)
 }
 
-// startLastSlotCheck reads the last slot beside a probe for a ref listing: an absent next slot does not show that the store has kept
-// it. It returns nil on a paced or throttled log, whose rate has no room for that. With Profile.MaySkipSync, it reads beside every probe. See journal/bugs/warm-reader-serves-detached-slot.md.
+// startLastSlotCheck reads the last slot beside a probe: an absent next slot does not show that the store has kept it. On a paced or
+// throttled log, whose rate has no room for that, the read follows only a probe that finds no slot. See journal/bugs/warm-reader-serves-detached-slot.md.
 func (s *syncer) startLastSlotCheck(current Position) (awaitConfirmation func(context.Context) error) {
-	isOptional := current.refListingAt.Before(current.FreshAt) || current.IsPaced() && s.activity.isBusy(current) || s.activity.isRateLimited()
-	if isOptional && !s.store.Bucket.GetProfile().MaySkipSync {
-		return nil
+	if current.IsPaced() && s.activity.isBusy(current) || s.activity.isThrottled() || s.activity.isRateLimited() {
+		return s.checks.DeferLastSlotCheck()
 	}
 	return s.checks.StartLastSlotCheck()
 }

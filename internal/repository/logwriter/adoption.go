@@ -46,13 +46,13 @@ func (w *Writer) adoptUpload(ctx context.Context, listed listedUpload) (pendingP
 	if operation.Position == nil || w.client.mayBeRestored(listed, operation) {
 		return pendingProposal{}, errForeignHistory
 	}
+	if err := w.checkRequiredKeys(ctx, listed, operation); err != nil {
+		return pendingProposal{}, err
+	}
 	if w.mayBeDamaged(listed, operation) {
 		if err := w.verifyUploadContent(ctx, listed, operation); err != nil {
 			return pendingProposal{}, err
 		}
-	}
-	if err := w.checkRequiredKeys(ctx, listed, operation); err != nil {
-		return pendingProposal{}, err
 	}
 	return pendingProposal{Proposal: listed.newProposal(operation), anchor: *operation.Position}, w.checkAnchor(operation.Position)
 }

@@ -29,7 +29,7 @@ func (w *Writer) mayBeDamaged(listed listedUpload, operation *repostate.Operatio
 }
 
 // verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. Content that is large or in no upload
-// is verified only with Profile.MaySkipSync, where every upload at the start of a burst may be damaged. Otherwise that needs a
+// is verified only with Profile.MayLoseWrites, where every upload at the start of a burst may be damaged. Otherwise that needs a
 // failed request, and a first announcement gets errForeignHistory. A later one would starve, and is trusted.
 func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
 	announced := listed
@@ -43,7 +43,7 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 	}
 	if !listed.hasPack || listed.size > maxVerifiedUploadSize {
 		switch {
-		case w.store.GetProfile().MaySkipSync:
+		case w.store.GetProfile().MayLoseWrites:
 			return w.verifyAddedObjects(ctx, announced.newProposal(operation), isRepeated)
 		case !isRepeated:
 			return errForeignHistory

@@ -3,7 +3,6 @@ package logwriter
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
@@ -48,7 +46,7 @@ func newTestWriter(store objstore.Store) *Writer {
 // restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
 	packSize                           int64
-	isRepeated, isDamaged, maySkipSync bool
+	isRepeated, isDamaged, mayLoseWrites bool
 	// slotsPerRead is the number of slots by which the log advances during each GET.
 	slotsPerRead uint64
 }
@@ -61,7 +59,7 @@ func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 			log.slot += s.slotsPerRead
 			return send(ctx)
 		})
-		combiner := newTestWriter(objstore.WithProfile(store, objstore.Profile{MayLoseWrites: true, MaySkipSync: s.maySkipSync}))
+		combiner := newTestWriter(objstore.WithProfile(store, objstore.Profile{MayLoseWrites: s.mayLoseWrites}))
 		combiner.log = log
 		storeUpload := func(operation *repostate.Operation, packSize int64, window uint64) listedUpload {
 			operation.Position = &repostate.Position{Slot: 2}
@@ -100,7 +98,7 @@ func TestIntactUploadIsAdoptedAfterAFailedStoreRequest(t *testing.T) {
 	for _, scenario := range []restartScenario{
 		{packSize: 100_000}, {packSize: 100_000, isRepeated: true}, {packSize: 5 << 20, isRepeated: true}, {isRepeated: true},
 	} {
-		for _, scenario.maySkipSync = range []bool{false, true} {
+		for _, scenario.mayLoseWrites = range []bool{false, true} {
 			assert.NoError(t, scenario.adoptUpload(t), "%+v", scenario)
 		}
 	}
@@ -112,10 +110,10 @@ func TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest(t *testing.T) {
 	require.ErrorIs(t, restartScenario{packSize: 5 << 20, isDamaged: true}.adoptUpload(t), errForeignHistory)
 }
 
-func TestLargeFirstAnnouncementIsVerifiedIfTheStoreMaySkipSync(t *testing.T) {
+func TestLargeFirstAnnouncementIsVerifiedIfTheStoreMayLoseWrites(t *testing.T) {
 	for _, packSize := range []int64{0, 5 << 20} {
-		assert.NoError(t, restartScenario{packSize: packSize, maySkipSync: true}.adoptUpload(t))
-		assert.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, maySkipSync: true}.adoptUpload(t), repostate.ErrDamaged)
+		assert.NoError(t, restartScenario{packSize: packSize, mayLoseWrites: true}.adoptUpload(t))
+		assert.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, mayLoseWrites: true}.adoptUpload(t), repostate.ErrDamaged)
 	}
 }
 
@@ -129,18 +127,13 @@ func TestSlowVerificationEndsWithTheWindow(t *testing.T) {
 		{packSize: 33 << 20, slotsPerRead: 4, isRepeated: true}: nil,
 		{packSize: 5 << 20, slotsPerRead: 34, isRepeated: true}: errForeignHistory,
 	} {
-		scenario.maySkipSync = true
+		scenario.mayLoseWrites = true
 		assert.ErrorIs(t, scenario.adoptUpload(t), expected, "%+v", scenario)
 	}
 }
 
 func TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted(t *testing.T) {
 	for _, packSize := range []int64{0, 5 << 20} {
-		require.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, isRepeated: true, maySkipSync: true}.adoptUpload(t), repostate.ErrDamaged)
+		require.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, isRepeated: true, mayLoseWrites: true}.adoptUpload(t), repostate.ErrDamaged)
 	}
-	var violation error
-	if (restartScenario{packSize: 5 << 20, isDamaged: true, isRepeated: true}).adoptUpload(t) == nil {
-		violation = errors.New("the damaged upload was adopted")
-	}
-	knownbug.ExpectFailure(t, violation, "damaged upload was adopted")
 }

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,10 +92,16 @@ func TestCombinerSkipsUploadsFromBeforeItsProcess(t *testing.T) {
 }
 
 func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
-	const smallSkew = 2 * time.Second // Every upload appears to be recent and newer than the combiner, so mayBeDamaged is false.
+	for _, profile := range []objstore.Profile{objstore.AWSProfile, objstore.GenericProfile} {
+		t.Run(profile.Name, func(t *testing.T) { checkAdoptionOfRestoredUploads(t, profile) })
+	}
+}
+
+func checkAdoptionOfRestoredUploads(t *testing.T, profile objstore.Profile) {
+	const smallSkew = 2 * time.Second // Every upload appears to be recent and newer than the combiner, so mayBeDamaged is false unless the store may lose writes.
 	origins, skews := []string{"incomplete backup", "complete backup", "live author"}, []time.Duration{0, smallSkew, time.Hour}
-	pack := &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, [32]byte{}), Base: 2}
-	largeObject := repostate.LargeObject{OID: "oid", LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+	pack := &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, sha256.Sum256(nil)), Base: 2}
+	largeObject := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256(nil)), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
 	for _, test := range []struct {
 		operation   repostate.Operation
 		requiredKey string
@@ -113,7 +120,7 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 				if skew > 0 {
 					options.ReadWallClock = func() time.Time { return time.Now().Add(-skew) }
 				}
-				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), options)
+				combiner := openLog(t, storetest.NewRecorder(objstore.WithProfile(memory, profile), testLatency), options)
 				isStored := origin == "complete backup" && test.requiredKey != ""
 				if isStored {
 					require.NoError(t, memory.Put(t.Context(), test.requiredKey, objstore.NewBody(nil)))
@@ -121,8 +128,11 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 					syncLog(t, combiner)
 					createBranches(t, writer, 3, 3)
 				}
-				// If mayBeDamaged is true, verifyUploadContent excludes content under other keys.
+				// If mayBeDamaged is true, verifyUploadContent excludes content under other keys, or verifies it if the store may lose writes.
 				isTrusted := skew == smallSkew
+				if profile.MayLoseWrites {
+					isTrusted = isStored
+				}
 				expected := (isStored || origin == "live author") && (isTrusted || test.requiredKey == "")
 				assert.Equal(t, expected, isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s, skew %s", test.operation.GetKind(), origin, skew)
 			})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -45,8 +46,21 @@ func TestSyncOfStalledPacedLogSendsOneProbe(t *testing.T) {
 				syncLog(t, log)
 			}
 		}
-		assert.Equal(t, syncCount, recorder.GetStats().Counts[objstore.KindGet])
+		probeCount, confirmationCount := countSlotReads(recorder)
+		assert.Equal(t, syncCount, probeCount)
+		assert.Equal(t, syncCount, confirmationCount)
 	})
+}
+
+// countSlotReads divides the GETs on a store of newBusyStore into those of slot 1, which confirm it, and all others.
+func countSlotReads(recorder *storetest.Recorder) (probeCount, confirmationCount int) {
+	stats := recorder.GetStats()
+	for _, request := range stats.Requests {
+		if request.Key == keys.GetSlotKey(testRepository, 1) {
+			confirmationCount++
+		}
+	}
+	return stats.Counts[objstore.KindGet] - confirmationCount, confirmationCount
 }
 
 func TestLogWithManyPacksWritesAndReadsFewCheckpoints(t *testing.T) {

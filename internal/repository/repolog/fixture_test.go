@@ -22,8 +22,10 @@ const (
 	testLatency                  = 50 * time.Millisecond
 )
 
-// unsyncedProfiles have MaySkipSync.
-var unsyncedProfiles = []objstore.Profile{objstore.MinIOProfile, objstore.PatchedMinIOProfile, objstore.VersityProfile, objstore.UnknownProfile}
+// unsyncedProfiles have MayLoseWrites.
+var unsyncedProfiles = []objstore.Profile{
+	objstore.GenericProfile, objstore.R2Profile, objstore.MinIOProfile, objstore.PatchedMinIOProfile, objstore.VersityProfile, objstore.UnknownProfile,
+}
 
 var testPackBytes = []byte("the log never reads these bytes")
 

@@ -52,7 +52,16 @@ func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
 	for _, profile := range unsyncedProfiles {
 		require.NoError(t, readAfterASilentLoss(t, profile), profile.Name)
 	}
-	knownbug.ExpectFailure(t, readAfterASilentLoss(t, objstore.GenericProfile), "omits refs/heads/101")
+}
+
+func TestReadOfAThrottledLogDetectsASilentLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, recorder := openThrottledLog(t, 2)
+		head := syncLog(t, log).Slot
+		require.NoError(t, recorder.Delete(t.Context(), keys.GetSlotKey(testRepository, head)))
+		_, err := log.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "has lost slot")
+	})
 }
 
 func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
@@ -66,7 +75,6 @@ func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
 				createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 			}
 			recorder.Reset()
-			warm.Activity.ExpectRefListing()
 			_, err := warm.ReadState(t.Context(), Fresh)
 			if lostCount > 0 {
 				require.ErrorContains(t, err, "has lost slot 6")

@@ -210,7 +210,6 @@ func TestPushCoversADamagedSlotAboveOneMebibyte(t *testing.T) {
 	for _, profile := range unsyncedProfiles {
 		require.NoError(t, pushAfterDamageAboveOneMebibyte(t, profile), profile.Name)
 	}
-	knownbug.ExpectFailure(t, pushAfterDamageAboveOneMebibyte(t, objstore.GenericProfile), "slot 2 .*damaged")
 }
 
 // pushBesideACombinerAfterDamage returns the error of a cold reader, if the damaged slot was last read slotAge before the push.

@@ -51,7 +51,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 		createBranches(t, log, 3, 3)
 		stats := recorder.GetStats()
 		assert.Equal(t, 3, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2 + logguard.MaxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 3 + logguard.MaxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
 	})
 }
 

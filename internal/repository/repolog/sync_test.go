@@ -105,11 +105,11 @@ func TestWarmSyncOfAQuietLogIsOneRoundTrip(t *testing.T) {
 		memory, _ := newHistory(t, 3)
 		log, recorder := openRecordedLog(t, memory)
 		syncLog(t, log)
-		// The first listing has a rollback check beside it.
+		// A probe and the first listing have a rollback check beside them.
 		for _, step := range []struct {
 			idleTime     time.Duration
 			requestCount int
-		}{{0, 1}, {time.Hour, 2}, {time.Hour, 1}} {
+		}{{0, 2}, {time.Hour, 2}, {time.Hour, 1}} {
 			time.Sleep(step.idleTime)
 			recorder.Reset()
 			syncLog(t, log)

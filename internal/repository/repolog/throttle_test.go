@@ -47,7 +47,9 @@ func TestThrottledReaderSharesEveryProbe(t *testing.T) {
 			time.Sleep(testLatency / syncsPerRoundTrip)
 		}
 		syncs.Wait()
-		assert.Less(t, recorder.GetStats().Counts[objstore.KindGet], 4*roundTripCount, "probes of the two slots that may exist")
+		probeCount, confirmationCount := countSlotReads(recorder)
+		assert.Less(t, probeCount, 4*roundTripCount, "probes of the two slots that may exist")
+		assert.Less(t, confirmationCount, 2*roundTripCount, "reads of the last slot")
 	})
 }
 

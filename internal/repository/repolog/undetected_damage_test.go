@@ -89,5 +89,4 @@ func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
 	for _, profile := range unsyncedProfiles {
 		assert.NoError(t, commitBesideADamagedUploadWithTheCurrentTimestamp(t, profile), profile.Name)
 	}
-	knownbug.ExpectFailure(t, commitBesideADamagedUploadWithTheCurrentTimestamp(t, objstore.GenericProfile), "damaged upload was committed")
 }

@@ -54,7 +54,6 @@ func TestRefListingsDoNotRetryAnUnreadableSlotThatACheckpointCovers(t *testing.T
 		reader, _ := openRecordedLog(t, store)
 		for index := range 12 {
 			startedAt := time.Now()
-			reader.Activity.ExpectRefListing()
 			require.Equal(t, logstore.CheckpointInterval, syncLog(t, reader).Refs.Len())
 			if index >= 2 { // The second listing detects the damage.
 				require.Less(t, time.Since(startedAt), 500*time.Millisecond, "listing %d", index)

@@ -105,7 +105,6 @@ func (s *session) endResponse() error {
 }
 
 func (s *session) syncExisting(ctx context.Context) (*repostate.State, error) {
-	s.repo.Log.Activity.ExpectRefListing()
 	return s.repo.SyncWithinBudget(ctx, &s.reservation, s.repo.SyncExisting)
 }
 

@@ -112,9 +112,6 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		}
 		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
-		if route.method == http.MethodGet {
-			c.repo.Log.Activity.ExpectRefListing()
-		}
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)
