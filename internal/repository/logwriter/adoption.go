@@ -17,6 +17,9 @@ import (
 // maxRequiredKeyCount bounds the sequential reads for one upload, during which a combiner may be unable to write a slot.
 const maxRequiredKeyCount = 8
 
+// liveAuthorWindow admits only the direct write of the author. See journal/bugs/deletion-waits-for-window-on-minio.md.
+const liveAuthorWindow = 1
+
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
@@ -75,16 +78,24 @@ func (w *Writer) listRequiredKeys(listed listedUpload, operation *repostate.Oper
 			requiredKeys = append(requiredKeys, added.LFSPrefix+added.OID)
 		}
 	}
-	if len(requiredKeys) > maxRequiredKeyCount {
-		return nil, errForeignHistory
-	}
 	return requiredKeys, nil
 }
 
-// requiresLiveAuthor reports whether operation relies on another log, or deletes data.
+// requiresLiveAuthor reports whether operation relies on another log or on over maxRequiredKeyCount Git LFS objects, or deletes data.
 func requiresLiveAuthor(operation *repostate.Operation) bool {
 	return operation.Create != nil && operation.Create.Source != nil || operation.Delete != nil || operation.Freeze != nil ||
-		operation.Unpin != nil || operation.ReleaseSource != nil || operation.Condemn != nil || operation.Retire != nil
+		operation.Unpin != nil || operation.ReleaseSource != nil || operation.Condemn != nil || operation.Retire != nil ||
+		operation.AddLargeObjects != nil && len(operation.AddLargeObjects.Objects) > maxRequiredKeyCount
+}
+
+// getInitialWindow is Strategy.getInitialWindow, except if requiresLiveAuthor. A combiner that starts after the anchor refuses such an operation,
+// and on a store with a read-back its author wins no race. Only the next announcement, which has a newer anchor, can then be decided.
+func (w *Writer) getInitialWindow(operation *repostate.Operation) uint64 {
+	strategy := w.client.options.Strategy
+	if strategy == Cooperative && w.log.GetReadBackDuration() > 0 && requiresLiveAuthor(operation) && !w.getState().Combining {
+		return liveAuthorWindow
+	}
+	return strategy.getInitialWindow(operation.Pack != nil)
 }
 
 // checkRequiredKeys returns errForeignHistory unless the store has every key of listRequiredKeys.

@@ -80,7 +80,7 @@ func (w *Writer) NewSubmission(options SubmissionOptions) *Submission {
 	return &Submission{writer: w, options: options}
 }
 
-// Attempt stores one upload of operation and waits for its verdict. After ErrExpired, the next attempt has twice the
+// Attempt stores one upload of operation and waits for its verdict. After ErrExpired, the next attempt has at least twice the
 // window and names the pack that is already stored. After a verdict, the next attempt stores the pack under a new key.
 func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation) (Result, error) {
 	w, storedPack := s.writer, s.options.StoredPack
@@ -88,10 +88,10 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 		defer w.startUploadMarker(ctx)()
 	}
 	var source *PackSource
-	window := w.client.options.Strategy.getInitialWindow(operation.Pack != nil)
+	window := w.getInitialWindow(&operation)
 	if s.expired != nil {
 		operation.Pack, storedPack, source = s.expired.proposal.Operation.Pack, nil, s.expired.packSource
-		window = min(2*s.window, maxWindow)
+		window = min(max(2*s.window, cooperativeWindow/2), maxWindow)
 	} else if s.options.IsDurable && storedPack != nil {
 		hash, err := hashContent(storedPack)
 		if err != nil {

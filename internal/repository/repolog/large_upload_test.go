@@ -1,7 +1,6 @@
 package repolog
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -89,9 +87,14 @@ func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
 }
 
 func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
-	var violation error
-	if _, duration := newBurstScenario(objstore.MinIOProfile).submitOperation(t, repostate.Operation{Delete: &repostate.Delete{}}); duration >= 5*time.Second {
-		violation = fmt.Errorf("the deletion took %v", duration)
+	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.VersityProfile, objstore.UnknownProfile} {
+		for _, operation := range []repostate.Operation{{Delete: &repostate.Delete{}}, {Unpin: &repostate.Unpin{PinIDs: []uint64{1}}}} {
+			for _, instanceCount := range []int{1, 3} {
+				scenario := newBurstScenario(profile)
+				scenario.instanceCount = instanceCount
+				_, duration := scenario.submitOperation(t, operation)
+				assert.Less(t, duration, 5*time.Second, "%s, %+v", operation.GetKind(), scenario)
+			}
+		}
 	}
-	knownbug.ExpectIntermittentFailure(t, violation, "the deletion took")
 }
