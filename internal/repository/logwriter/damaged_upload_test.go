@@ -45,7 +45,7 @@ func newTestWriter(store objstore.Store) *Writer {
 
 // restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
-	packSize                           int64
+	packSize                             int64
 	isRepeated, isDamaged, mayLoseWrites bool
 	// slotsPerRead is the number of slots by which the log advances during each GET.
 	slotsPerRead uint64

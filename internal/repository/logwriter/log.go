@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -25,6 +26,8 @@ type Log interface {
 	// FindAnchor returns the position of slot if it is cached. LoadAnchor otherwise reads it, or returns objstore.ErrNotFound.
 	FindAnchor(slot uint64) (anchor repostate.Position, isCached bool)
 	LoadAnchor(slot uint64) (repostate.Position, error)
+	// ReadRecords yields the records of firstSlot through lastSlot, oldest first.
+	ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error]
 	// ReadRefs calls read until it has found all the refs of state that it needs.
 	ReadRefs(ctx context.Context, state *repostate.State, read func(repostate.RefView)) error
 

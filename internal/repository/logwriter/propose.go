@@ -9,6 +9,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// skippedSlotsTimeout bounds what readSkippedSlots adds to a slot. It admits the reads of about 300 slots.
+const skippedSlotsTimeout roundTrips = 16
+
 // proposeSlot is the commit step of every strategy. It decides planned on
 // state and tries to create the next slot with the verdicts.
 //
@@ -21,8 +24,13 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	if err := w.log.AwaitWritableSlot(ctx, state, needsSync); err != nil || w.getState().Slot > state.Slot {
 		return false, err
 	}
-	var record *repostate.Record
-	if err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), w.newStamp(planned.mark)) }); err != nil {
+	record, err := w.decideBatch(ctx, state, planned)
+	if err == nil {
+		if extended := w.readSkippedSlots(ctx, state, record); extended != nil {
+			record, err = w.decideBatch(ctx, extended, planned)
+		}
+	}
+	if err != nil {
 		return false, err
 	}
 	if len(record.Decisions) == 0 && !planned.precedesSlowSlot {
@@ -31,6 +39,24 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
 	w.proposedSlot.Store(record.Slot)
 	return w.log.AppendRecord(ctx, state, record, planned.isDuplicated)
+}
+
+func (w *Writer) decideBatch(ctx context.Context, state *repostate.State, planned batch) (record *repostate.Record, _ error) {
+	err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), w.newStamp(planned.mark)) })
+	return record, err
+}
+
+// readSkippedSlots returns state with the changes of the slots that may reverse a rejection in record. It returns nil if there
+// are none, or if their reads fail or exceed skippedSlotsTimeout. See journal/bugs/merge-rejected-after-checkpoint.md.
+func (w *Writer) readSkippedSlots(ctx context.Context, state *repostate.State, record *repostate.Record) *repostate.State {
+	firstSlot, lastSlot := state.FindSkippedSlots(record)
+	if firstSlot > lastSlot {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.client.process.GetLatency().ToDuration(skippedSlotsTimeout))
+	defer cancel()
+	extended, _ := state.WithSkippedSlots(w.log.ReadRecords(ctx, firstSlot, lastSlot)) // The rejection then stands, and its author repeats the merge.
+	return extended
 }
 
 func (w *Writer) newStamp(mark commitpolicy.Mark) repostate.Stamp {

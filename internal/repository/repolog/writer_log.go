@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/logreader"
@@ -53,6 +54,10 @@ func (w *writerLog) FindAnchor(slot uint64) (repostate.Position, bool) {
 
 func (w *writerLog) LoadAnchor(slot uint64) (repostate.Position, error) {
 	return w.log.History.LoadAnchor(slot)
+}
+
+func (w *writerLog) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+	return w.log.History.ReadCachedRecords(ctx, firstSlot, lastSlot)
 }
 
 func (w *writerLog) ReadRefs(ctx context.Context, state *repostate.State, read func(repostate.RefView)) error {
