@@ -21,6 +21,7 @@ const (
 // See journal/store-guard.md.
 type Guard struct {
 	probedStore Store
+	conditions  *conditionChecker
 
 	mutex sync.Mutex
 	// blockingProbe is running or has failed. It is nil while the store is trusted.
@@ -41,7 +42,13 @@ type guardProbe struct {
 // Wrap returns a Store that g guards. store must not retry. Wrap must precede every other call.
 func (g *Guard) Wrap(store Store) Store {
 	g.probedStore, g.lastRaceAt = new(Retrier).Wrap(store), time.Now()
+	g.conditions = &conditionChecker{store: new(Retrier).Wrap(WithHedging(store)), onOverwrite: g.startProbe}
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
+		if g.getBlockingProbe() == nil {
+			if err := g.conditions.prepareRequest(ctx, request.Kind); err != nil {
+				return Response{}, err
+			}
+		}
 		if err := g.waitUntilTrusted(ctx); err != nil {
 			return Response{}, err
 		}
@@ -117,13 +124,17 @@ func (g *Guard) startRaceIfDue() {
 	}
 	g.lastRaceAt = time.Now()
 	go func() {
-		if err := checkRaces(context.Background(), g.probedStore, 1); !errors.Is(err, ErrUnsuitable) {
-			return
-		}
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if g.blockingProbe == nil {
-			g.startProbeLocked()
+		if err := checkRaces(context.Background(), g.probedStore, 1); errors.Is(err, ErrUnsuitable) {
+			g.startProbe()
 		}
 	}()
+}
+
+// startProbe does nothing if a probe is running or has failed.
+func (g *Guard) startProbe() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.blockingProbe == nil {
+		g.startProbeLocked()
+	}
 }

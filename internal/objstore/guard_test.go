@@ -3,6 +3,7 @@ package objstore_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -89,18 +90,77 @@ func TestGuardDetectsAnUnannouncedChangeAndIsSilentWhileIdle(t *testing.T) {
 	}
 }
 
-func TestGuardPreventsAnOverwriteBetweenPeriodicRaces(t *testing.T) {
-	var violation error
+// checkOverwriteAfterChange creates a key again, delay after the store has stopped enforcing put-if-absent.
+func checkOverwriteAfterChange(t *testing.T, delay time.Duration) (violation error) {
 	runWithGuard(t, func(t *testing.T, bucket *reconfigurableBucket, _ *storetest.Recorder, store objstore.Store) {
-		require.NoError(t, store.Create(t.Context(), "slot", []byte("first")))
+		ctx := objstore.WithConditionCheck(t.Context())
+		require.NoError(t, store.Create(ctx, "slot", []byte("first")))
 		bucket.ignoresConditions.Store(true)
-		time.Sleep(9 * time.Minute)
-		_ = store.Create(t.Context(), "slot", []byte("second"))
+		time.Sleep(delay)
+		_ = store.Create(ctx, "slot", []byte("second"))
 		content, err := bucket.Get(t.Context(), "slot", objstore.Range{})
 		require.NoError(t, err)
 		if string(content) != "first" {
-			violation = errors.New("the acknowledged object was overwritten 9 minutes after the store stopped enforcing put-if-absent")
+			violation = fmt.Errorf("the acknowledged object was overwritten %s after the store stopped enforcing put-if-absent", delay)
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "acknowledged object was overwritten")
+	return violation
+}
+
+func TestGuardPreventsAnOverwriteBetweenPeriodicRaces(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 9 * time.Minute, time.Hour} {
+		assert.NoError(t, checkOverwriteAfterChange(t, delay))
+	}
+}
+
+func TestGuardPreventsAnOverwriteDirectlyAfterItsCheck(t *testing.T) {
+	knownbug.ExpectFailure(t, checkOverwriteAfterChange(t, 0), "acknowledged object was overwritten")
+}
+
+func TestConditionCheckOverlapsAnUploadAndDelaysNoBusyWriter(t *testing.T) {
+	runWithGuard(t, func(t *testing.T, _ *reconfigurableBucket, recorder *storetest.Recorder, store objstore.Store) {
+		const slotCount = 100
+		ctx := objstore.WithConditionCheck(t.Context())
+		require.NoError(t, store.Create(ctx, "first", nil))
+		time.Sleep(time.Minute)
+		recorder.Reset()
+		startedAt := time.Now()
+		require.NoError(t, store.Put(ctx, "upload", objstore.NewBody(nil)))
+		for slot := range slotCount {
+			require.NoError(t, store.Create(ctx, fmt.Sprint(slot), nil))
+		}
+		assert.Equal(t, (1+slotCount)*50*time.Millisecond, time.Since(startedAt))
+		time.Sleep(time.Minute)
+		assert.LessOrEqual(t, recorder.GetStats().Counts[objstore.KindCreate], slotCount+10, "a check per 500 ms")
+	})
+}
+
+func TestConditionCheckDependsOnTheProfile(t *testing.T) {
+	for profile, expected := range map[objstore.Profile]error{objstore.AWSProfile: nil, objstore.R2Profile: nil, objstore.MinIOProfile: objstore.ErrUnsuitable} {
+		runWithGuard(t, func(t *testing.T, bucket *reconfigurableBucket, recorder *storetest.Recorder, store objstore.Store) {
+			ctx := objstore.WithConditionCheck(t.Context())
+			bucket.Store = objstore.WithProfile(recorder, profile)
+			bucket.ignoresConditions.Store(true)
+			startedAt := time.Now()
+			require.NoError(t, store.Create(ctx, "first", nil))
+			assert.Equal(t, 50*time.Millisecond, time.Since(startedAt), profile.Name)
+			time.Sleep(time.Second)
+			assert.ErrorIs(t, store.Create(ctx, "second", nil), expected, profile.Name)
+			assert.Equal(t, expected == nil, len(recorder.GetStats().Requests) == 2, profile.Name)
+		})
+	}
+}
+
+func TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable(t *testing.T) {
+	for failure, expected := range map[error]error{errors.New("access denied"): nil, objstore.ErrTransient: objstore.ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			store := new(objstore.Guard).Wrap(objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Key != "slot" {
+					return objstore.Response{}, failure
+				}
+				return send(ctx)
+			}))
+			assert.ErrorIs(t, store.Create(objstore.WithConditionCheck(t.Context()), "slot", nil), expected)
+		})
+	}
 }

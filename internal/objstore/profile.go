@@ -14,6 +14,8 @@ type Profile struct {
 	MayLoseWrites bool
 	// MayOverwrite: Create replaces an existing object if the store fails to read that object.
 	MayOverwrite bool
+	// MayIgnoreConditions: its operator can change the store, or a proxy before it, so that every Create replaces an existing object.
+	MayIgnoreConditions bool
 	// MayOmitKeys: List skips the keys that the store fails to read, and returns no error.
 	MayOmitKeys bool
 	// MayFailCorruptReads: Get of a corrupt object fails like a request during an outage.
@@ -31,14 +33,14 @@ var (
 	// AWSProfile has no defect.
 	AWSProfile = Profile{Name: "aws"}
 	// GenericProfile is for a store that enforces conditions and lists every key, such as Ceph or the embedded one.
-	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayFailCorruptReads: true}
-	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
+	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
-	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
 	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
-	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayFailCorruptReads: true, MayOverwrite: true}
+	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOverwrite: true}
 	// UnknownProfile applies to every store that is not recognized. It may be any of the others behind a proxy that hides its headers.
-	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
+	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
 )
 
 // FindProfile returns the profile with name, in any letter case.

@@ -24,7 +24,7 @@ var mutations = []struct {
 	patches []patch
 }{
 	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/append.go",
-		"Bucket.Create(ctx, keys.GetSlotKey(a.store.Name, record.Slot), encoded)",
+		"Bucket.Create(objstore.WithConditionCheck(ctx), keys.GetSlotKey(a.store.Name, record.Slot), encoded)",
 		"Bucket.Put(ctx, keys.GetSlotKey(a.store.Name, record.Slot), objstore.NewBody(encoded))"}}},
 	{"invariant 1 slot is deleted", []patch{{"repository/logstore/retention.go",
 		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},

@@ -86,6 +86,9 @@ func (w *Writer) announceOperation(ctx context.Context, operation repostate.Oper
 	if storedPack != nil {
 		announced.packSource = w.newPackSource(body, hash)
 	}
+	if !applied.Combining { // This instance then probably writes the slot.
+		queueContext = objstore.WithConditionCheck(queueContext)
+	}
 	awaitConfirmation := check.HandleUploadStart()
 	if err = w.store.Put(objstore.WithWriteCheck(queueContext, newUploadCheck(ctx, checkAccess)), announced.key, body); err == nil {
 		err = awaitConfirmation(ctx)

@@ -121,7 +121,7 @@ func (a *appender) createSlot(ctx context.Context, record *repostate.Record, enc
 	var sentAt time.Time
 	err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {
 		sentAt = time.Now()
-		return a.store.Bucket.Create(ctx, keys.GetSlotKey(a.store.Name, record.Slot), encoded)
+		return a.store.Bucket.Create(objstore.WithConditionCheck(ctx), keys.GetSlotKey(a.store.Name, record.Slot), encoded)
 	}, func(epoch logguard.Epoch) {
 		a.prober.PublishRecord(record, epoch)
 		a.prober.ObserveHead(record.Slot, sentAt)
