@@ -70,9 +70,11 @@ type Submission struct {
 	writer  *Writer
 	options SubmissionOptions
 	// expired is the upload of the last attempt if that ended with ErrExpired.
-	expired     *announcement
-	window      uint64
-	fencedCount int
+	expired *announcement
+	window  uint64
+	// firstExpired is the window of the first upload that has expired, or nil.
+	firstExpired *repostate.UploadWindow
+	fencedCount  int
 }
 
 // NewSubmission returns a Submission. It sends no request.
@@ -116,7 +118,10 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 	result, err := w.awaitVerdict(ctx, announced)
 	switch {
 	case errors.Is(err, ErrExpired):
-		s.expired = announced
+		s.expired, s.firstExpired = announced, cmp.Or(s.firstExpired, &announced.proposal.UploadWindow)
+	case err == nil && !result.Verdict.IsAccepted() && s.firstExpired != nil && s.firstExpired.Base < result.State.LastReset.Slot:
+		// A rebuilt slot may have accepted that upload. See journal/bugs/push-rejected-after-repair-applied-it.md.
+		return Result{}, fmt.Errorf("%w: the log of %s was repaired during the request", ErrOutcomeUnknown, w.name)
 	case result.Verdict.Code == repostate.Fenced:
 		s.fencedCount++
 	}
