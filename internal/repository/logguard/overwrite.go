@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logruntime"
 )
 
@@ -17,6 +18,9 @@ import (
 
 const (
 	maxAbsenceProofAge logruntime.RoundTrips = 1.5
+	// An instance's round trip includes its retries, so it may far exceed those by which the others time their read-back. Whatever its
+	// value, a proof was therefore requested within readBackMargin, or received within maxIdleProofAge.
+	maxIdleProofAge = readBackMargin / 2
 	// readBackLatencyCount is the delay of the second read, in mean latencies of a read or write.
 	readBackLatencyCount = 2
 	// readBackMargin adds to that delay what a race adds to a write: MinIO polls for the key's lock at intervals of up to 50 ms.
@@ -27,8 +31,8 @@ const (
 
 // absenceProof records a read that has found no slot.
 type absenceProof struct {
-	slot   uint64
-	sentAt time.Time
+	slot               uint64
+	sentAt, receivedAt time.Time
 }
 
 // SlotReader is the reading side of a log, as WriteChecks uses it.
@@ -56,21 +60,39 @@ func (p *absenceProver) renewProof(slot uint64) {
 }
 
 func (p *absenceProver) requestProof(ctx context.Context, slot uint64) {
-	if proof := (&absenceProof{slot, time.Now()}); errors.Is(p.reader.RequestSlot(ctx, slot), objstore.ErrNotFound) {
-		p.proof.Store(proof)
+	if sentAt := time.Now(); errors.Is(p.reader.RequestSlot(ctx, slot), objstore.ErrNotFound) {
+		p.proof.Store(&absenceProof{slot, sentAt, time.Now()})
 	}
 }
 
 // checkAbsence applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
 func (p *absenceProver) checkAbsence(ctx context.Context, slot uint64) error {
 	head, freshAt := p.reader.GetHead()
-	if proof := p.proof.Load(); proof != nil && proof.slot <= slot && proof.sentAt.After(freshAt) {
-		freshAt = proof.sentAt
+	isRecent := func(sentAt, receivedAt time.Time) bool {
+		return p.log.runtime.GetAge(sentAt) <= maxAbsenceProofAge && (time.Since(sentAt) <= readBackMargin || time.Since(receivedAt) <= maxIdleProofAge)
 	}
-	if !p.log.getProfile().MayOverwrite || head < slot && p.log.runtime.GetAge(freshAt) <= maxAbsenceProofAge {
+	proof := p.proof.Load()
+	isProven := isRecent(freshAt, freshAt) || proof != nil && proof.slot <= slot && isRecent(proof.sentAt, proof.receivedAt)
+	if !p.log.getProfile().MayOverwrite || head < slot && isProven {
 		return nil
 	}
 	switch err := p.reader.RequestSlot(ctx, slot); {
+	case err == nil:
+		return objstore.ErrExists
+	case errors.Is(err, objstore.ErrNotFound):
+		return nil
+	default:
+		return err
+	}
+}
+
+// recheckAbsence is the last step before a write of slot is sent. If that has waited in the instance since checkedAt, it reads
+// slot again, and returns objstore.ErrExists if it exists. It applies nothing, because the caller holds guardedLog.slotWrites.
+func (p *absenceProver) recheckAbsence(ctx context.Context, slot uint64, checkedAt time.Time) error {
+	if !p.log.getProfile().MayOverwrite || time.Since(checkedAt) <= maxIdleProofAge {
+		return nil
+	}
+	switch _, err := p.log.store.Bucket.Get(ctx, keys.GetSlotKey(p.log.store.Name, slot), objstore.Range{Length: 1}); {
 	case err == nil:
 		return objstore.ErrExists
 	case errors.Is(err, objstore.ErrNotFound):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -73,12 +74,14 @@ func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactA
 	c.evidence.suspectAfterGap(predecessor, lastContactAt)
 	sentAt, epoch, unlock := time.Now(), c.log.getEpoch(), func() {}
 	defer func() { unlock() }()
-	err := checkEachAttempt(ctx, func(ctx context.Context) error {
+	var checkedAt atomic.Pointer[time.Time]
+	err := checkEachAttempt(ctx, func(attemptContext context.Context) error {
 		sentAt = time.Now()
-		return create(ctx)
+		return create(objstore.WithWriteCheck(attemptContext, func() error { return c.absence.recheckAbsence(ctx, slot, *checkedAt.Load()) }))
 	}, func(ctx context.Context, failure error) (err error) {
 		unlock() // The check may wait for the exclusive lock.
 		if err = c.checkSlotWrite(ctx, slot, failure); err == nil {
+			checkedAt.Store(new(time.Now()))
 			unlock, err = c.log.slotWrites.lockShared(ctx)
 		}
 		return cmp.Or(err, c.log.getError())
