@@ -60,6 +60,7 @@ func (c *client) restoreRepository(ctx context.Context) {
 
 func (c *client) forkRepository(ctx context.Context) {
 	target := c.drawTarget()
+	c.target = target
 	c.sendAdminRequest(ctx, "fork to "+string(target), "create", func(ctx context.Context, admin *repoadmin.Service) (any, error) {
 		return admin.Fork(ctx, c.actor, c.repository, target)
 	})
@@ -87,6 +88,7 @@ func (c *client) renameRepository(ctx context.Context) {
 }
 
 func (c *client) sendRename(ctx context.Context, target reponame.Name) {
+	c.target = target
 	request := c.sendRequest(ctx, "rename to "+string(target), func(ctx context.Context, server *instance) error {
 		_, err := server.Admin.WithRequest(commit.Request{ID: c.requestID, Precondition: c.precondition}).Rename(ctx, c.actor, c.repository, target)
 		return err

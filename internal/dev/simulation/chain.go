@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"encoding/binary"
-	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -19,7 +18,7 @@ type chainModel struct {
 	acceptedSlots map[string][]uint64
 	// hasReusedSlot means that some slot has had two contents other than a placeholder.
 	hasReusedSlot bool
-	resetCount    atomic.Int32
+	hasReset      bool
 }
 
 type storedUpload struct {
@@ -60,9 +59,7 @@ func (m *chainModel) observeRecord(record *repostate.Record) {
 		m.hasReusedSlot = true
 	}
 	m.lastWritten[record.Slot] = record.GetPosition()
-	if record.GetReset() != nil {
-		m.resetCount.Add(1)
-	}
+	m.hasReset = m.hasReset || record.GetReset() != nil
 	if record.PredecessorHash.IsZero() { // It is the first slot, a placeholder or a reset.
 		return
 	}

@@ -56,6 +56,8 @@ type client struct {
 	actor      string
 	random     *rand.Rand
 	repository reponame.Name
+	// target is the other name of the last fork or rename, or empty.
+	target reponame.Name
 	// requestID is set for a copy of a request with an idempotency key, and firstVersion precedes all copies.
 	requestID    repostate.RequestID
 	firstVersion *version
@@ -121,7 +123,9 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 		result.err = serve(ctx, server)
 		isLate := time.Since(startedAt) >= time.Second || !c.precondition.PausedAt.IsZero()
 		// Ref updates replace this with the conflicts of their refs.
-		c.runLocked(func() { result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences) })
+		c.runLocked(func() {
+			result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences, c.repository, c.target)
+		})
 	}
 	if result.isLost = ctx.Err() != nil || server.ctx.Err() != nil; result.isLost {
 		c.recorder.incrementCount("reply: lost")

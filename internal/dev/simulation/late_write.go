@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -12,6 +14,9 @@ import (
 
 // minStallDuration is the shortest pause that a process detects. It exceeds the age from which a write is late.
 const minStallDuration = 3 * time.Second
+
+// maxUnorderedAge is how long before the arrival of a late write a change may still refuse it: the store's clock has whole seconds.
+const maxUnorderedAge = 4 * time.Second
 
 // lateWrite is a request that waits at a stalled instance, while other clients repeat and undo it.
 type lateWrite struct {
@@ -71,21 +76,35 @@ func isFirstStep(operation *repostate.Operation) bool {
 		operation.Freeze != nil && operation.Freeze.Target != "" || operation.Delete != nil && operation.Delete.RedirectTo == ""
 }
 
-// listKnownSequences returns the number of operations on each name that server can have applied before the request arrived.
+// getCachedSequence returns the number of operations on name that server can have applied before the request arrived.
+func (c *client) getCachedSequence(server *instance, name reponame.Name) uint64 {
+	if !c.precondition.PausedAt.IsZero() {
+		return 0
+	}
+	return server.Repositories.Open(name).Log.NewCursor().State.Sequence
+}
+
+// listKnownSequences is getCachedSequence for each name, but also counts the operations that precede the arrival by maxUnorderedAge.
 func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
-	sequences := map[reponame.Name]uint64{}
+	sequences, arrivedAt := map[reponame.Name]uint64{}, cmp.Or(c.precondition.PausedAt, time.Now())
 	for _, name := range repositoryNames {
-		if c.precondition.PausedAt.IsZero() {
-			sequences[name] = server.Repositories.Open(name).Log.NewCursor().State.Sequence
+		sequences[name] = c.getCachedSequence(server, name)
+		if server.storeClock.GetMinStoreTime(arrivedAt).IsZero() { // A real instance has a sample from its probe.
+			continue
 		}
+		c.runLocked(func() {
+			operations := c.model.logs[name].operations
+			earlierCount := sort.Search(len(operations), func(index int) bool { return arrivedAt.Sub(operations[index].acceptedAt) < maxUnorderedAge })
+			sequences[name] = max(sequences[name], uint64(earlierCount))
+		})
 	}
 	return sequences
 }
 
-// hasLifecycleChangeAfter reports whether a name or a setting changed after a result of listKnownSequences.
-func (m *model) hasLifecycleChangeAfter(sequences map[reponame.Name]uint64) bool {
+// hasLifecycleChangeAfter reports whether one of names or its settings changed after a result of listKnownSequences.
+func (m *model) hasLifecycleChangeAfter(sequences map[reponame.Name]uint64, names ...reponame.Name) bool {
 	for _, name := range repositoryNames {
-		if slices.ContainsFunc(m.logs[name].operations[sequences[name]:], func(change acceptedOperation) bool {
+		if slices.Contains(names, name) && slices.ContainsFunc(m.logs[name].operations[sequences[name]:], func(change acceptedOperation) bool {
 			return change.isCreation || change.Delete != nil || change.Configure != nil
 		}) {
 			return true

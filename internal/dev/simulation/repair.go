@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
@@ -35,8 +34,6 @@ type lossPhase struct {
 	// isMergeLost means that the slot and the upload of a merge of packs are lost.
 	isMergeLost bool
 	lossCount   atomic.Int32
-	// hasLostHistory means that a repair could not rebuild some slot.
-	hasLostHistory atomic.Bool
 }
 
 // loseSlotsAndRepair requires that no push is lost, and that all instances agree after the repair without a restart.
@@ -116,16 +113,12 @@ func (p *lossPhase) pushBranch(ctx context.Context, c *client) error {
 func (p *lossPhase) pushRef(ctx context.Context, plan *pushPlan, name string, tip *gitObject) error {
 	plan.addUpdate(name, tip)
 	push, lossCount := ingest.Request{Actor: plan.actor, Updates: plan.updates}, p.lossCount.Load()
-	resetCount := p.bucket.chain.resetCount.Load()
 	if objects := p.objects.listObjects(plan.needed.subtract(plan.known)); len(objects) > 0 {
 		data, _ := buildPack(plan.random, objects, nil)
 		push.Pack = bytes.NewReader(data)
 	}
 	request := plan.sendRequest(ctx, "push "+name, func(ctx context.Context, server *instance) error {
 		result, err := server.Ingester.Push(ctx, server.Repositories.Open(damagedName), push)
-		if err == nil && result.Verdict.Code == repostate.Stale && p.hasLostHistory.Load() && p.bucket.chain.resetCount.Load() > resetCount {
-			return errors.New(result.Verdict.Message) // Nothing shows whether the lost slots changed the ref.
-		}
 		if err == nil && !result.Verdict.IsAccepted() {
 			p.recorder.reportViolation(checkNotRefused, "the push of %s was rejected: %v", name, result.Verdict)
 		}
@@ -153,7 +146,6 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 			plan = conflict.Plan
 		} else if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost {
 			p.recorder.incrementCount("repair: lost history")
-			p.hasLostHistory.Store(true)
 			if plan = lost.Plan; p.lostUploadRef == "" && !p.isMergeLost {
 				return err // Every upload is stored, so the slots must be rebuilt.
 			}
