@@ -1,7 +1,7 @@
 package maintenance_test
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -63,14 +63,62 @@ func TestSlowClockDoesNotEndTheRetentionOfADeletedRepository(t *testing.T) {
 	}
 }
 
+const month = 30 * 24 * time.Hour
+
+// startInstanceWithClockSamples returns an instance that has seen the store's clock ahead of the system clock by each of offsets in turn.
+func (c *cluster) startInstanceWithClockSamples(offsets ...time.Duration) *maintenancetest.Instance {
+	clock := new(objstore.Clock)
+	for _, offset := range offsets {
+		clock.AddSample(time.Now().Add(offset), time.Now())
+	}
+	return maintenancetest.StartInstanceWithOptions(c.t, c.store, node.Options{Clock: clock})
+}
+
 func TestSlowClockDoesNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(_ *testing.T, c *cluster) {
-		time.Sleep(40 * 24 * time.Hour)
-		c.writeSlotsWithSlowClock(0).Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
-		if c.runSweeps(4 * time.Hour); len(c.Sync(project).Pins) == 0 {
-			violation = errors.New("the repository cannot be restored 4 hours after its deletion")
-		}
+	for name, scenario := range map[string]struct {
+		// trueOffset is how far the system clocks are behind the true time.
+		trueOffset  time.Duration
+		startWriter func(c *cluster) *maintenancetest.Instance
+	}{
+		"only the system clock is right": {0, func(c *cluster) *maintenancetest.Instance { return c.startInstanceWithClockSamples(-month) }},
+		"the writer has seen the step":   {2 * month, func(c *cluster) *maintenancetest.Instance { return c.startInstanceWithClockSamples(2*month, month) }},
+		"the writer starts after the step": {2 * month, func(c *cluster) *maintenancetest.Instance {
+			require.NoError(c.t, c.startInstanceWithClockSamples(2*month).Sweep(c.t.Context(), defaultPolicy, maintenance.DefaultSweepInterval))
+			writer := c.startInstanceWithClockSamples(month)
+			ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+			defer cancel()
+			writer.RunSweeps(ctx, defaultPolicy, maintenance.DefaultSweepInterval)
+			return writer
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.Push(project, "topic", noCommit, topicCommit)
+				c.Push(fork, "main", noCommit, baseCommit)
+				time.Sleep(40 * 24 * time.Hour)
+				writer := scenario.startWriter(c)
+				writer.Push(project, "topic", topicCommit, noCommit)
+				writer.Submit(fork, repostate.Operation{Delete: &repostate.Delete{}})
+				collector := c.startInstanceWithClockSamples(scenario.trueOffset)
+				for _, isRetained := range []bool{true, true, false} {
+					collector.RequireCollect(project, namedCollectionPolicy)
+					collector.RequireCollect(fork, defaultPolicy)
+					assert.Equal(t, isRetained, c.HasObject(project, topicCommit.ID))
+					assert.Equal(t, isRetained, len(c.Sync(fork).Pins) > 0)
+					time.Sleep(maintenance.DefaultRetention - time.Hour)
+				}
+			})
+		})
+	}
+}
+
+func TestSystemClockThatIsFarAheadDoesNotProlongTheRetention(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		instance := c.startInstanceWithClockSamples(-12 * month)
+		instance.Push(fork, "main", noCommit, baseCommit)
+		instance.Submit(fork, repostate.Operation{Delete: &repostate.Delete{}})
+		time.Sleep(maintenance.DefaultRetention + time.Minute)
+		instance.RequireCollect(fork, defaultPolicy)
+		assert.Empty(t, c.Sync(fork).Pins)
 	})
-	knownbug.ExpectFailure(t, violation, "cannot be restored")
 }

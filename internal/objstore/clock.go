@@ -21,6 +21,8 @@ const (
 // See journal/clock-skew.md.
 type Clock struct {
 	sample, firstSample atomic.Pointer[clockSample]
+	// latestSample is the one that gives the latest current time.
+	latestSample atomic.Pointer[clockSample]
 }
 
 type clockSample struct {
@@ -41,7 +43,26 @@ func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 		sample.minStoreTime = storeTime.Add(max(0, min(elapsed, sample.takenAt.Sub(sentAt))))
 		c.firstSample.CompareAndSwap(nil, sample)
 		c.sample.Store(sample)
+		c.ObservePastTime(storeTime)
 	}
+}
+
+// ObservePastTime records that some clock has shown instant.
+func (c *Clock) ObservePastTime(instant time.Time) {
+	if latest := c.latestSample.Load(); latest == nil || instant.After(latest.storeTime.Add(time.Since(latest.takenAt))) {
+		c.latestSample.Store(&clockSample{storeTime: instant, takenAt: time.Now()})
+	}
+}
+
+// ReadLatestTime returns the latest current time by the system clock and all observed times, so it ignores a backward step of the store's clock.
+func (c *Clock) ReadLatestTime() time.Time {
+	now := time.Now()
+	if latest := c.latestSample.Load(); latest != nil {
+		if estimate := latest.storeTime.Add(now.Sub(latest.takenAt)); estimate.After(now.Round(0)) {
+			return estimate
+		}
+	}
+	return now.Round(0)
 }
 
 // GetSkew returns how far the system clock is ahead of the store's, or 0 if that is within MaxClockSkew.

@@ -11,8 +11,15 @@ A deletion whose retention seems over is dated by the latest of its 32 predecess
 
 **Rejected.** Monotonic timestamps at the writer: one time in the future would then date every later slot. A backward scan of 1,024 old slots with a sample of the earlier ones missed a short recent run.
 
-**Remainder.** A change in a repository that was idle for the retention period has no recent predecessor. Its wrong timestamp cannot be told from a true one.
+**Second part.** A change in a repository that was idle for the retention period has no recent predecessor. Its writer now also stores `LatestTime` in the slot, if that is over 30 s
+after the slot's time: the latest time by its system clock, by every earlier answer of the store, and by the sweeps that it lists at start-up. Retention counts from it, unless it is in the future.
+It is outside the stamp, because checkpoints hold the stamp, and 0.4.0 would encode them differently. Collectors of 0.4.0 ignore it.
+Counting from the first collection that sees the change was rejected: with `--sweep-interval 0s`, every `gc` would keep everything for one more period.
 
-**Test.** `TestSlowClockDoesNotEndTheRetentionOfARefValue`, `TestSlowClockDoesNotEndTheRetentionOfADeletedRepository`; `TestSlowClockDoesNotEndTheRetentionOfAnIdleRepository` is expected to fail.
+**Limit.** If the writer has never seen a right clock (its host and the store are both behind, and it is a command or finds no earlier sweep), the slot and its upload equal those of a change
+at that earlier time, which must expire.
 
-**Cost.** A pruning also reads the expired slots since the last one, usually a quarter more. The expiry of a deleted repository reads up to 32 slots, and one more per doubling of the log.
+**Test.** `TestSlowClockDoesNotEndTheRetentionOfARefValue`, `...OfADeletedRepository`, `...OfAnIdleRepository`, and `TestSystemClockThatIsFarAheadDoesNotProlongTheRetention`.
+
+**Cost.** A pruning also reads the expired slots since the last one, usually a quarter more. The expiry of a deleted repository reads up to 33 slots, and one more per doubling of the log.
+An instance lists `sweeps/` once at start-up. A clock that is or was ahead adds 10 bytes to each slot of that instance, and prolongs retention by its error, if that is below one period.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,18 +104,27 @@ func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time
 // findCoveredTime returns the start of the second last sweep before this one, or the zero time. A repository
 // that was quiet by then has been visited, even if an instance crashed in one of the two sweeps.
 func (r sweepRound) findCoveredTime(ctx context.Context) (time.Time, error) {
-	var secondLast, last time.Time
-	for page, err := range objstore.ListPages(ctx, r.Store, objstore.ListQuery{Prefix: keys.SweepsRoot, GroupByDirectory: true}) {
+	starts, err := r.listSweepStarts(ctx)
+	starts = slices.DeleteFunc(starts, func(start time.Time) bool { return !start.Before(r.start.Truncate(time.Millisecond)) })
+	if len(starts) < 2 {
+		return time.Time{}, err
+	}
+	return starts[len(starts)-2], nil
+}
+
+// listSweepStarts returns the start of each sweep that has claims, oldest first.
+func (s *Sweeper) listSweepStarts(ctx context.Context) (starts []time.Time, _ error) {
+	for page, err := range objstore.ListPages(ctx, s.Store, objstore.ListQuery{Prefix: keys.SweepsRoot, GroupByDirectory: true}) {
 		if err != nil {
-			return time.Time{}, err
+			return nil, err
 		}
 		for _, directory := range page.Directories {
-			if start, ok := keys.ParseSweepPrefix(directory); ok && start.Before(r.start.Truncate(time.Millisecond)) {
-				secondLast, last = last, start
+			if start, ok := keys.ParseSweepPrefix(directory); ok {
+				starts = append(starts, start)
 			}
 		}
 	}
-	return secondLast, nil
+	return starts, nil
 }
 
 func (r sweepRound) deleteOldClaims(ctx context.Context) error {

@@ -40,6 +40,10 @@ const lostClaimBackoff = 10
 // RunSweeps joins the shared sweep of each interval, at a random time, until ctx is canceled.
 func (s *Sweeper) RunSweeps(ctx context.Context, policy job.Policy, interval time.Duration) {
 	ctx = objstore.WithSweepPriority(ctx)
+	// If every clock is behind at start-up, only the earlier sweeps show it.
+	if starts, _ := s.listSweepStarts(ctx); len(starts) > 0 { // The first sweep reports a persistent error.
+		s.Clock.ObservePastTime(starts[len(starts)-1])
+	}
 	for delay := interval/2 + rand.N(interval); ctxtime.Sleep(ctx, delay); {
 		nextStart := s.Clock.ReadTime().Truncate(interval).Add(interval)
 		s.LogFailure(ctx, "sweep failed", "", s.Sweep(ctx, policy, interval))

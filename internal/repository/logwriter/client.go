@@ -28,6 +28,7 @@ type Options struct {
 	ManifestInBodyOnly, IsShortLived bool
 	Logger                           *slog.Logger
 	ReadWallClock, GetStartTime      func() time.Time
+	StoreClock                       *objstore.Clock
 	OnResult                         func(reponame.Name, Result)
 }
 

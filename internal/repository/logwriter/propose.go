@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -37,6 +38,9 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 		return false, nil
 	}
 	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
+	if latest := w.client.options.StoreClock.ReadLatestTime(); latest.Sub(record.Time.ToTime()) > objstore.MaxClockSkew {
+		record.LatestTime = repostate.NewTimestamp(latest)
+	}
 	w.proposedSlot.Store(record.Slot)
 	return w.log.AppendRecord(ctx, state, record, planned.isDuplicated)
 }

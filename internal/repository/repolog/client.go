@@ -87,6 +87,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 	client.writers = logwriter.NewClient(unmeteredBucket, process, logwriter.Options{
 		Strategy: options.Strategy, Tuning: options.Tuning, ManifestInBodyOnly: options.ManifestInBodyOnly, IsShortLived: options.IsShortLived,
 		Logger: options.Logger, ReadWallClock: options.ReadWallClock, GetStartTime: options.GetStartTime, OnResult: options.OnResult,
+		StoreClock: options.StoreClock,
 	})
 	return client
 }
