@@ -47,7 +47,6 @@ type scenario struct {
 	*fixture
 	random       *rand.Rand
 	contentCount int
-	lostKeys     []string
 }
 
 // startInstance replaces the instance with a cold one on source.
@@ -129,12 +128,7 @@ func (s *scenario) checkSnapshot(expected map[reponame.Name]repositoryContent, d
 	created, err := s.tryCreate(s.source, func(options *capture.Options) { options.ShardSize = 2 })
 	require.NoError(s.t, err)
 	reportedNames := listProblemNames(created.Problems)
-	for _, problem := range created.Problems { // After its recovery, a pin may still cover the prefix of a lost Git LFS object.
-		isOfLostObject := slices.ContainsFunc(s.lostKeys, func(key string) bool {
-			return strings.HasPrefix(key, keys.LFSRoot) && strings.Contains(problem.Message, key)
-		})
-		require.True(s.t, slices.Contains(damagedNames, problem.Repository) || isOfLostObject, "%v", problem)
-	}
+	require.Subset(s.t, damagedNames, reportedNames, "%v", created.Problems)
 	if s.random.IntN(2) == 0 {
 		s.pruneBackup(1)
 	}
@@ -202,7 +196,6 @@ func (s *scenario) loseFile() {
 		return
 	}
 	key, expected := fileKeys[s.random.IntN(len(fileKeys))], s.readContents(nil)
-	s.lostKeys = append(s.lostKeys, key)
 	s.t.Logf("damage %s", key)
 	s.startInstance(s.source)
 	damageKinds[[]string{"lost", "corrupt"}[s.random.IntN(2)]](s.t, s.source, key)
@@ -234,8 +227,6 @@ func (s *scenario) failOver() {
 	for _, key := range maintenancetest.ListKeys(s.t, s.source, "") {
 		if s.random.IntN(8) > 0 {
 			require.NoError(s.t, replica.Put(s.t.Context(), key, objstore.NewBody(readObject(s.t, s.source, key))))
-		} else {
-			s.lostKeys = append(s.lostKeys, key)
 		}
 	}
 	s.recoverBucket(replica)
@@ -292,6 +283,8 @@ func TestChainedIncidentsLoseNothingThatNoCommandReports(t *testing.T) {
 					incidents[s.random.IntN(len(incidents))]()
 					s.checkSnapshot(s.readContents(nil))
 				}
+				s.backup = objstore.NewMemory() // A first snapshot cannot take files from a predecessor.
+				s.checkSnapshot(s.readContents(nil))
 			})
 		})
 	}

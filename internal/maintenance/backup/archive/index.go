@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
@@ -86,6 +87,12 @@ const (
 	// CaptureAgain copies the log from its first slot, and each file whose blob is damaged.
 	CaptureAgain
 )
+
+// OutdatedProblem begins the Problem of an entry whose log could not be read to its end.
+const OutdatedProblem = "the backup lacks its newest changes: "
+
+// IsOutdated reports whether Problem describes the log, and not only lost files.
+func (e Entry) IsOutdated() bool { return strings.HasPrefix(e.Problem, OutdatedProblem) }
 
 // DescribeSourceDamage returns Problem as a reader of the snapshot reports it.
 func (e Entry) DescribeSourceDamage() string {

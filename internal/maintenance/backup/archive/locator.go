@@ -127,16 +127,25 @@ func (l *Locator) LocateFiles(ctx context.Context, repo Repository, fileKeys []s
 	return blobs, cmp.Or(loss, fmt.Errorf("the repository is %w: the snapshot lacks %s", repostate.ErrDamaged, missingKeys[0]))
 }
 
-// CheckCompleteness fails unless the snapshot refers to a blob for each live or pinned file of repo, or has a Problem for it.
+// CheckCompleteness fails unless the snapshot refers to a blob for each live or pinned file of repo that is in use, or has a Problem for it.
 func (l *Locator) CheckCompleteness(ctx context.Context, repo Repository) error {
 	if repo.Entry.Problem != "" {
 		return nil
 	}
 	fileKeys, err := repo.ListProtectedKeys(ctx)
-	if err == nil {
-		_, err = l.LocateFiles(ctx, repo, fileKeys)
+	if err != nil {
+		return err
 	}
-	return err
+	blobs, loss := l.LocateFiles(ctx, repo, fileKeys)
+	if !transfer.IsLost(loss) {
+		return loss
+	}
+	missingKeys := slices.DeleteFunc(fileKeys, func(key string) bool { return blobs[key].Key != "" })
+	unusedKeys, err := l.ListUnusedKeys(ctx, repo, missingKeys)
+	if err != nil || len(unusedKeys) == len(missingKeys) {
+		return err
+	}
+	return loss
 }
 
 // ReportDependents adds a problem for each descendant of the repository of entry that has inherited one of lostKeys, files of

@@ -127,7 +127,7 @@ func (a *attempt) createSnapshot(ctx context.Context) error {
 	}
 	a.snapshot = archive.Snapshot{Number: parentNumber + 1, StartedAt: a.options.Clock.ReadTime().UTC(), Source: a.options.Source}
 	for _, step := range []func(context.Context) error{
-		a.loadParent, a.captureChanges, a.meetRequirements, a.captureSharedKeys, a.commitSnapshot,
+		a.loadParent, a.captureChanges, a.meetRequirements, a.omitUnusedLosses, a.captureSharedKeys, a.commitSnapshot,
 	} {
 		if err := step(ctx); transfer.IsLost(err) || errors.Is(err, archive.ErrNoSnapshot) {
 			return cmp.Or(a.checkNotSuperseded(ctx),

@@ -47,7 +47,7 @@ func (a *attempt) containDamage(
 			return updated, err
 		}
 	}
-	entry.Problem = "the backup lacks its newest changes: " + err.Error()
+	entry.Problem = archive.OutdatedProblem + err.Error()
 	return entry, nil
 }
 
