@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // LocationRoot is the prefix of the key that names the bucket and prefix to which the other keys were written.
@@ -19,4 +20,21 @@ func GetLocationKey(location string) string {
 func IsLocationKey(key string) bool {
 	hash, err := hex.DecodeString(strings.TrimPrefix(key, LocationRoot))
 	return err == nil && len(hash) == sha256.Size
+}
+
+// OriginKey names an empty object that is never overwritten, so that only a copy of it has another modification time.
+const OriginKey = LocationRoot + "origin"
+
+const originTimeKeyFormat = OriginKey + "~%x"
+
+// GetOriginTimeKey returns the key, whose value is empty, that records the modification time of OriginKey in whole seconds.
+func GetOriginTimeKey(modifiedAt time.Time) string {
+	return fmt.Sprintf(originTimeKeyFormat, modifiedAt.Unix())
+}
+
+// ParseOriginTimeKey is the inverse of GetOriginTimeKey.
+func ParseOriginTimeKey(key string) (modifiedAt time.Time, ok bool) {
+	var seconds int64
+	_, err := fmt.Sscanf(key, originTimeKeyFormat, &seconds)
+	return time.Unix(seconds, 0), err == nil
 }
