@@ -155,13 +155,49 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 		case err != nil:
 			return repostate.Verdict{}, err
 		case hasConflict && isStated:
-			const message = "stale info: a conflicting change follows the observed slot"
-			return repostate.Verdict{Code: repostate.Stale, ChangedSlot: record.Slot, Message: message}, nil
+			return rejectConflict(record), nil
 		case hasConflict:
 			return repostate.Verdict{}, w.refuseLateWrite(ctx)
 		}
 	}
 	return repostate.Verdict{}, nil
+}
+
+// CheckLaterRecords is CheckRecords for a change that is no rollback of a copy, and that a client often makes just before its request. It covers
+// the slots up to lastSlot that follow the observed slot and, for a late write, those that the clocks place after the arrival.
+func (w *Write) CheckLaterRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.Record) (bool, error)) (repostate.Verdict, error) {
+	observedSlot := w.GetObservedSlot()
+	order := &slotOrder{lastProbablyEarlierSlot: observedSlot}
+	if w.isLate(maxWriteDelay) && lastSlot > w.request.Precondition.head.knownSlot {
+		knownSlot, err := w.findKnownSlot(ctx, observedSlot, maxWriteDelay)
+		if err == nil && knownSlot < min(lastSlot, observedSlot) {
+			order, err = w.orderSlots(ctx, knownSlot, observedSlot)
+		}
+		if err != nil {
+			return repostate.Verdict{}, err
+		}
+	}
+	for record, err := range w.log.History.ReadRecordsBackward(ctx, order.lastProbablyEarlierSlot+1, lastSlot) {
+		hasConflict := true
+		if err == nil && !record.IsLost {
+			hasConflict, err = isConflict(record)
+		}
+		if err == nil && hasConflict && record.Slot <= observedSlot {
+			if hasConflict, err = w.followsArrival(ctx, order, record.Slot); hasConflict {
+				err = w.refuseLateWrite(ctx)
+			}
+		}
+		if err != nil {
+			return repostate.Verdict{}, err
+		} else if hasConflict {
+			return rejectConflict(record), nil
+		}
+	}
+	return repostate.Verdict{}, nil
+}
+
+func rejectConflict(record *repostate.Record) repostate.Verdict {
+	return repostate.Verdict{Code: repostate.Stale, ChangedSlot: record.Slot, Message: "stale info: a conflicting change follows the observed slot"}
 }
 
 func (w *Write) isLate(maxDelay time.Duration) bool {

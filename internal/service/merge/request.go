@@ -14,11 +14,13 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // describeCommit returns the signatures and the message of the commit that merges source.
@@ -53,40 +55,54 @@ func readSquashAuthor(ctx context.Context, objects *odb.Snapshot, source object.
 	return encoded, err
 }
 
-// resolveSources also copies the history of the sources in other repositories into the target's, once per repository.
-func resolveSources(ctx context.Context, target *target, sources []Source) ([]repostate.MergeSource, error) {
-	resolved := make([]repostate.MergeSource, len(sources))
+// resolveSources also copies the history of the sources in other repositories into the target's, once per repository. write is that of request.
+func resolveSources(ctx context.Context, target *target, write *commit.Write, request Request) ([]repostate.MergeSource, error) {
+	resolved := make([]repostate.MergeSource, len(request.Sources))
 	sourcesByName := map[reponame.Name][]*repostate.MergeSource{}
-	for index, source := range sources {
+	for index, source := range request.Sources {
 		resolved[index].Label, resolved[index].Message, resolved[index].Author = source.Revision, source.Message, source.Author
 		sourcesByName[source.Repository.Name] = append(sourcesByName[source.Repository.Name], &resolved[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for index, source := range sources {
+	for index, source := range request.Sources {
 		if members := sourcesByName[source.Repository.Name]; members[0] == &resolved[index] {
-			group.Go(panicguard.Wrap(func() error { return resolveRevisions(ctx, target, source.Repository, members) }))
+			group.Go(panicguard.Wrap(func() error {
+				if source.Repository.Name != target.repo.Name {
+					return resolveForkRevisions(ctx, target, request, source.Repository, members)
+				}
+				local := &sourceRepository{Repository: target.repo, state: target.state}
+				return target.classifyMissingObject(ctx, target.repo, target.state, members, resolveRevisions(ctx, target, write, local, members))
+			}))
 		}
 	}
 	return resolved, group.Wait()
 }
 
-// resolveRevisions completes sources, whose labels are revisions of repo.
-func resolveRevisions(ctx context.Context, target *target, repo *repository.Repository, sources []*repostate.MergeSource) error {
-	if repo.Name == target.repo.Name {
-		return target.classifyMissingObject(ctx, repo, target.state, sources, resolveCommits(ctx, repo, target.state, sources))
+// resolveRevisions completes sources, whose labels are revisions of repo. write is that of the request in repo.
+func resolveRevisions(ctx context.Context, target *target, write *commit.Write, repo *sourceRepository, sources []*repostate.MergeSource) error {
+	if err := resolveCommits(ctx, repo.Repository, repo.state, sources); err != nil {
+		return err
 	}
+	verdict, err := repo.checkRewrites(ctx, write, sources)
+	return cmp.Or(err, repoadmin.CheckVerdict(target.repo.Name, verdict))
+}
+
+func resolveForkRevisions(ctx context.Context, target *target, request Request, repo *repository.Repository, sources []*repostate.MergeSource) error {
+	request.Precondition.ObservedSlot = nil // Each name numbers its own slots.
+	precondition := repo.Committer.Observe(ctx, request.Precondition)
 	state, err := repo.SyncExisting(ctx)
 	if err != nil {
 		return err
 	}
-	return target.classifyMissingObject(ctx, repo, state, sources, resolveAndCopySources(ctx, target, repo, state, sources))
+	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: precondition.WithFreshState(state), CheckAccess: request.CheckAccess})
+	if err = resolveRevisions(ctx, target, write, &sourceRepository{Repository: repo, state: state}, sources); err == nil {
+		err = copySources(ctx, target, repo, state, sources)
+	}
+	return target.classifyMissingObject(ctx, repo, state, sources, err)
 }
 
-func resolveAndCopySources(ctx context.Context, target *target, repo *repository.Repository, state *repostate.State, sources []*repostate.MergeSource) error {
-	if err := resolveCommits(ctx, repo, state, sources); err != nil {
-		return err
-	}
+func copySources(ctx context.Context, target *target, repo *repository.Repository, state *repostate.State, sources []*repostate.MergeSource) error {
 	tips := make([]object.ID, len(sources))
 	for index, source := range sources {
 		tips[index], source.Label = source.Commit, fmt.Sprintf("%s:%s", repo.Name, source.Label)

@@ -195,7 +195,7 @@ func (s *Service) newStoredRequest(target *target, request Request, observedSlot
 func (t *target) resolveRequest(ctx context.Context, write *commit.Write, request Request, resolved *repostate.MergeRequest) error {
 	err := t.checkWritable(ctx, request.Old)
 	if err == nil {
-		resolved.Sources, err = resolveSources(ctx, t, request.Sources)
+		resolved.Sources, err = resolveSources(ctx, t, write, request)
 	}
 	if err == nil {
 		err = t.checkDeniedPaths(ctx, resolved.Sources)

@@ -108,14 +108,22 @@ func (s *sourceRefs) checkWithdrawal(ctx context.Context, request *repostate.Mer
 	return repostate.Verdict{}, nil
 }
 
-// isDescendant reports whether id, an object of any type, is a commit that reaches commit.
+// isDescendant reports whether id and commit, objects of any type, are commits, and id reaches commit.
 func (r *sourceRepository) isDescendant(ctx context.Context, id, commit object.ID) (bool, error) {
 	objects := r.OpenObjects(r.state)
-	infos, err := objects.Lookup(ctx, []object.ID{id})
-	if err != nil || infos[0].Type != object.TypeCommit {
+	infos, err := objects.Lookup(ctx, []object.ID{id, commit})
+	if err != nil || infos[0].Type != object.TypeCommit || infos[1].Type != object.TypeCommit {
 		return false, err
 	}
 	return containsCommit(ctx, objects, id, commit)
+}
+
+// keepsCommit reports whether the ref of update, if it reached commit before, still does.
+func (r *sourceRepository) keepsCommit(ctx context.Context, update *repostate.RefUpdate, commit object.ID) (bool, error) {
+	if !update.MayDiscardObjects() || update.New.IsZero() {
+		return !update.MayDiscardObjects(), nil
+	}
+	return r.isDescendant(ctx, cmp.Or(update.Peeled, update.New), commit)
 }
 
 // listRequiredRefs returns the precondition that no merged source of the target's repository is withdrawn before the push.

@@ -1,0 +1,104 @@
+package merge_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+// sourceChange gives the branch 0 the commits of other branches in turn. "" deletes it.
+type sourceChange struct {
+	branches  []string
+	isRewrite bool
+}
+
+var sourceChanges = map[string]sourceChange{
+	"rewritten":                   {[]string{"amended"}, true},
+	"created again":               {[]string{"", "amended"}, true},
+	"advanced and then rewritten": {[]string{"descendant", "amended"}, true},
+	"advanced":                    {[]string{"descendant"}, false},
+}
+
+func (c sourceChange) applyChange(t *testing.T, instance *maintenancetest.Instance, name reponame.Name) {
+	tip := readBranch(t, instance, "0")
+	for _, branch := range c.branches {
+		next := readBranch(t, instance, branch)
+		instance.Push(name, "0", tip, next)
+		tip = next
+	}
+}
+
+func TestSourceThatWasRewrittenAfterTheStatedSlotIsNotMerged(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	for name, change := range sourceChanges {
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, newStore(t))
+			base, request := readMain(instance), newRequest(instance, repostate.BySquash, "1", "0")
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			change.applyChange(t, instance, testRepository)
+			for _, request.IsDryRun = range []bool{true, false} {
+				_, err := sendRequest(t.Context(), instance, request)
+				assert.Equal(t, change.isRewrite, getVerdictCode(err) == repostate.Stale, "%s: %v", name, err)
+			}
+			require.Equal(t, change.isRewrite, readMain(instance).ID == base.ID, name)
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			requireResults(t, instance, request)
+		})
+	}
+}
+
+func TestSourceThatWasCreatedAfterTheStatedSlotIsMerged(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		request := newRequest(instance, repostate.BySquash, "new")
+		request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+		instance.Push(testRepository, "new", maintenancetest.Commit{}, readBranch(t, instance, "0"))
+		assert.Equal(t, repostate.Merged, requireResults(t, instance, request)[0].Status)
+	})
+}
+
+func TestPausedCallMergesOnlyASourceThatWasRewrittenBeforeItsArrival(t *testing.T) {
+	const pauseDuration = 8 * time.Second
+	newStore := exportWithdrawalHistory(t)
+	for name, change := range sourceChanges {
+		for _, origin := range []reponame.Name{testRepository, testFork} {
+			for _, isChangedFirst := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					store := newStore(t)
+					other, paused := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+					other.Fork(testRepository, testFork)
+					paused.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+					base, request := readMain(paused), newRequest(paused, repostate.BySquash)
+					request.Sources = []merge.Source{{Repository: paused.Open(origin), Revision: "0"}}
+					request.Precondition.PausedAt = time.Now()
+					time.Sleep(pauseDuration / 2)
+					if isChangedFirst {
+						change.applyChange(t, other, origin)
+					}
+					request.Precondition.SentAt = time.Now()
+					if time.Sleep(100 * time.Millisecond); !isChangedFirst {
+						change.applyChange(t, other, origin)
+					}
+					time.Sleep(pauseDuration / 2)
+					_, err := sendRequest(t.Context(), paused, request)
+					if change.isRewrite && !isChangedFirst {
+						assert.ErrorIs(t, err, commit.ErrUnorderedChange, "%s in %s", name, origin)
+						assert.Equal(t, base, readMain(other))
+					} else {
+						assert.NoError(t, err, "%s in %s", name, origin)
+					}
+				})
+			}
+		}
+	}
+}

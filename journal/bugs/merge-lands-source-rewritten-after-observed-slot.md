@@ -1,0 +1,10 @@
+# A merge landed a source that was rewritten after its observed slot
+
+- **Found by:** an independent model test of the guarantees for late writes.
+- **Symptom:** A reviewer read the refs, the author force-pushed, and a merge with the slot of that read got 200 and landed the new commit. So did a call that had waited at a paused instance.
+- **Cause:** A source was compared only with the value that the call had just resolved. The slots since the observed one were searched only for changes of the target.
+- **Fix:** If the ref of a source has changed after the observed slot, the call reads those slots, and gets 409 `stale` for a deletion or any update but a fast-forward. A late call does the same,
+  also in a fork, for the slots that the clocks place after its arrival, and then gets 503 or 504. A source that was only created or advanced is merged.
+- **Rejected:** Refusing a late call for every rewrite of unproven order, as for a rewind of the target. Clients often rebase a branch just before they merge it.
+- **Test:** `TestSourceThatWasRewrittenAfterTheStatedSlotIsNotMerged`, `TestSourceThatWasCreatedAfterTheStatedSlotIsMerged`, `TestPausedCallMergesOnlyASourceThatWasRewrittenBeforeItsArrival`.
+- **Cost:** A call with a stated slot reads the slots up to the last change of its sources. A late call lists the recent slots of each fork once. Other calls send no further request.
