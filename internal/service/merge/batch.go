@@ -29,6 +29,7 @@ type batch struct {
 	outcomes []repostate.MergeOutcome
 	// patchHashes caches the results of hashPatches.
 	patchHashes map[patchQuery]uint64
+	sourcePaths sourcePaths
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {

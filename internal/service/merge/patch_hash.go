@@ -24,6 +24,8 @@ const (
 
 var patchSeed = maphash.MakeSeed()
 
+var errExcludedPath = errors.New("the patch changes a path that no source changes")
+
 // treePair holds the trees before and after a commit.
 type treePair struct{ oldTree, newTree object.ID }
 
@@ -37,7 +39,10 @@ type patchQuery struct {
 // do not count, but whitespace does. An empty patch equals no other. It reads the files only of patches with the same paths.
 func (b *batch) hashSharedPatches(ctx context.Context, ours, theirs []treePair) (map[treePair]uint64, error) {
 	for _, hasContent := range []bool{false, true} {
-		if err := b.hashPatches(ctx, slices.Concat(ours, theirs), hasContent); err != nil {
+		if err := b.hashPatches(ctx, theirs, hasContent, true); err != nil {
+			return nil, err
+		}
+		if err := b.hashPatches(ctx, ours, hasContent, false); err != nil {
 			return nil, err
 		}
 		theirs = b.selectMatches(theirs, ours, hasContent)
@@ -60,15 +65,17 @@ func (b *batch) selectMatches(pairs, others []treePair, hasContent bool) []treeP
 	return slices.DeleteFunc(pairs, func(pair treePair) bool { return !isListed[b.patchHashes[patchQuery{pair, hasContent}]] })
 }
 
-// hashPatches adds pairs to b.patchHashes. The hash of an empty or too large patch is 0.
-func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent bool) error {
-	pairs = slices.DeleteFunc(pairs, func(pair treePair) bool {
+// hashPatches adds pairs to b.patchHashes. The hash of an empty or too large patch is 0. With isSource, it adds their
+// paths to b.sourcePaths. Otherwise it omits each pair that changes another path, without reading below that path.
+func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent, isSource bool) error {
+	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair treePair) bool {
 		_, isKnown := b.patchHashes[patchQuery{pair, hasContent}]
-		return isKnown
+		return isKnown || !isSource && b.sourcePaths.excludesPair(pair)
 	})
 	hashes, errs := make([]uint64, len(pairs)), make([]error, len(pairs))
 	hashPair := func(index int) {
 		hasher := patchHasher{stage: &meteredStage{Stage: b.stage.Stage, memory: b.stage.memory}, hasContent: hasContent}
+		hasher.admitPath = func(pathHash uint64) bool { return b.sourcePaths.admitPath(pairs[index], pathHash, isSource) }
 		hashes[index], errs[index] = hasher.hashPatch(ctx, pairs[index])
 	}
 	var group errgroup.Group
@@ -86,10 +93,11 @@ func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent bo
 		if errors.Is(errs[index], errMemoryNotFree) { // The concurrent reads may have taken it.
 			hashPair(index)
 		}
-		if errs[index] != nil {
+		if errs[index] == nil {
+			b.patchHashes[patchQuery{pair, hasContent}] = hashes[index]
+		} else if !errors.Is(errs[index], errExcludedPath) {
 			return errs[index]
 		}
-		b.patchHashes[patchQuery{pair, hasContent}] = hashes[index]
 	}
 	return nil
 }
@@ -98,6 +106,8 @@ func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent bo
 type patchHasher struct {
 	stage      *meteredStage
 	hasContent bool
+	// admitPath receives each changed file and directory. If it returns false, the hash fails with errExcludedPath.
+	admitPath  func(pathHash uint64) bool
 	entryCount int
 	// sum adds the hashes of the changed files, so their order does not count.
 	sum uint64
@@ -123,7 +133,7 @@ func (h *patchHasher) addTrees(ctx context.Context, pathHash uint64, pair treePa
 		pathHash uint64
 		isTree   bool
 	}
-	sidesByKey := map[entryKey][2]object.TreeEntry{}
+	var entriesBySide [2][]object.TreeEntry
 	for side, id := range []object.ID{pair.oldTree, pair.newTree} {
 		if id.IsZero() {
 			continue
@@ -135,6 +145,10 @@ func (h *patchHasher) addTrees(ctx context.Context, pathHash uint64, pair treePa
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
+		entriesBySide[side] = entries
+	}
+	sidesByKey := map[entryKey][2]object.TreeEntry{}
+	for side, entries := range trimEqualEntries(entriesBySide[0], entriesBySide[1]) {
 		for _, entry := range entries {
 			key := entryKey{maphash.Comparable(patchSeed, [2]uint64{pathHash, maphash.Bytes(patchSeed, entry.Name)}), entry.Mode.GetType() == object.TypeTree}
 			sides := sidesByKey[key]
@@ -146,6 +160,8 @@ func (h *patchHasher) addTrees(ctx context.Context, pathHash uint64, pair treePa
 		var err error
 		switch {
 		case sides[0].ID == sides[1].ID && sides[0].Mode == sides[1].Mode:
+		case !h.admitPath(key.pathHash):
+			err = errExcludedPath
 		case key.isTree:
 			err = h.addTrees(ctx, key.pathHash, treePair{sides[0].ID, sides[1].ID})
 		default:
@@ -156,6 +172,20 @@ func (h *patchHasher) addTrees(ctx context.Context, pathHash uint64, pair treePa
 		}
 	}
 	return nil
+}
+
+// trimEqualEntries removes the common prefix and suffix of two trees.
+func trimEqualEntries(left, right []object.TreeEntry) [2][]object.TreeEntry {
+	isEqual := func(a, b *object.TreeEntry) bool {
+		return a.ID == b.ID && a.Mode == b.Mode && bytes.Equal(a.Name, b.Name)
+	}
+	for len(left) > 0 && len(right) > 0 && isEqual(&left[0], &right[0]) {
+		left, right = left[1:], right[1:]
+	}
+	for len(left) > 0 && len(right) > 0 && isEqual(&left[len(left)-1], &right[len(right)-1]) {
+		left, right = left[:len(left)-1], right[:len(right)-1]
+	}
+	return [2][]object.TreeEntry{left, right}
 }
 
 func (h *patchHasher) addFile(ctx context.Context, pathHash uint64, oldEntry, newEntry object.TreeEntry) (err error) {

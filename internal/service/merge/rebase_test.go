@@ -154,3 +154,30 @@ func TestRebaseWithTwoMergeBasesLosesNoChangeOfAMergeCommit(t *testing.T) {
 		}
 	})
 }
+
+// Every commit of main changes one entry of a large directory, in which the source changes nothing.
+func TestRebaseReadsNoDirectoryThatOnlyTheBranchChanges(t *testing.T) {
+	const commitCount, entryCount, treeEntrySize = 200, 1000, 30
+	measureAllocation := func(directorySize int) int64 {
+		history, content := &historyWriter{}, files{}
+		for index := range directorySize {
+			content[fmt.Sprint("types/", index)] = "base"
+		}
+		history.addCommit("main", content)
+		history.addChain("topic", "main", content, files{"NOTES": "text"})
+		for index := range commitCount {
+			fmt.Fprintf(&history.script, "commit refs/heads/main\ncommitter Test <> 1 +0000\ndata 0\nM 644 inline types/0\ndata 5\n%05d\n", index)
+		}
+		instance := startNode(t, exportBranches(t, history.createRepository(t))(t))
+		repo := instance.Repositories.Open(testRepository)
+		request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.ByRebase, IsDryRun: true, Sources: []merge.Source{{Repository: repo, Revision: "topic"}}}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		results, err := instance.Merger.MergeSources(t.Context(), repo, request)
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		require.Equal(t, repostate.Merged, results[0].Status)
+		return int64(after.TotalAlloc - before.TotalAlloc)
+	}
+	assert.Less(t, measureAllocation(entryCount)-measureAllocation(1), int64(commitCount*entryCount*treeEntrySize))
+}
