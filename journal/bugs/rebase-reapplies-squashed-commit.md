@@ -9,4 +9,4 @@
   source had reverted and repeated. The hash now only selects candidates for the trial merge, and each commit of the target matches one of the source.
   `TestRebaseSkipsNoCommitWhoseEditTheBranchLacks` covers both.
 - **Test:** `TestRebaseSkipsTheSamePatchOfAnotherAuthor` compares nine cases with git.
-- **Cost:** A rebase compares the trees of each commit that only the target has, up to 10,000, once per batch and 64 at a time.
+- **Cost:** A rebase compares the trees of the commits that only the target has, up to 10,000, [unless an index excludes them](rebase-of-old-branch-diffs-every-commit.md).

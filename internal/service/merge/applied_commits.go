@@ -16,6 +16,8 @@ const (
 	maxComparedCommitCount = 10_000
 	// maxCandidateCount bounds the trial merges for one commit of the source, by identity and by patch each.
 	maxCandidateCount = 16
+	// minFilteredCommitCount is the number of the branch's commits from which the changed-path indexes are worth their round trips.
+	minFilteredCommitCount = 128
 )
 
 // commitChange describes a commit with one parent.
@@ -36,19 +38,21 @@ func newCommitChange(commit object.Commit, parentTree object.ID) commitChange {
 func (b *batch) markAppliedCommits(ctx context.Context, commits []*rebasedCommit, onlyOurs []*revwalk.Commit) error {
 	changes := slices.Clone(b.head.newChanges)
 	slices.Reverse(changes)
-	err := b.visitNonMerges(ctx, onlyOurs[:min(len(onlyOurs), maxComparedCommitCount)], func(_ object.ID, commit object.Commit, parentTree object.ID) error {
-		changes = append(changes, newCommitChange(commit, parentTree))
+	var storedIDs []object.ID
+	err := b.visitNonMerges(ctx, onlyOurs[:min(len(onlyOurs), maxComparedCommitCount)], func(id object.ID, commit object.Commit, parentTree object.ID) error {
+		changes, storedIDs = append(changes, newCommitChange(commit, parentTree)), append(storedIDs, id)
 		return nil
 	})
 	if err != nil || len(changes) == 0 || len(commits) == 0 {
 		return err
 	}
-	var ours, theirs []treePair
-	for _, change := range changes {
-		ours = append(ours, change.treePair)
-	}
+	var theirs []treePair
 	for _, commit := range commits {
 		theirs = append(theirs, commit.change.treePair)
+	}
+	ours, err := b.selectPossibleCopies(ctx, changes, storedIDs, theirs)
+	if err != nil {
+		return err
 	}
 	patchHashes, err := b.hashSharedPatches(ctx, ours, theirs)
 	if err != nil {
@@ -70,6 +74,32 @@ func (b *batch) markAppliedCommits(ctx context.Context, commits []*rebasedCommit
 		}
 	}
 	return err
+}
+
+// selectPossibleCopies returns the trees of changes, whose last elements are the commits storedIDs. It omits
+// commits that are known to lack one changed file of each of theirs, and so the patch.
+func (b *batch) selectPossibleCopies(ctx context.Context, changes []commitChange, storedIDs []object.ID, theirs []treePair) (ours []treePair, err error) {
+	var mayChange []bool
+	if len(storedIDs) >= minFilteredCommitCount {
+		if err := b.hashPatches(ctx, theirs, false, true); err != nil {
+			return nil, err
+		}
+		var paths []string
+		for _, pair := range theirs {
+			if path := b.samplePaths[pair]; path != "" && !slices.Contains(paths, path) {
+				paths = append(paths, path)
+			}
+		}
+		if mayChange, err = revwalk.MarkPossibleChanges(ctx, b.objects, storedIDs, paths); err != nil {
+			return nil, err
+		}
+	}
+	for index, change := range changes {
+		if storedIndex := index + len(mayChange) - len(changes); storedIndex < 0 || mayChange[storedIndex] {
+			ours = append(ours, change.treePair)
+		}
+	}
+	return ours, nil
 }
 
 // copyCandidate is a commit of the branch. It counts as the copy of at most one commit of the source, which may revert and repeat a change.

@@ -30,10 +30,12 @@ type batch struct {
 	// patchHashes caches the results of hashPatches.
 	patchHashes map[patchQuery]uint64
 	sourcePaths sourcePaths
+	// samplePaths holds the path of one changed file for each pair of patchHashes, or "".
+	samplePaths map[treePair]string
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {
-	b := &batch{commitMerger: merger, target: target, patchHashes: map[patchQuery]uint64{}}
+	b := &batch{commitMerger: merger, target: target, patchHashes: map[patchQuery]uint64{}, samplePaths: map[treePair]string{}}
 	return b, b.moveTip(ctx, tip)
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,11 +73,12 @@ func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent, i
 		_, isKnown := b.patchHashes[patchQuery{pair, hasContent}]
 		return isKnown || !isSource && b.sourcePaths.excludesPair(pair)
 	})
-	hashes, errs := make([]uint64, len(pairs)), make([]error, len(pairs))
+	hashes, samplePaths, errs := make([]uint64, len(pairs)), make([]string, len(pairs)), make([]error, len(pairs))
 	hashPair := func(index int) {
 		hasher := patchHasher{stage: &meteredStage{Stage: b.stage.Stage, memory: b.stage.memory}, hasContent: hasContent}
 		hasher.admitPath = func(pathHash uint64) bool { return b.sourcePaths.admitPath(pairs[index], pathHash, isSource) }
 		hashes[index], errs[index] = hasher.hashPatch(ctx, pairs[index])
+		samplePaths[index] = hasher.samplePath
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentHashes)
@@ -94,7 +96,7 @@ func (b *batch) hashPatches(ctx context.Context, pairs []treePair, hasContent, i
 			hashPair(index)
 		}
 		if errs[index] == nil {
-			b.patchHashes[patchQuery{pair, hasContent}] = hashes[index]
+			b.patchHashes[patchQuery{pair, hasContent}], b.samplePaths[pair] = hashes[index], samplePaths[index]
 		} else if !errors.Is(errs[index], errExcludedPath) {
 			return errs[index]
 		}
@@ -109,6 +111,9 @@ type patchHasher struct {
 	// admitPath receives each changed file and directory. If it returns false, the hash fails with errExcludedPath.
 	admitPath  func(pathHash uint64) bool
 	entryCount int
+	// samplePath is that of one changed file, and directories holds the names that lead to the current tree.
+	samplePath  string
+	directories []string
 	// sum adds the hashes of the changed files, so their order does not count.
 	sum uint64
 }
@@ -152,19 +157,24 @@ func (h *patchHasher) addTrees(ctx context.Context, pathHash uint64, pair treePa
 		for _, entry := range entries {
 			key := entryKey{maphash.Comparable(patchSeed, [2]uint64{pathHash, maphash.Bytes(patchSeed, entry.Name)}), entry.Mode.GetType() == object.TypeTree}
 			sides := sidesByKey[key]
-			sides[side] = object.TreeEntry{Mode: entry.Mode, ID: entry.ID}
+			sides[side] = entry
 			sidesByKey[key] = sides
 		}
 	}
 	for key, sides := range sidesByKey {
 		var err error
-		switch {
+		switch name := cmp.Or(string(sides[0].Name), string(sides[1].Name)); {
 		case sides[0].ID == sides[1].ID && sides[0].Mode == sides[1].Mode:
 		case !h.admitPath(key.pathHash):
 			err = errExcludedPath
 		case key.isTree:
+			h.directories = append(h.directories, name)
 			err = h.addTrees(ctx, key.pathHash, treePair{sides[0].ID, sides[1].ID})
+			h.directories = h.directories[:len(h.directories)-1]
 		default:
+			if h.samplePath == "" {
+				h.samplePath = strings.Join(append(h.directories, name), "/")
+			}
 			err = h.addFile(ctx, key.pathHash, sides[0], sides[1])
 		}
 		if err != nil {

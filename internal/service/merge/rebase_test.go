@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
@@ -155,29 +156,38 @@ func TestRebaseWithTwoMergeBasesLosesNoChangeOfAMergeCommit(t *testing.T) {
 	})
 }
 
-// Every commit of main changes one entry of a large directory, in which the source changes nothing.
-func TestRebaseReadsNoDirectoryThatOnlyTheBranchChanges(t *testing.T) {
+// Each later commit of main changes one entry of a large directory. Its first two add and remove sourcePath, so a rebase skips the source.
+func TestRebaseComparesNoTreesOfCommitsThatChangeOtherPaths(t *testing.T) {
 	const commitCount, entryCount, treeEntrySize = 200, 1000, 30
-	measureAllocation := func(directorySize int) int64 {
-		history, content := &historyWriter{}, files{}
-		for index := range directorySize {
-			content[fmt.Sprint("types/", index)] = "base"
+	for sourcePath, isCompacted := range map[string]bool{"NOTES": false, "types/NOTES": true} {
+		measureAllocation := func(directorySize int) (byteCount int64) {
+			history, content := &historyWriter{}, files{}
+			for index := range directorySize {
+				content[fmt.Sprint("types/", index)] = "base"
+			}
+			history.addCommit("base", content)
+			history.addChain("main", "base", content, files{sourcePath: "text"}, files{sourcePath: ""})
+			history.timeOffset++
+			history.addChain("topic", "base", content, files{sourcePath: "text"})
+			for index := range commitCount {
+				fmt.Fprintf(&history.script, "commit refs/heads/main\ncommitter Test <> 1 +0000\ndata 0\nM 644 inline types/0\ndata 5\n%05d\n", index)
+			}
+			newStore := exportBranches(t, history.createRepository(t))
+			synctest.Test(t, func(t *testing.T) {
+				store := newStore(t)
+				if isCompacted {
+					maintenancetest.StartInstance(t, store).RequireCollect(testRepository, maintenance.Policy{Exhaustive: true})
+				}
+				instance := maintenancetest.StartInstance(t, store)
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				results := requireResults(t, instance, newRequest(instance, repostate.ByRebase, "topic"))
+				runtime.ReadMemStats(&after)
+				require.Equal(t, repostate.UpToDate, results[0].Status)
+				byteCount = int64(after.TotalAlloc - before.TotalAlloc)
+			})
+			return byteCount
 		}
-		history.addCommit("main", content)
-		history.addChain("topic", "main", content, files{"NOTES": "text"})
-		for index := range commitCount {
-			fmt.Fprintf(&history.script, "commit refs/heads/main\ncommitter Test <> 1 +0000\ndata 0\nM 644 inline types/0\ndata 5\n%05d\n", index)
-		}
-		instance := startNode(t, exportBranches(t, history.createRepository(t))(t))
-		repo := instance.Repositories.Open(testRepository)
-		request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.ByRebase, IsDryRun: true, Sources: []merge.Source{{Repository: repo, Revision: "topic"}}}
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		results, err := instance.Merger.MergeSources(t.Context(), repo, request)
-		runtime.ReadMemStats(&after)
-		require.NoError(t, err)
-		require.Equal(t, repostate.Merged, results[0].Status)
-		return int64(after.TotalAlloc - before.TotalAlloc)
+		assert.Less(t, measureAllocation(entryCount)-measureAllocation(1), int64(commitCount*entryCount*treeEntrySize), sourcePath)
 	}
-	assert.Less(t, measureAllocation(entryCount)-measureAllocation(1), int64(commitCount*entryCount*treeEntrySize))
 }
