@@ -166,6 +166,9 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 	case &pushRoute: // The service calls it.
 		return serve(current)
 	case &lfsRoute:
+		if request.Method == http.MethodPut { // A change during the next wait follows the upload.
+			request.arrival = request.repository.Committer.Observe(request.Context(), request.arrival)
+		}
 		if err := request.confirmAccess(); err != nil {
 			return err
 		}
