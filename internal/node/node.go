@@ -128,7 +128,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 			n.Maintainer.ObserveWonSlot(name, state)
 		}
 		if n.Webhooks != nil {
-			n.Webhooks.ObserveWonSlot(name, record)
+			n.Webhooks.ObserveWonSlot(n.Repositories.Open, name, record)
 		}
 		if onSlotWon != nil {
 			onSlotWon(name, record, state)

@@ -82,6 +82,9 @@ type Page struct {
 // ReadPage returns up to limit user changes between after and state. after must not be past
 // state.Slot. It skips the slots of former repositories, which may belong to somebody else.
 func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repostate.State, limit int) (Page, error) {
+	if err := log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp); err != nil {
+		return Page{}, err
+	}
 	if after.Slot < state.FirstSlot {
 		createdSlot, err := log.History.FindFirstSlot(ctx, state)
 		if err != nil {

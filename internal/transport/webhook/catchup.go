@@ -126,6 +126,9 @@ func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutc
 
 func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	record, err := c.repo.Log.History.ReadRecord(ctx, slot)
+	if err == nil {
+		err = c.repo.Log.Verdicts.AwaitFinalSlot(ctx, slot, record.Stamp)
+	}
 	if err != nil {
 		c.failureLog.Do(func() { c.options.Logger.Warn("webhook delivery cannot read a slot", "error", err) })
 		return slotUndelivered

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -19,7 +20,7 @@ const (
 var attemptDelays = []time.Duration{0, 100 * time.Millisecond, time.Second, 5 * time.Second, 30 * time.Second, 2 * time.Minute}
 
 // ObserveWonSlot starts the delivery of a slot that this process has written. It never blocks.
-func (s *Service) ObserveWonSlot(name reponame.Name, record *repostate.Record) {
+func (s *Service) ObserveWonSlot(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.Record) {
 	if !s.HasEndpoint() {
 		return
 	}
@@ -27,12 +28,16 @@ func (s *Service) ObserveWonSlot(name reponame.Name, record *repostate.Record) {
 	defer s.mutex.Unlock()
 	if s.waitContext.Err() == nil {
 		s.tasks.Add(1)
-		go s.deliverPromptly(name, record) // A closure would retain record during the retries.
+		go s.deliverPromptly(openRepository, name, record) // A closure would retain record during the retries.
 	}
 }
 
-func (s *Service) deliverPromptly(name reponame.Name, record *repostate.Record) {
+func (s *Service) deliverPromptly(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.Record) {
 	defer s.tasks.Done()
+	// A sweep delivers whatever the slot finally holds.
+	if s.store.GetProfile().MayOverwrite && openRepository(name).Log.Verdicts.AwaitFinalSlot(s.taskContext, record.Slot, record.Stamp) != nil {
+		return
+	}
 	if slot, posted := record.Slot, newMessage(name, record); posted == nil || s.postWithRetries(posted) {
 		s.storeReceipt(name, slot)
 	}
