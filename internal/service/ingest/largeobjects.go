@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
@@ -29,10 +30,13 @@ type largeObjectCheck struct{ *pendingPush }
 // checkLargeObjects rejects a push that adds a Git LFS pointer whose object the repository lacks. git-lfs uploads
 // nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
+	if c.request.OnMissingPointers != nil {
+		return c.reportMissingPointers(ctx, c.basis.selectNewObjects)
+	}
 	if !c.request.RequiresLargeObjects && c.request.OnMissingLargeObjects == nil {
 		return nil
 	}
-	missingOIDs, err := c.listMissingLargeObjects(ctx, c.basis.selectNewObjects)
+	missingOIDs, err := c.listMissingLargeObjects(ctx)
 	if err != nil {
 		return err
 	}
@@ -47,38 +51,80 @@ func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
 		missingOIDs[0], UploadLFSObjectsAdvice, AllowMissingLFSOption)
 }
 
+// missingPointer is a Git LFS pointer whose object the repository lacks.
+type missingPointer struct {
+	oid  string
+	size int64
+	// isFiltered means that some commit has it at a path with filter=lfs.
+	isFiltered bool
+}
+
+// MissingPointers holds such pointers by the ID of their blob.
+type MissingPointers map[object.ID]missingPointer
+
+func (p missingPointer) isStored(state *repostate.State) bool {
+	stored, exists := state.LargeObjects.Get(p.oid)
+	return exists && stored.Size == p.size
+}
+
+func (p MissingPointers) listFilteredOIDs() (oids []string) {
+	for _, pointer := range p {
+		if pointer.isFiltered {
+			oids = append(oids, pointer.oid)
+		}
+	}
+	slices.Sort(oids)
+	return slices.Compact(oids)
+}
+
 // listMissingLargeObjects returns the sorted OIDs of the new pointers that a checkout would fail to resolve at this repository.
-func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context, selectNewObjects func(context.Context, []object.ID) ([]object.ID, error)) ([]string, error) {
+func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string, error) {
 	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
 		return nil, nil
 	}
-	oidByPointer := map[object.ID]string{}
+	pointers, err := c.findMissingPointers(ctx, c.basis.selectNewObjects)
+	if len(pointers) == 0 {
+		return nil, err
+	}
+	tips := slices.DeleteFunc(listCheckedOutTips(c.request.Updates), func(tip object.ID) bool {
+		_, isReceivedCommit := c.graph.parents[tip]
+		return !isReceivedCommit
+	})
+	if hasURL, err := c.hasLFSServerURL(ctx, tips); hasURL || err != nil {
+		return nil, err
+	}
+	err = c.markFilteredPointers(ctx, pointers, c.listReceivedCommits(), false)
+	return pointers.listFilteredOIDs(), err
+}
+
+// findMissingPointers returns the new pointers without an object, at any path, unless the repository allows those.
+func (c largeObjectCheck) findMissingPointers(ctx context.Context, selectNewObjects func(context.Context, []object.ID) ([]object.ID, error)) (MissingPointers, error) {
+	received, pointers := MissingPointers{}, MissingPointers{}
 	err := c.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
-		oid := lfspointer.ParseOID(content)
-		if stored, exists := c.basis.state.LargeObjects.Get(oid); oid != "" && (!exists || stored.Size != lfspointer.ParseSize(content)) {
-			oidByPointer[id] = oid
+		if oid := lfspointer.ParseOID(content); oid != "" {
+			if pointer := (missingPointer{oid: oid, size: lfspointer.ParseSize(content)}); !pointer.isStored(c.basis.state) {
+				received[id] = pointer
+			}
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	pointers, err := selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
-	if len(pointers) == 0 {
+	ids, err := selectNewObjects(ctx, slices.SortedFunc(maps.Keys(received), object.ID.Compare))
+	if len(ids) == 0 {
 		return nil, err
 	}
 	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
 		return nil, err
 	}
-	if hasURL, err := c.hasLFSServerURL(ctx, c.listReceivedTips()); hasURL || err != nil {
-		return nil, err
+	for _, id := range ids {
+		pointers[id] = received[id]
 	}
-	pointers, err = c.selectFilteredPointers(ctx, pointers)
-	var oids []string
-	for _, pointer := range pointers {
-		oids = append(oids, oidByPointer[pointer])
-	}
-	slices.Sort(oids)
-	return slices.Compact(oids), err
+	return pointers, nil
+}
+
+func (c largeObjectCheck) listReceivedCommits() []object.ID {
+	return slices.SortedFunc(maps.Keys(c.graph.parents), object.ID.Compare)
 }
 
 // allowsMissingLargeObjects confirms that setting on fresh state, since the log does not check it again.
@@ -90,15 +136,21 @@ func (c largeObjectCheck) allowsMissingLargeObjects(ctx context.Context) (bool, 
 	return err == nil && state.Exists() && state.MissingLFSObjects == repostate.AllowMissingLFS, err
 }
 
-// listReceivedTips returns the received commits that the updates name. It requires describeUpdates.
-func (c largeObjectCheck) listReceivedTips() (tips []object.ID) {
-	for _, update := range c.request.Updates {
-		tip := cmp.Or(update.Peeled, update.New)
-		if _, isReceivedCommit := c.graph.parents[tip]; isReceivedCommit {
-			tips = append(tips, tip)
+// listCheckedOutTips returns the new values of the branches or, if updates has none, of all refs. So an old tag does not speak for a branch.
+func listCheckedOutTips(updates []repostate.RefUpdate) []object.ID {
+	var branchTips, tips []object.ID
+	for _, update := range updates {
+		if update.New.IsZero() {
+			continue
+		}
+		if tips = append(tips, cmp.Or(update.Peeled, update.New)); strings.HasPrefix(update.Name, "refs/heads/") {
+			branchTips = append(branchTips, update.New)
 		}
 	}
-	return tips
+	if len(branchTips) > 0 {
+		tips = branchTips
+	}
+	return object.SortIDs(tips)
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of one of the commits tips sets a URL.

@@ -3,8 +3,6 @@ package ingest
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/object"
@@ -29,9 +27,10 @@ type attributedDirectory struct {
 	rules  *gitattributes.Rules
 }
 
-// pointerSearch walks the received trees, which are the only ones that can name a new blob.
+// pointerSearch walks the received trees, which are the only ones that can name a new blob, unless entersStoredTrees.
 type pointerSearch struct {
 	*objectReader
+	entersStoredTrees bool
 	// candidates holds the pointers that the search has not found at a filtered path.
 	candidates map[object.ID]bool
 	pending    []attributedDirectory
@@ -42,26 +41,37 @@ type pointerSearch struct {
 	evaluator   *gitattributes.Evaluator
 }
 
-// selectFilteredPointers returns those of the new blobs pointers that a received commit has at a path with filter=lfs.
-// No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
-func (c largeObjectCheck) selectFilteredPointers(ctx context.Context, pointers []object.ID) ([]object.ID, error) {
+// markFilteredPointers marks the pointers that one of commits has at a path with filter=lfs. No checkout downloads
+// the object of another pointer. If the search of the received trees exceeds its limits, every pointer counts.
+func (c largeObjectCheck) markFilteredPointers(ctx context.Context, pointers MissingPointers, commits []object.ID, entersStoredTrees bool) error {
 	search := &pointerSearch{
 		objectReader: c.newObjectReader(), candidates: map[object.ID]bool{}, evaluator: gitattributes.NewEvaluator(maxPointerSearchStepCount),
-		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{},
+		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{}, entersStoredTrees: entersStoredTrees,
 	}
 	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)
-	for _, id := range pointers {
-		search.candidates[id] = true
+	for id, pointer := range pointers {
+		if !pointer.isFiltered {
+			search.candidates[id] = true
+		}
 	}
-	err := search.searchCommits(ctx)
+	err := search.searchCommits(ctx, commits)
 	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
-		return pointers, nil
+		if err = nil; !entersStoredTrees {
+			clear(search.candidates)
+		}
 	}
-	return slices.DeleteFunc(pointers, func(id object.ID) bool { return search.candidates[id] }), err
+	for id, pointer := range pointers {
+		pointer.isFiltered = !search.candidates[id]
+		pointers[id] = pointer
+	}
+	return err
 }
 
-func (s *pointerSearch) searchCommits(ctx context.Context) error {
-	for _, commit := range slices.SortedFunc(maps.Keys(s.graph.parents), object.ID.Compare) {
+func (s *pointerSearch) searchCommits(ctx context.Context, commits []object.ID) error {
+	for _, commit := range commits {
+		if len(s.candidates) == 0 {
+			break
+		}
 		hasEarlierResults := s.usedMemory > 0
 		err := s.searchCommit(ctx, commit)
 		if hasEarlierResults && errors.Is(err, errPointerSearchTooLarge) { // The results of earlier commits only save reads.
@@ -70,7 +80,7 @@ func (s *pointerSearch) searchCommits(ctx context.Context) error {
 			s.pending, s.usedMemory = nil, 0
 			err = s.searchCommit(ctx, commit)
 		}
-		if err != nil || len(s.candidates) == 0 {
+		if err != nil {
 			return err
 		}
 	}
@@ -97,8 +107,10 @@ func (s *pointerSearch) chargeSearchMemory(byteCount int) error {
 	return nil
 }
 
+func (s *pointerSearch) entersTree(id object.ID) bool { return s.entersStoredTrees || s.isReceived(id) }
+
 func (s *pointerSearch) addDirectory(directory attributedDirectory) error {
-	if !s.isReceived(directory.id) || s.isListed[directory] {
+	if !s.entersTree(directory.id) || s.isListed[directory] {
 		return nil
 	}
 	s.isListed[directory], s.pending = true, append(s.pending, directory)
@@ -131,7 +143,7 @@ func (s *pointerSearch) searchDirectory(ctx context.Context, directory attribute
 	}
 	for scanner := object.NewTreeScanner(s.request.Format, content); err == nil && scanner.Scan(); {
 		switch entry := scanner.Entry; {
-		case entry.Mode.GetType() == object.TypeTree && s.isReceived(entry.ID):
+		case entry.Mode.GetType() == object.TypeTree && s.entersTree(entry.ID):
 			child := directory
 			child.id, child.prefix = entry.ID, directory.prefix+string(entry.Name)+"/"
 			err = s.addDirectory(child)

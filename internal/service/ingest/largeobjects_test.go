@@ -2,14 +2,17 @@ package ingest_test
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -188,4 +191,28 @@ func TestSettingForMissingLargeObjectsAppliesAtOnceOnEveryInstance(t *testing.T)
 		time.Sleep(time.Second)
 		require.Contains(t, server.createCheckedRef(mainBranch, newFileSnapshot(files)), otherOID, "a new repository of that name")
 	})
+}
+
+func TestServerURLOfATagDoesNotAdmitTheMissingObjectsOfABranch(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		tagged := newFileSnapshot(map[string]string{".lfsconfig": "[lfs]\nurl = https://lfs.example.com\n"})
+		objects := append(newFileSnapshot(map[string]string{".gitattributes": lfsAttributes, "model.bin": formatPointer(modelOID)}, tagged[0]), tagged...)
+		request := newRequest(t, mainBranch, object.ID{}, objects[0].id, objects...)
+		request.RequiresLargeObjects, request.Updates = true, append(request.Updates, repostate.RefUpdate{Name: "refs/tags/v1", New: tagged[0].id})
+		require.Contains(t, startInstance(t, store, ingest.Options{}).push(request).Verdict.Message, modelOID)
+	})
+}
+
+func TestLaterAttributesRequireTheObjectOfAStoredPointer(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		server, files := startInstance(t, objstore.NewMemory(), ingest.Options{}), map[string]string{"model.bin": formatPointer(modelOID)}
+		first := newFileSnapshot(files)
+		require.Empty(t, server.createCheckedRef(mainBranch, first))
+		files[".gitattributes"] = lfsAttributes
+		if server.createCheckedRef(topicBranch, newFileSnapshot(files, first[0])) == "" {
+			violation = errors.New("a branch that cannot be checked out is accepted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "cannot be checked out")
 }

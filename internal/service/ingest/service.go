@@ -98,6 +98,8 @@ type Request struct {
 	RequiresLargeObjects bool
 	// OnMissingLargeObjects, if not nil, receives the OIDs of those objects, possibly none, in each validation.
 	OnMissingLargeObjects func(oids []string)
+	// OnMissingPointers, if not nil, replaces that check. It receives the input of ListMissingLargeObjects in each validation.
+	OnMissingPointers func(MissingPointers)
 	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
 	RestoresRefs bool
 	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.

@@ -42,8 +42,8 @@ type Importer struct {
 	SpoolDirectory string
 
 	source *Source
-	// missingOIDs collects the Git LFS objects that each pack has lacked.
-	missingOIDs []string
+	// missingPointers collects those of each pack.
+	missingPointers ingest.MissingPointers
 }
 
 // Run updates the refs, all or none, and then the default branch. It returns the count
@@ -53,7 +53,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	i.missingOIDs = nil
+	i.missingPointers = ingest.MissingPointers{}
 	if i.source, err = i.OpenSource(); err != nil {
 		return 0, err
 	}
@@ -95,13 +95,13 @@ func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, plan
 func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
-		Configure:             planned.configure,
-		RetainedIDs:           planned.retainedIDs,
-		Precondition:          precondition,
-		CopyKind:              ingest.SameBlobs,
-		OnMalformedObject:     i.OnMalformedObject,
-		OnMissingLargeObjects: i.addMissingLargeObjects,
-		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
+		Configure:           planned.configure,
+		RetainedIDs:         planned.retainedIDs,
+		Precondition:        precondition,
+		CopyKind:            ingest.SameBlobs,
+		OnMalformedObject:   i.OnMalformedObject,
+		OnMissingPointers:   i.addMissingPointers,
+		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
 	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
