@@ -13,3 +13,6 @@ so a credential that holds `/*` is refused from the upgrade on.
 so only a revocation or a new key ends it before its expiry.
 
 **Test.** `TestRepositoryPatternWithAnEmptyComponentIsRefused`.
+
+**Why earlier tokens cannot be covered.** Release 0.4.0 was run with `/*` and with `*`. The claims differ only in the random `jti`, and signing writes nothing to the bucket. So a server
+that refuses one refuses every token of that release for all repositories, which must keep working. `TestTokenThatRelease040SignedForAnEmptyNamespaceIsRefused` is expected to fail.

@@ -8,5 +8,8 @@
 - **Rejected:** A hash in each position. Clients pass plain slot numbers, and release 0.4.0 would refuse the new form during an upgrade.
 - **Still open:** If only the newest slots are lost, the log has no gap, and the next push takes their number before anybody can know.
   `TestConsumerOfTheFeedGetsThePushThatReplacesALostNewestSlot` is expected to fail.
+- **Why that cannot be fixed:** The manual lets a consumer continue from a slot number, such as that of `GET R/refs`. Take one consumer that read slot 3 before the loss, and one that read the new slot 3.
+  Both send `after=3` to the same bucket. The first needs a `reset`, and the second must get none, since the feed is the same for all. Nor can the writer of the new slot 3 add a `reset` for everyone:
+  if the store has lost the slot with its upload, the bucket equals one in which that push never happened.
 - **Test:** `TestResetFollowsEveryPositionOfTheLostHistory`.
 - **Cost:** One listing of the uploads, and one PUT per empty slot.

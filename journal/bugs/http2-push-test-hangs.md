@@ -9,4 +9,4 @@ its idle timeout, so it was not waiting for the socket.
 
 **Fix.** With such a git, the two tests that push over 1 MiB use HTTP/1.1 for that push. CI's pass with the newest git sends it over HTTP/2.
 
-**Test.** None: the defect is not in packlog.
+**Test.** `TestLargePushOverHTTP2EndsWithAnOldLibcurl` is expected to fail now and then with such a git.

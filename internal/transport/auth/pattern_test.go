@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -26,4 +28,18 @@ func TestRepositoryPatternWithAnEmptyComponentIsRefused(t *testing.T) {
 		_, err = authenticator.Authenticate(token)
 		assert.ErrorIs(t, err, auth.ErrUnauthenticated, pattern)
 	}
+}
+
+func TestTokenThatRelease040SignedForAnEmptyNamespaceIsRefused(t *testing.T) {
+	publicKey, key := generateKey(t)
+	// These are the claims of "token create --repository '/*'" in 0.4.0, and also those of --repository '*'.
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+		"sub": "s", "aud": []string{"packlog"}, "exp": time.Now().Unix() + 3600, "iat": time.Now().Unix(), "jti": "ANRS7UEBDQCAXS", "scope": "read", "repositories": []string{"*"},
+	}).SignedString(key)
+	require.NoError(t, err)
+	var violation error
+	if grant, err := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone).Authenticate(token); err == nil && grant.Authorize("other/app", auth.ScopeRead) == nil {
+		violation = errors.New("the token reads another namespace")
+	}
+	knownbug.ExpectFailure(t, violation, "another namespace")
 }
