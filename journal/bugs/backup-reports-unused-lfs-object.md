@@ -6,10 +6,10 @@
 
 **Cause.** A pin covers a whole Git LFS prefix, and a snapshot required every object that was ever registered under it.
 
-**Fix.** After all logs are captured, `create` follows the pins on the prefix of a lost object. If no live or restorable repository has it, the manifest omits it. `verify` and `restore` apply the same rule. If a holder's log is damaged, the object is still reported.
+**Fix.** After all logs are captured, `create` follows the pins on the prefix of a lost object. If no live or restorable repository has it, the manifest omits it. `verify` and `restore` apply the same rule. If the snapshot lacks a holder's creation, the object is still reported.
 
-**Failed attempt.** Excusing only the objects that were registered after the last pin. 11 of 2,500 seeds still failed: `recover` also drops an object from a renamed repository, whose pin is later than the registration.
+**Failed attempt.** Excusing only the objects that were registered after the last pin. 11 of 2,500 seeds still failed: `recover` also drops an object from a renamed repository, whose pin is later than the registration. Distrusting every holder with a damaged log failed 1 of 3,000; a holder inherits nothing after its creation.
 
 **Cost.** None without a lost Git LFS object. With one, a command reads the backup's logs of the holders. Release 0.4.0 reports the object again if it captures that repository from its first slot.
 
-**Tests.** `TestLostLargeObjectIsReportedOnlyWhileARepositoryMayHaveIt`, `TestLargeObjectThatARecoveryHasDroppedFromARenamedRepositoryIsNotReported`, `TestLostLargeObjectThatOnlyAForkHasIsReported`, `TestLostLargeObjectIsReportedWhileTheLogOfItsHolderIsDamaged`. The seeded test has lost its allowance.
+**Tests.** `TestLostLargeObjectIsReportedOnlyWhileARepositoryMayHaveIt`, `TestLargeObjectThatARecoveryHasDroppedFromARenamedRepositoryIsNotReported`, `TestLostLargeObjectThatADamagedHolderHasNotInheritedIsNotReported`, `TestLostLargeObjectThatOnlyAForkHasIsReported`, `TestLostLargeObjectIsReportedWhileTheLogOfItsHolderIsDamaged`. The seeded test has lost its allowance.

@@ -84,3 +84,16 @@ func TestLostLargeObjectIsReportedWhileTheLogOfItsHolderIsDamaged(t *testing.T) 
 		require.Equal(t, []reponame.Name{fork, project}, listProblemNames(f.createDamagedSnapshot().Problems))
 	})
 }
+
+func TestLostLargeObjectThatADamagedHolderHasNotInheritedIsNotReported(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.deleteForkedRepository()
+		f.deleteLargeObject(project, "later")
+		f.createDamagedSnapshot()
+		f.pushBranch(fork, "lost")
+		f.pushBranch(fork, "kept")
+		f.RequireCollect(project, purgePolicy)
+		f.deleteSlot(fork, 2)
+		require.Equal(t, []reponame.Name{fork}, listProblemNames(f.createDamagedSnapshot().Problems))
+	})
+}

@@ -16,14 +16,14 @@ import (
 // registered after the fork, and those that a recovery has dropped. Their loss damages nothing.
 
 // ListUnusedKeys returns those of fileKeys, files that repo protects, that are Git LFS objects of no live or restorable
-// repository. It omits each for which the snapshot cannot show that, because a holder is outdated, lost or not yet created.
+// repository. It omits each for which the snapshot cannot show that, because it lacks the creation of a holder.
 func (l *Locator) ListUnusedKeys(ctx context.Context, repo Repository, fileKeys []string) ([]string, error) {
 	unusedKeys := slices.DeleteFunc(slices.Clone(fileKeys), func(key string) bool { return !strings.HasPrefix(key, keys.LFSRoot) })
 	holders := map[reponame.Name]Repository{repo.Entry.Name: repo}
 	for pending := []Repository{repo}; len(pending) > 0 && len(unusedKeys) > 0; pending = pending[1:] {
 		current := pending[0]
 		usedKeys, err := current.listUsedKeys(ctx)
-		if err != nil || current.Entry.IsOutdated() {
+		if err != nil {
 			return nil, ignoreLoss(err)
 		}
 		unusedKeys = slices.DeleteFunc(unusedKeys, func(key string) bool { return usedKeys[key] })
