@@ -10,6 +10,10 @@
 
 **What remains.** Until the rotation reaches it, snapshots of a larger bucket omit such a change. It leaves no key outside its own log, so finding it at once means reading or listing every log in every snapshot: $13,800 a month and 14 minutes for 4 million repositories ([the options](../backup.md)), against the promise that an idle repository costs no request. `--rescan` does that on demand.
 
+**Failed attempt.** I removed the limit of one page, so that each snapshot lists all of `log/`. The open test passed, and `TestCostOfASnapshotFollowsTheChanges` failed: with 20,000 unchanged repositories of only three slots, a snapshot took 97 listings instead of 39. That grows with every slot that was ever written, to 408,000 listings for 4 million repositories.
+
+**Why no fix exists.** Take a bucket A of idle repositories, and B, which is A with one more slot in one log and no other new key. A lost upload, an earlier release and another program can each produce B, and any further marker of a change is one more key that they may lack. A snapshot that does not read that slot's key, or list its range, gets the same answers in both, and so omits the change in B. The log can be any, so a complete snapshot must cover every log also in A. That contradicts the rule that an idle repository costs only its bytes. The rotation is the trade between the two: it bounds the delay with a fixed number of requests.
+
 **Wrong guess.** I first captured every repository whose newest slot differed. For a lost last slot without a checkpoint, that would drop the push from the backup too.
 
 **Cost.** One LIST per 4,096 repositories and snapshot: $42 a month for 4 million.

@@ -84,3 +84,33 @@ func TestFullCreateCompletesASnapshotThatOmitsFiles(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.4.0 restored the fork of an outdated source without links, and appended no fences to that source.
+func TestRecoveryProtectsTheForksThatARestoreHasLeftWithoutLinks(t *testing.T) {
+	for status, changeFork := range forkSuccessors {
+		t.Run(status, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.pushBranch(project, "main")
+				f.createSnapshot()
+				f.pushBranch(project, "topic")
+				f.addLargeObject(project, "inherited")
+				f.forkRepository(project, fork)
+				holder := changeFork(f)
+				f.deleteSlot(project, 2)
+				f.createDamagedSnapshot()
+				target, _ := f.restoreDamagedSnapshot(0)
+				deletePrefix(t, target, keys.LinksRoot)
+				for slot := len(readSlots(t, target, project)); slot > 1; slot-- {
+					require.NoError(t, target.Delete(t.Context(), keys.GetSlotKey(project, uint64(slot))))
+				}
+
+				maintenancetest.RequireRecover(t, target, recovery.Options{})
+				restored := newFixture(t, target, nil)
+				restored.requireLargeObjects(holder, 1)
+				restored.deleteRepository(project)
+				restored.collectForAMonth()
+				restored.requireLargeObjects(holder, 1)
+			})
+		})
+	}
+}
