@@ -104,6 +104,9 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.Reservation) (bool, error) {
 		return n.Merger.MergeForHolder(ctx, repo, reservation, revocations.CheckMergeCredential)
 	}
+	options.Ingest.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
+		return n.Merger.FenceWithdrawnSources(ctx, repo, state, updates)
+	}
 	n.Ingester = ingest.NewService(options.Ingest)
 	n.ReceivePack = receivepack.NewService(n.Ingester, n.Advertisements)
 	if packs := options.ClonePacks; packs.Signer != nil {

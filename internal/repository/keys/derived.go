@@ -30,6 +30,9 @@ const MergeRequest DerivedKind = "merge"
 // FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message, the claim of one, or which sources it deleted.
 const FirstMergeRequest DerivedKind = "first-merge"
 
+// MergeSourceNotice names a repository that is about to merge a commit of this one.
+const MergeSourceNotice DerivedKind = "merge-source"
+
 // ResetCopy holds the bytes of a slot that a repair appended.
 const ResetCopy DerivedKind = "reset"
 
@@ -57,6 +60,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
 	LogCopy:              regexp.MustCompile(`^tail$`),
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
+	MergeSourceNotice:    regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{40,64}-[0-9a-f]{16}$`),
 	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
 	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),

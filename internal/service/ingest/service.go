@@ -33,6 +33,8 @@ type Options struct {
 	// MergeForHolder, if not nil, tries to end a reservation that has delayed a push for takeoverDelay.
 	// The push no longer waits for a holder that isDecided. The error is ignored.
 	MergeForHolder func(context.Context, *repository.Repository, repostate.Reservation) (isDecided bool, _ error)
+	// FenceWithdrawnSources, if not nil, implements the method of the Service.
+	FenceWithdrawnSources func(context.Context, *repository.Repository, *repostate.State, []repostate.RefUpdate) error
 	// OnPhase, if not nil, receives the duration of each phase of each push.
 	OnPhase func(phase trace.Phase, duration time.Duration)
 }
@@ -126,6 +128,7 @@ type Request struct {
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) Push(ctx context.Context, repo *repository.Repository, request Request) (result repolog.Result, err error) {
 	defer func() { TraceRefusal(ctx, request.Updates, result.Verdict, err) }()
+	defer s.fenceDiscardedSources(ctx, repo, &result)
 	limits := s.options.Limits
 	if request.RestoresRefs {
 		limits.MaxRefNameLength = RefNameLengthCeiling

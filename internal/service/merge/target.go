@@ -121,7 +121,12 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolo
 // commitRequests decides the first request, and as many further ones as fit in one push. It returns the slot of that push.
 func (t *target) commitRequests(
 	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectReservations func([]repostate.Reservation) []repostate.Reservation,
-) (_ []repostate.MergeOutcome, slot uint64, _ error) {
+) (_ []repostate.MergeOutcome, slot uint64, err error) {
+	noticeKeys, err := t.storeNotices(ctx, requests)
+	defer func() { t.deleteNotices(ctx, noticeKeys, err) }()
+	if err != nil {
+		return nil, 0, err
+	}
 	sources, err := readSourceRefs(ctx, history, requests)
 	if err != nil {
 		return nil, 0, err

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -193,15 +192,4 @@ func TestSourceThatItsForkWithdrawsIsNotMerged(t *testing.T) {
 		assert.Equal(t, test.expected, getVerdictCode(err), name)
 		assert.Equal(t, test.expected == repostate.Accepted, err == nil, name)
 	}
-}
-
-// See journal/bugs/merge-lands-withdrawn-source.md.
-func TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged(t *testing.T) {
-	violation := runWithWithdrawnFork(t, isPackUpload, deleteForkBranch)
-	if violation == nil {
-		violation = errors.New("the deleted source was merged")
-	} else if getVerdictCode(violation) == repostate.NotFound {
-		violation = nil
-	}
-	knownbug.ExpectFailure(t, violation, "^the deleted source was merged")
 }

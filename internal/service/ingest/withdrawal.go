@@ -1,0 +1,34 @@
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// FenceWithdrawnSources keeps the running merges of other repositories from landing what updates, or a deletion of repo, has removed.
+// state follows that write. A failure is only logged, because the write has been committed.
+func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
+	if s.options.FenceWithdrawnSources == nil {
+		return
+	}
+	if err := s.options.FenceWithdrawnSources(ctx, repo, state, updates); err != nil {
+		trace.AddAttributes(ctx, slog.String("merge_fence_error", err.Error()))
+	}
+}
+
+// fenceDiscardedSources calls FenceWithdrawnSources if result is that of an accepted push that may have removed commits from a ref.
+func (s *Service) fenceDiscardedSources(ctx context.Context, repo *repository.Repository, result *repolog.Result) {
+	if result.Record == nil || !result.Verdict.IsAccepted() {
+		return
+	}
+	mayDiscard := func(update repostate.RefUpdate) bool { return update.MayDiscardObjects() }
+	if operation := result.GetOperation(); operation.Push != nil && operation.Merges == nil && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
+		s.FenceWithdrawnSources(ctx, repo, result.State, operation.Push.Updates)
+	}
+}

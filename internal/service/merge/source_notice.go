@@ -1,0 +1,146 @@
+package merge
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// No precondition of a push covers the log of another repository. So an attempt stores a notice in the repository of each such source, and then
+// reads its ref. A write that withdraws a source commits, and then lists the notices. At least one of them sees the other: the attempt refuses
+// the source, or the write makes the target's log reject the attempt before it answers. See journal/bugs/merge-lands-withdrawn-source.md.
+
+// fenceTimeout bounds the delay that a fault of another repository adds to a write which has been committed.
+const fenceTimeout = 10 * time.Second
+
+// hashRefName returns the first field of a notice's name. The others are the source's commit and a nonce, and its content is the target's name.
+func hashRefName(refName string) string {
+	hash := sha256.Sum256([]byte(refName))
+	return fmt.Sprintf("%x", hash[:8])
+}
+
+func newNonce() string {
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // It never returns an error.
+	return fmt.Sprintf("%x", nonce)
+}
+
+// storeNotices announces one attempt to merge requests, and returns the keys. The target's state must precede it.
+func (t *target) storeNotices(ctx context.Context, requests []*repostate.MergeRequest) (noticeKeys []string, _ error) {
+	nonce := newNonce()
+	for _, request := range requests {
+		for _, source := range request.Sources {
+			if name, refName := t.locateSource(source); name != t.repo.Name {
+				noticeKeys = append(noticeKeys, keys.GetDerivedKey(name, keys.MergeSourceNotice, fmt.Sprintf("%s-%s-%s", hashRefName(refName), source.Commit, nonce)))
+			}
+		}
+	}
+	slices.Sort(noticeKeys)
+	noticeKeys = slices.Compact(noticeKeys)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for _, key := range noticeKeys {
+		group.Go(panicguard.Wrap(func() error { return t.store.Put(ctx, key, objstore.NewBody([]byte(t.repo.Name))) }))
+	}
+	return noticeKeys, group.Wait()
+}
+
+// deleteNotices keeps the notices of an attempt that ended with attemptErr if its upload may still be decided. Collection deletes what it leaves.
+func (t *target) deleteNotices(ctx context.Context, noticeKeys []string, attemptErr error) {
+	if len(noticeKeys) > 0 && !errors.Is(attemptErr, repolog.ErrOutcomeUnknown) {
+		_ = t.store.Delete(ctx, noticeKeys...)
+	}
+}
+
+// FenceWithdrawnSources follows a committed write to repo, whose result is state. It makes the logs of other repositories
+// reject the running attempts to merge a commit that updates has removed from its ref, or any commit if repo is deleted.
+func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	withdrawnKeys, err := s.listWithdrawnNotices(ctx, &sourceRepository{Repository: repo, state: state}, updates)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for _, key := range withdrawnKeys {
+		group.Go(panicguard.Wrap(func() error { return s.fenceAttempt(ctx, key) }))
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// listWithdrawnNotices returns one notice of each attempt that has a withdrawn source.
+func (s *Service) listWithdrawnNotices(ctx context.Context, repo *sourceRepository, updates []repostate.RefUpdate) (withdrawnKeys []string, _ error) {
+	prefix, isListedByNonce := keys.GetDerivedKey(repo.Name, keys.MergeSourceNotice, ""), map[string]bool{}
+	var updatesByHash map[string]*repostate.RefUpdate
+	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: prefix}) {
+		if err != nil {
+			return withdrawnKeys, err
+		}
+		if updatesByHash == nil {
+			updatesByHash = map[string]*repostate.RefUpdate{}
+			for index := range updates {
+				updatesByHash[hashRefName(updates[index].Name)] = &updates[index]
+			}
+		}
+		fields := strings.Split(strings.TrimPrefix(info.Key, prefix), "-")
+		if len(fields) != 3 || isListedByNonce[fields[2]] {
+			continue
+		}
+		isKept := repo.state.Exists()
+		if update := updatesByHash[fields[0]]; update != nil {
+			id, _ := repo.state.Format.ParseID(fields[1])
+			isKept, _ = repo.keepsCommit(ctx, update, id) // After an error, the next attempt compares the commits.
+		}
+		if !isKept {
+			withdrawnKeys, isListedByNonce[fields[2]] = append(withdrawnKeys, info.Key), true
+		}
+	}
+	return withdrawnKeys, nil
+}
+
+// fenceAttempt commits a batch of no merges to the repository of the notice key, which supersedes every batch that was built before.
+func (s *Service) fenceAttempt(ctx context.Context, key string) error {
+	content, err := s.store.Get(ctx, key, objstore.Range{})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	name, err := reponame.Parse(string(content))
+	if err != nil {
+		return err
+	}
+	repo := s.openRepository(name)
+	for verdict := (repostate.Verdict{Code: repostate.Stale}); verdict.Code == repostate.Stale; { // Any other rejection holds for the attempt too.
+		state, err := repo.Log.ReadState(ctx, repolog.Fresh)
+		if err != nil {
+			return err
+		}
+		if !state.Exists() {
+			break
+		}
+		// The update names an absent ref, and DependsOnSettings keeps it out of the event feed.
+		push := &repostate.Push{Format: state.Format, Updates: []repostate.RefUpdate{{Name: "refs/withdrawals/" + newNonce()}}, DependsOnSettings: true}
+		operation := repostate.Operation{ValidatedAt: state.Slot, IsRefLimited: true, Push: push, Merges: &repostate.MergeBatch{}}
+		result, err := repo.Committer.StartWrite(ctx, commit.NewRequest(&operation)).CommitOperation(ctx, operation)
+		if err != nil {
+			return err
+		}
+		verdict = result.Verdict
+	}
+	return s.store.Delete(ctx, key)
+}

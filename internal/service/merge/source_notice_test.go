@@ -1,0 +1,143 @@
+package merge_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+// replaceForkBranch sets the branch 0 of testFork to next with the ingester of a server.
+func replaceForkBranch(t *testing.T, instance *maintenancetest.Instance, previous, next maintenancetest.Commit) {
+	request := ingest.Request{Updates: []repostate.RefUpdate{{Name: "refs/heads/0", Old: previous.ID, New: next.ID}}}
+	if next.Pack != nil {
+		request.Pack = bytes.NewReader(next.Pack)
+	}
+	result, err := instance.Node.Ingester.Push(t.Context(), instance.Open(testFork), request)
+	require.NoError(t, err)
+	require.Zero(t, result.Verdict)
+}
+
+func withdrawForkBranch(t *testing.T, instance *maintenancetest.Instance) {
+	replaceForkBranch(t, instance, readBranch(t, instance, "0"), maintenancetest.Commit{})
+}
+
+func listNotices(t *testing.T, store objstore.Store) []string {
+	return maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testFork, keys.MergeSourceNotice, ""))
+}
+
+func exportForkedHistory(t *testing.T) func(*testing.T) objstore.Store {
+	newStore := exportWithdrawalHistory(t)
+	return func(t *testing.T) objstore.Store {
+		store := newStore(t)
+		maintenancetest.StartInstance(t, store).Fork(testRepository, testFork)
+		return store
+	}
+}
+
+func newForkRequest(instance *maintenancetest.Instance) merge.Request {
+	request := newRequest(instance, repostate.BySquash)
+	request.Sources = []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}
+	return request
+}
+
+func TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged(t *testing.T) {
+	assert.Equal(t, repostate.NotFound, getVerdictCode(runWithWithdrawnFork(t, isPackUpload, withdrawForkBranch)))
+}
+
+func TestNoSourceLandsAfterItsForkHasWithdrawnIt(t *testing.T) {
+	for name, withdraw := range map[string]func(*testing.T, *maintenancetest.Instance){
+		"deleted branch": withdrawForkBranch,
+		"rewritten branch": func(t *testing.T, instance *maintenancetest.Instance) {
+			replaceForkBranch(t, instance, readBranch(t, instance, "0"), maintenancetest.Commit{ID: instance.Sync(testFork).GetHeadID()})
+		},
+		"deleted fork": func(t *testing.T, instance *maintenancetest.Instance) {
+			_, err := instance.Node.Admin.Delete(t.Context(), "admin", testFork)
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPausedCalls(t, exportForkedHistory(t), newForkRequest, func(t *testing.T, call pausedCall) {
+				slot := call.other.Sync(testRepository).Slot
+				withdraw(t, call.other)
+				expectedMain := readMain(call.other)
+				_, _ = call.resume()
+				assert.Equal(t, expectedMain, readMain(call.other))
+				for _, event := range listUserEvents(t, call.other, slot) {
+					assert.Equal(t, mainRef, event.Updates[0].Ref)
+				}
+				assert.Empty(t, listNotices(t, call.other.Recorder))
+				maintenancetest.RequireIntact(t, call.other.Recorder, testRepository)
+			})
+		})
+	}
+}
+
+func TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt(t *testing.T) {
+	newStore := exportForkedHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		store, uploadCount := newStore(t), 0
+		other := maintenancetest.StartInstance(t, store)
+		merged := readBranch(t, other, "0")
+		instance := startInstanceWithHook(t, store, isPackUpload, func() {
+			if uploadCount++; uploadCount == 1 {
+				draft := maintenancetest.NewCommit("draft", merged)
+				replaceForkBranch(t, other, merged, draft)
+				replaceForkBranch(t, other, draft, maintenancetest.NewCommit("amended", merged))
+			}
+		})
+		assert.Equal(t, repostate.Merged, requireResults(t, instance, newForkRequest(instance))[0].Status)
+		assert.Equal(t, 1, uploadCount)
+	})
+}
+
+func TestNoticeOfAKilledAttemptIsCollected(t *testing.T) {
+	newStore := exportForkedHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		instance := startInstanceWithHook(t, store, isPackUpload, cancel)
+		_, err := sendRequest(ctx, instance, newForkRequest(instance))
+		require.Error(t, err)
+		require.Len(t, listNotices(t, store), 1)
+		time.Sleep(2 * maintenance.DefaultGrace)
+		instance.RequireCollect(testFork, maintenance.Policy{})
+		assert.Empty(t, listNotices(t, store))
+	})
+}
+
+// The withdrawal has been committed, so it is acknowledged after a timeout. See journal/bugs/merge-lands-withdrawn-source.md.
+func TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged(t *testing.T) {
+	violation := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, other *maintenancetest.Instance) {
+		source, startedAt := readBranch(t, other, "0"), time.Now()
+		cutOff := objstore.Intercept(other.Recorder, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if strings.Contains(request.Key, string(testRepository)+"/") {
+				return objstore.Response{}, objstore.ErrUnavailable
+			}
+			return send(ctx)
+		})
+		replaceForkBranch(t, maintenancetest.StartInstance(t, cutOff), source, maintenancetest.Commit{})
+		assert.Less(t, time.Since(startedAt), 15*time.Second)
+	})
+	if violation == nil {
+		violation = errors.New("the deleted source was merged")
+	} else if getVerdictCode(violation) == repostate.NotFound {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, violation, "^the deleted source was merged")
+}
