@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -85,7 +86,7 @@ func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) 
 	})
 }
 
-// runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.
+// runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absent object.
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
 		if b.state.Slot == 0 && !b.assumesAbsence { // The hint may lead to a newer state than the first one that a cold instance has loaded.
@@ -113,7 +114,7 @@ func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
 
 func dependsOnState(err error) bool {
 	_, isAbsentTree := errors.AsType[absentTreeError](err)
-	return isAbsentTree || isRejection(err)
+	return isAbsentTree || isRejection(err) || errors.Is(err, odb.ErrNotFound) // Only one reader of the basis may have moved to a fresh state.
 }
 
 func isRejection(err error) bool {
