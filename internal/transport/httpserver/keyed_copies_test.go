@@ -35,12 +35,16 @@ type keyedFleet struct {
 }
 
 func runWithKeyedFleet(t *testing.T, limits writelimit.Limits, test func(*keyedFleet)) {
+	runWithKeyedFleetOfScope(t, auth.ScopeWrite, limits, test)
+}
+
+func runWithKeyedFleetOfScope(t *testing.T, scope auth.Scope, limits writelimit.Limits, test func(*keyedFleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		require.NoError(t, err)
 		f := &keyedFleet{t: t, store: objstore.NewMemory(), publicKey: publicKey}
 		f.token, err = auth.SignToken(privateKey, &auth.Grant{
-			Subject: "agent", Scope: auth.ScopeWrite, Repositories: []string{"*"}, Limits: limits, IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
+			Subject: "agent", Scope: scope, Repositories: []string{"*"}, Limits: limits, IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour),
 		})
 		require.NoError(t, err)
 		f.first = f.startInstance()
