@@ -10,11 +10,18 @@
   [unless only by fast-forwards](merge-lands-advanced-and-rewritten-source.md).
 - **Rejected:** An update of each source to its own value in the merge's push. Release 0.4.0 takes that for a batch that changes nothing, which rejects the
   concurrent merges into all other branches.
-- **Still open:** A fork has another log, so no precondition covers it. A withdrawal there during the last attempt is missed, and any further check would leave
-  the same interval before the slot. Only a deletion that also writes to the log of every possible target could close it.
-  `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged` is expected to fail.
+- **Second fix:** A fork has another log, so no precondition covered it, and a withdrawal there during the last attempt was missed. Each attempt now stores a notice in the repository of every such source,
+  and then reads its ref. A push that may discard commits, and the deletion of a repository, list those notices after their commit. For a withdrawn commit they append an empty batch of merges
+  to the target's log before they answer. Every release rejects an earlier batch for that, and the next attempt sees the withdrawal. No clock is involved.
+- **Wrong guess:** That only a write to the log of every possible target could close it.
+- **Rejected too:** A reservation in the fork's log, which saves the listing. It expires by a clock, a repository has only 64, and each merge would write two slots to a repository that its caller may only read.
+- **Still open:** The withdrawal is acknowledged, because it has been committed, also if its instance cannot write to the target's log within 10 s. Waiting would let one repository's fault block pushes to another.
+  `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged` is expected to fail. The same holds if release 0.4.0 serves either request, or collection has deleted the notice of an attempt that is older than the grace period.
 - **Test:** `TestReplacedSourceIsNotMergedAfterItsReplacement`, `TestDeletedSourceIsNotMerged`, `TestSourceThatItsForkWithdrawsIsNotMerged`,
-  `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`.
+  `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`, `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged`,
+  `TestNoSourceLandsAfterItsForkHasWithdrawnIt`, `TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt`, `TestNoticeOfAKilledAttemptIsCollected`.
 - **Cost:** One sync of each fork per attempt, and each source's name once more in the slot. Release 0.4.0 ignores the new field, and decides such a push as
   before.
   A rejection is [stored for that release's rules](release-reports-new-verdicts-as-damage.md).
+  An attempt with sources in other repositories takes one PUT per such source, one DELETE and two round trips more. Each deletion of a ref or repository, and each update that is no proven fast-forward,
+  takes one listing and one round trip more. A withdrawal that meets an attempt costs every running merge of that target one attempt.
