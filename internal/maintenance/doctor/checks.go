@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -131,9 +132,16 @@ func (e *examination) checkMultipartUpload(ctx context.Context) (string, error) 
 	return detail, e.verifyRange(ctx, "multipart", content, objstore.Range{Offset: -4096})
 }
 
+// unreadableBody fails each part of a multipart upload.
+type unreadableBody struct{}
+
+func (unreadableBody) ReadAt([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+
+// checkMultipartCleanup starts an upload that must fail. That remains to be aborted unless the Put was allowed to.
 func (e *examination) checkMultipartCleanup(ctx context.Context) (string, error) {
+	_ = e.store.Put(ctx, e.keyPrefix+"incomplete", io.NewSectionReader(unreadableBody{}, 0, multipartSize))
 	_, err := e.store.AbortMultipartUploads(ctx, e.keyPrefix, objstore.SelectAllUploads)
-	return "incomplete uploads can be listed", err
+	return "incomplete uploads can be listed and aborted", err
 }
 
 func (e *examination) checkDelete(ctx context.Context) (string, error) {
