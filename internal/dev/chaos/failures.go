@@ -29,6 +29,9 @@ const (
 	maxStoreFailureDelay      = 15 * time.Second
 )
 
+// maxUnorderedAge is how long before the arrival of a late push a change may still refuse it.
+const maxUnorderedAge = 4 * time.Second
+
 var (
 	errAbandoned = errors.New("the client abandoned the attempt")
 
@@ -65,11 +68,29 @@ func (t *Traffic) ListUnexplainedFailures() (failures []error) {
 	for _, operation := range t.operations {
 		hasFailed := operation.Outcome == historycheck.OutcomeUnknown || strings.Contains(operation.Error, unchangedMessage)
 		isInterrupted := strings.Contains(operation.Error, errAbandoned.Error()) || operation.Error == errStalled.Error()
-		if hasFailed && !isInterrupted && !slices.ContainsFunc(t.faultPeriods, func(period *faultPeriod) bool { return period.explains(operation) }) {
+		if hasFailed && !isInterrupted && !slices.ContainsFunc(t.faultPeriods, func(period *faultPeriod) bool {
+			return period.explains(operation) && t.hasRequiredConflict(operation, period)
+		}) {
 			failures = append(failures, fmt.Errorf("%s: no fault explains %s", operation.Repository, operation))
 		}
 	}
 	return failures
+}
+
+// hasRequiredConflict is false for a push that was refused as late, if no other write of its refs can have
+// applied between maxUnorderedAge before its call or the start of period, and its return.
+func (t *Traffic) hasRequiredConflict(failed *historycheck.Operation, period *faultPeriod) bool {
+	if failed.Kind != historycheck.KindPush || !strings.Contains(failed.Error, lateWriteMessage) {
+		return true
+	}
+	sharesRef := func(update historycheck.Update) bool {
+		return slices.ContainsFunc(failed.Updates, func(own historycheck.Update) bool { return own.Ref == update.Ref })
+	}
+	return slices.ContainsFunc(t.operations, func(other *historycheck.Operation) bool {
+		isRecent := other.Outcome == historycheck.OutcomeOK && other.Return >= min(failed.Call, period.start)-maxUnorderedAge
+		mayHaveApplied := other.Call <= failed.Return && (isRecent || other.Outcome == historycheck.OutcomeUnknown)
+		return other != failed && other.Repository == failed.Repository && mayHaveApplied && slices.ContainsFunc(other.Updates, sharesRef)
+	})
 }
 
 func (p *faultPeriod) explains(failed *historycheck.Operation) bool {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -57,5 +58,24 @@ func TestNoFaultExcusesTheRefusalOfNewCommitsAsLate(t *testing.T) {
 	request.addUpdate("refs/heads/shared/0", nil, traffic.commits.createCommit(&request.pack))
 	for _, expected := range []historycheck.Outcome{historycheck.OutcomeInvalid, historycheck.OutcomeExcused} { // The second is a copy.
 		assert.Equal(t, expected, traffic.newConflictingClient(0).sendPush(t.Context(), Repository{Name: "chaos/app"}, &request))
+	}
+}
+
+func TestRefusalOfALatePushNeedsARecentChangeOfItsRefs(t *testing.T) {
+	newPush := func(ref string, outcome historycheck.Outcome, returnTime time.Duration) *historycheck.Operation {
+		return &historycheck.Operation{Kind: historycheck.KindPush, Updates: []historycheck.Update{{Ref: ref}}, Outcome: outcome, Call: returnTime - time.Second, Return: returnTime}
+	}
+	refused := newPush("refs/heads/main", historycheck.OutcomeExcused, time.Minute)
+	refused.Error = lateWriteMessage + "; " + unchangedMessage
+	for other, expectedCount := range map[*historycheck.Operation]int{
+		newPush("refs/heads/main", historycheck.OutcomeOK, 50*time.Second):       0,
+		newPush("refs/heads/main", historycheck.OutcomeOK, 40*time.Second):       1,
+		newPush("refs/heads/main", historycheck.OutcomeOK, 70*time.Second):       1,
+		newPush("refs/heads/main", historycheck.OutcomeRejected, 50*time.Second): 1,
+		newPush("refs/heads/topic", historycheck.OutcomeOK, 50*time.Second):      1,
+	} {
+		traffic := NewTraffic(TrafficOptions{})
+		traffic.operations, traffic.faultPeriods = []*historycheck.Operation{refused, other}, []*faultPeriod{{start: 50 * time.Second, end: time.Minute}}
+		assert.Len(t, traffic.ListUnexplainedFailures(), expectedCount, other)
 	}
 }
