@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -23,14 +24,16 @@ const (
 )
 
 // withRandomDelays delays each request before and after its effect, 1% of them by up to a minute.
-func withRandomDelays(store objstore.Store) objstore.Store {
-	drawDelay := func() time.Duration {
-		if rand.N(100) == 0 {
-			return rand.N(time.Minute)
+// The delays depend on seed, the request and the time, and not on the order of goroutines.
+func withRandomDelays(store objstore.Store, seed int) objstore.Store {
+	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		random := rand.New(rand.NewPCG(xxhash.Sum64String(fmt.Sprint(seed, request.Kind, request.Key)), uint64(time.Now().UnixNano())))
+		drawDelay := func() time.Duration {
+			if random.IntN(100) == 0 {
+				return time.Duration(random.Int64N(int64(time.Minute)))
+			}
+			return time.Duration(random.Int64N(int64(testLatency)))
 		}
-		return rand.N(testLatency)
-	}
-	return objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		ctxtime.Sleep(ctx, drawDelay())
 		defer ctxtime.Sleep(ctx, drawDelay())
 		return send(ctx)
@@ -40,6 +43,7 @@ func withRandomDelays(store objstore.Store) objstore.Store {
 // branchOwner is the only writer of one branch, so it knows the value that every fresh state must have.
 type branchOwner struct {
 	t         *testing.T
+	random    *rand.Rand
 	chooseLog func() *Log
 	name      string
 	id        object.ID
@@ -76,7 +80,7 @@ func (o *branchOwner) submitUpdate(oldID, newID object.ID) repostate.VerdictCode
 
 func (o *branchOwner) runStep(step int) {
 	nextID := newID(fmt.Sprint(o.name, step))
-	switch rand.N(10) {
+	switch o.random.IntN(10) {
 	case 0:
 		require.NoError(o.t, o.chooseLog().Settle(o.t.Context()))
 	case 1:
@@ -105,14 +109,15 @@ func TestConcurrentLogsAgreeWhileTablesAreReplaced(t *testing.T) {
 	}
 	for run := range runCount {
 		runWithDetachedRefs(t, func(t *testing.T, memory objstore.Store, writer *Log) {
-			store := withRandomDelays(memory)
+			t.Logf("seed %d", run)
+			store := withRandomDelays(memory, run)
 			if run%2 == 1 {
 				store = withoutETags(store)
 			}
 			openColdLog := func() *Log { return openLog(t, store, Options{MaxInlineRefCount: 100}) }
 			logs := []*Log{openColdLog(), openColdLog(), openColdLog(), openColdLog()}
-			chooseLog := func() *Log {
-				if index := rand.N(len(logs) + 2); index < len(logs) {
+			chooseLog := func(random *rand.Rand) *Log {
+				if index := random.IntN(len(logs) + 2); index < len(logs) {
 					return logs[index]
 				}
 				return openColdLog()
@@ -120,7 +125,8 @@ func TestConcurrentLogsAgreeWhileTablesAreReplaced(t *testing.T) {
 			var owners sync.WaitGroup
 			for index := range branchOwnerCount {
 				branch := index * detachedBranchCount / branchOwnerCount
-				owner := &branchOwner{t: t, chooseLog: chooseLog, name: fmt.Sprint("refs/heads/", branch), id: newID(branch)}
+				random := rand.New(rand.NewPCG(uint64(run), uint64(index)))
+				owner := &branchOwner{t: t, random: random, chooseLog: func() *Log { return chooseLog(random) }, name: fmt.Sprint("refs/heads/", branch), id: newID(branch)}
 				owners.Go(func() {
 					for step := range stepsPerOwner {
 						owner.runStep(step)
