@@ -148,6 +148,9 @@ func (v *slotVerifier) isCoveredByCheckpoint(ctx context.Context, damagedSlot ui
 func (v *slotVerifier) sharesHistory(ctx context.Context, checkpoint *repostate.Checkpoint) (bool, error) {
 	if state := v.log.state.Load(); state.Slot < checkpoint.Metadata.Slot {
 		next, err := v.log.store.TryReadRecord(ctx, state.Slot+1)
+		if errors.Is(err, repostate.ErrDamaged) && v.isListedUnchanged(ctx, state) {
+			return true, nil
+		}
 		return err == nil && next.FollowsState(state), logstore.ReportGap(err)
 	}
 	if anchor, isCached := v.log.history.FindAnchor(checkpoint.Metadata.Slot); isCached {
@@ -155,4 +158,14 @@ func (v *slotVerifier) sharesHistory(ctx context.Context, checkpoint *repostate.
 	}
 	record, err := v.log.store.TryReadRecord(ctx, checkpoint.Metadata.Slot)
 	return err == nil && record.Stamp == checkpoint.Metadata.Stamp, logstore.ReportGap(err)
+}
+
+// isListedUnchanged reports whether a listing shows the slot of state with the ETag of its applied bytes. That needs no read of the slot.
+func (v *slotVerifier) isListedUnchanged(ctx context.Context, state *repostate.State) bool {
+	frame := v.log.store.Frames.GetFrame(state.Slot)
+	if !repostate.HasStamp(frame, state.Slot, state.Stamp) {
+		return false
+	}
+	page, err := v.log.store.Bucket.List(ctx, objstore.ListQuery{Prefix: keys.GetSlotKey(v.log.store.Name, state.Slot), MaxKeys: 1})
+	return err == nil && len(page.Objects) == 1 && page.Objects[0].HasContent(frame)
 }

@@ -62,12 +62,16 @@ func TestThrottlingAfterServerErrorsDoesNotProveDamage(t *testing.T) {
 	})
 }
 
-// openLogBeforeUnreadableSlots returns a Log at slot 3 of 50, whose store fails the reads of slots 3 and 4.
-func openLogBeforeUnreadableSlots(t *testing.T) *Log {
+// openLogBeforeUnreadableSlots returns a Log at slot 3 of 50, whose store fails the reads of slots 3 and 4. With listsETags, its ETags are digests.
+func openLogBeforeUnreadableSlots(t *testing.T, listsETags bool) *Log {
 	t.Helper()
 	memory, writer := newHistory(t, 3)
+	store := withoutETags(memory)
+	if listsETags {
+		store = memory
+	}
 	var isDamaged atomic.Bool
-	warm, _ := openRecordedLog(t, failReads(memory, func(key string) bool {
+	warm, _ := openRecordedLog(t, failReads(store, func(key string) bool {
 		return isDamaged.Load() && (key == keys.GetSlotKey(testRepository, 3) || key == keys.GetSlotKey(testRepository, 4))
 	}))
 	syncLog(t, warm)
@@ -79,7 +83,7 @@ func openLogBeforeUnreadableSlots(t *testing.T) *Log {
 
 func TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		warm := openLogBeforeUnreadableSlots(t)
+		warm := openLogBeforeUnreadableSlots(t, false)
 		startedAt := time.Now()
 		_, err := submitPush(t.Context(), warm, newBranchUpdate(newID(101), object.ID{}, newID(-101)))
 		require.True(t, warm.IsOutdated(), "the push returned: %v", err)
@@ -89,9 +93,18 @@ func TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated(t *testing.T) {
 }
 
 func TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		warm, startedAt := openLogBeforeUnreadableSlots(t, true), time.Now()
+		createBranches(t, warm, 101, 101)
+		require.Less(t, time.Since(startedAt), 15*time.Second)
+		require.Equal(t, 51, syncLog(t, warm).Refs.Len())
+	})
+}
+
+func TestFirstPushAfterTwoCoveredUnreadableSlotsWithoutETagsSucceeds(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		_, violation = submitPush(t.Context(), openLogBeforeUnreadableSlots(t), newBranchUpdate(newID(101), object.ID{}, newID(-101)))
+		_, violation = submitPush(t.Context(), openLogBeforeUnreadableSlots(t, false), newBranchUpdate(newID(101), object.ID{}, newID(-101)))
 	})
 	knownbug.ExpectFailure(t, violation, "has lost slot 3")
 }
