@@ -19,8 +19,7 @@ instances, and nothing for idle ones.
 **What remains.** A slot write that was sent before the change can arrive after it, and overwrite a slot that is already acknowledged. No sender can recall it:
 the argument is that for [an overwrite on MinIO](bugs/minio-slot-overwritten.md), whose test covers both.
 
-A change without a header goes undetected until the next race (`TestGuardPreventsAnOverwriteBetweenPeriodicRaces` is expected to fail). A test before each slot would narrow that
-to the writes in flight, for a second PUT and a further round trip per slot on every store. It was not tried.
+A change without a header went undetected until the next race. [A later fix](bugs/store-stops-enforcing-conditions.md) narrows that to a second.
 
 **A wrong guess.** The first test repeated the failed pushes, and expected `ok`. Later slots had adopted some of their uploads, as after any outage.
 

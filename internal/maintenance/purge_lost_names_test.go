@@ -25,6 +25,7 @@ func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
 			c.RequireCollect(name, policy)
 			clonePackKey := keys.CloneFile{ExpiresAt: time.Now().Add(time.Hour), ID: strings.Repeat("a", 40), Type: keys.CloneContent}.GetKey(name)
 			c.truncateLogs(lastSlots)
+			c.collectActive()
 			c.putEmptyObject(clonePackKey)
 			c.recoverBucket()
 			c.Push(project, "topic", topicCommit, noCommit)

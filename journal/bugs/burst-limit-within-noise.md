@@ -9,3 +9,5 @@
 Those are wide, so a new case holds the same burst on `minio-patched`, which shares the election and the probing, to 13.2. It measures 10.5 ± 0.7.
 
 **Test.** `COMMITLOAD_REPETITIONS=12 TEST_LONG=1 go test ./internal/dev/commitload -run TestBurstOnEachProfile`.
+
+**Cost.** None in the product. A slowdown of up to 40% passes the widest of those limits.

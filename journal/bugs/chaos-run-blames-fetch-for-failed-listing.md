@@ -10,3 +10,5 @@ A failed listing made the outcome unknown, and no fault can explain that error. 
 **Fix.** The client lists the refs on every instance until one answers. A commit that is still a tip is a violation, as before, and so is the lack of any answer.
 
 **Test.** `TestPurgedFetchIsClassifiedWhileInstancesFail`.
+
+**Cost.** None in the product.

@@ -18,6 +18,6 @@ An author [checks its own upload](author-acknowledges-damaged-upload.md).
 a p99 of 25.9 round trips with slow reads (limit 22), and 13.5 s to drain an overload (limit 12.5).
 
 **Later fix.** With the profiles whose store skips syncs by default, which have other limits, the anchor is required whatever the timestamp. The modelled burst on MinIO sends under 3 more GETs per push,
-together with [the read of the last slot](warm-reader-serves-detached-slot.md), and its p99 rises by under a round trip. The expected failure remains for `generic`, whose stores sync.
+together with [the read of the last slot](warm-reader-serves-detached-slot.md), and its p99 rises by under a round trip. That was [then extended](checks-for-lost-writes-had-exceptions.md) to every store that may lose writes, and the test passes.
 
 **Cost.** One GET for each such upload. A large one waits for a takeover, or for its second announcement.

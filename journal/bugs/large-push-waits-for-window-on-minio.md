@@ -16,11 +16,9 @@ any upload that took longer to store. With one sequential client it listed only 
 On a store with a read-back it now lists the whole window beside each write that follows its own read-back within 20 round trips.
 A first limit of 8 round trips from the write failed 2 of 935 runs, in which the clients were in lockstep. With one client, the author lost at pauses of up to 11 round trips.
 
-**What remains.** An upload that a combiner [refuses for another reason](restore-commits-dependent-push.md) still waits for its window, and the read-back has made slots slower.
-In the model, a deletion at the start of a burst takes 9 s on `minio` and under 3 s on `generic` (`TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds` is expected to fail).
-A pause of the combiner would not help reliably, because every waiting instance would race for the slot.
+**The same delay for a deletion** was [fixed later](deletion-waits-for-window-on-minio.md).
 
 **Test.** `TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow`, `TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow`,
-`TestLargeFirstAnnouncementIsVerifiedIfTheStoreMaySkipSync`, `TestSlowVerificationEndsWithTheWindow`.
+`TestLargeFirstAnnouncementIsVerifiedIfTheStoreMayLoseWrites`, `TestSlowVerificationEndsWithTheWindow`.
 
 **Cost.** A combiner downloads each large upload that precedes its start or a failed request, at one round trip per 4 MiB. On a store with a read-back, a lone busy instance sends one listing of up to 24 keys per slot. No limit of `commitload` changed.

@@ -12,7 +12,7 @@ it skips only the first announcement. A window of 32 slots or more marks a later
 (`TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted` is expected to fail). Verifying every size would make a combiner download gigabytes after any failed request.
 
 **Later fix.** With the profiles whose store skips syncs by default, the combiner does download the pack or Git LFS objects of such an announcement, in ranges of 4 MiB, and compares them with the hashes in their keys.
-If that outlasts the window, the combiner stops writing, and the author can take over. The expected failure remains for `generic`, whose stores sync.
+If that outlasts the window, the combiner stops writing, and the author can take over. That was [then extended](checks-for-lost-writes-had-exceptions.md) to every store that may lose writes, and the test passes.
 
 **Test.** `TestIntactUploadIsAdoptedAfterAFailedStoreRequest`, `TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest`.
 

@@ -6,12 +6,13 @@
 
 **Partial fix.** Server errors for that slot through seven attempts, while slot 1 is readable, count as damage. Later requests load the checkpoint and succeed.
 
-**What remains.** The requests until then get 503, the first after 2.6 to 14 s (100 runs in virtual time) (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
+**What remains.** The requests until then get 503, the first after 2.6 to 14 s (100 runs in virtual time) (`TestFirstPushAfterTwoCoveredUnreadableSlotsWithoutETagsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
 
-**Not tried.** Repeating those requests on the new log.
+**Later fix.** If the next slot is damaged, the instance lists its own last slot. An ETag that equals the digest of the cached bytes proves the same as the next slot would, so the first request succeeds, after the same retries.
+The failure remains if the listing has no such ETag, as under SSE-KMS or with unreadable metadata, or if the slot is not cached. That costs one LIST.
 
 **Replaced.** Waiting for the whole retry period, which took 60 s. It spared the requests in flight during a transient fault of exactly those two keys, but discarding a cache needs no proof of damage.
 
-**Test.** `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated`.
+**Test.** `TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds`, `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated`.
 
 **Cost.** None on an intact log.

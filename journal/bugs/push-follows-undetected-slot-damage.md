@@ -16,6 +16,7 @@ No check closes the first case: the store can damage a slot between the last rea
 **Tried.** 12 round trips during a burst too. That passed every limit of `commitload`, but raised the GETs per push from 1.2 to 2.8 beside a combiner on a slow link (one seed).
 
 **Later fix.** With the profiles whose store skips syncs by default, a slot of any size is compared, so a push may download a large slot every 12 round trips until a checkpoint covers it.
+That was [then extended](checks-for-lost-writes-had-exceptions.md) to every store that may lose writes, and the first test passes.
 
 **Alternative.** Storing the cached copy again would also satisfy `verify`, but an unconditional write of a slot could undo a concurrent `repair`.
 

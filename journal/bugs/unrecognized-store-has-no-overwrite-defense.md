@@ -8,7 +8,7 @@
 
 **Cost.** Any other store pays for [the read-back of each slot](minio-combiner-builds-on-overwritten-slot.md), until its operator selects a profile.
 
-**What remains.** A store that stops enforcing conditions is [detected within 10 minutes](../store-guard.md), and MinIO with [several pools](minio-pools-pass-probe.md) may pass the probe.
+**What remains.** A store that stops enforcing conditions is [detected only by a later check](store-stops-enforcing-conditions.md), and MinIO with [several pools](minio-pools-pass-probe.md) may pass the probe.
 No request can prove that the next one is checked.
 
 **Test.** `TestFirstResponseResolvesTheProfile`.

@@ -20,7 +20,7 @@ Otherwise a fetch's ref listing or an API read requests the last slot beside its
 The hash chain does not help: until the new history is longer than the lost one, the probe finds no slot, and so no hash. Only a second request can show the loss.
 The capabilities of protocol v2 list no ref and no longer send it. That pays for the ref listings of a busy log: `burst-clones` sends 1,700 such reads, against 3,000 in the model before.
 
-**Later fix.** With the profiles whose store skips syncs by default, the last slot is read beside every probe of a sync. The expected failure remains for `generic`, whose stores sync.
+**Later fix.** With the profiles whose store skips syncs by default, the last slot is read beside every probe of a sync. That was [then extended](checks-for-lost-writes-had-exceptions.md) to every store that may lose writes, and the test passes.
 
 **Test.** `TestPolledReaderDetectsThatItsLastSlotIsDetached`.
 

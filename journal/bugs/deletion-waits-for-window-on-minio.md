@@ -1,0 +1,17 @@
+# On MinIO, a deletion at the start of a burst waited for 10 to 20 s
+
+**Found by** the developer (a model) of [the same delay for large pushes](large-push-waits-for-window-on-minio.md). It also hit renames, forks and steps of maintenance.
+
+**Cause.** A regression of the read-back of each slot. A combiner [leaves such an operation to its author](restore-commits-dependent-push.md) unless it has seen the slot of its anchor absent, which a new combiner has not.
+The author wins no race against a combiner with a read-back, and so waited until its window of 16 slots had closed. Each slot had become six times slower.
+
+**Fix.** On a store with a read-back and a log without a combiner, such an operation starts with a window of one slot. If it loses that, its next announcement has a newer anchor, and a window of 8 slots.
+In the model, whose uploads take 0.65 s, a deletion takes at most 4.5 s instead of 9.3 s.
+
+**Failed attempts.** A first window of 3 slots took 5.4 s, and one of 2 slots 5.1 s.
+
+**Not changed.** A push that was stored before the committing process started still waits for its window of 16 slots, about 6 s. That process must win the role while the push is undecided, although its start-up probe takes longer than a commit.
+
+**Test.** `TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds`.
+
+**Cost.** On those stores, one more upload of a manifest if another write takes the slot. If the author crashes, no other instance commits its first announcement after that slot.

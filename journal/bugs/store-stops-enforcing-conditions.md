@@ -1,0 +1,25 @@
+# A store that stopped enforcing put-if-absent lost pushes for 10 minutes (partly open)
+
+**Found by** a model's review of the known issues. On real processes, a proxy began to let every conditional PUT overwrite. Of 24 pushes 1.1 s later, 23 got `ok`; 21 of those were lost or unreadable, and 4 of 6 logs were damaged.
+
+**Cause.** Unless the store returned a version ID, [only a race every 10 minutes](../store-guard.md) tested the condition.
+
+**Fix.** A slot write follows, by at most a second, a conditional PUT of one permanent empty key that got 412. The upload starts that PUT, and a busy writer renews it in the background, so a push takes no more round trips.
+If the PUT succeeds twice, the start-up probe runs and withholds every request. In the same experiment no push got `ok`, no log was damaged, and pushes resumed after the proxy was corrected.
+
+Profiles with a read-back do not wait, because the wait would age their proof of absence. They check every 10 s. `aws` and `r2` do not check: they are selected by the endpoint, which no operator can reconfigure.
+
+**Rejected.** A race on a new key takes three requests, cannot be hedged, and leaves the key if a command exits. A conditional PUT of the previous slot would restore that slot after an erasure.
+
+**What remains.** A change between the last check and the write (`TestGuardPreventsAnOverwriteDirectlyAfterItsCheck` is expected to fail). A check before each write would shorten that second to a round trip,
+and halve the rate of slots. It cannot close it: the write may arrive at any time after its check.
+
+**Pools.** MinIO with pools of very unequal free space passes the probe (`TestProbeRefusesMinIOWithPoolsOfUnequalFreeSpace` is expected to fail). Two racing PUTs both win only if they reach different pools,
+so for any number of races some small pool passes. With the profile `minio` the read-back covers that like a read error. A second, equal pool was added under five running instances:
+of 480 racing pushes, 475 got `ok`, 5 an unknown outcome, and none was lost. `minio-patched` has no such defense, but also lost none in that run.
+
+**A wrong guess.** The first proxy removed the header, which only broke the signature.
+
+**Test.** `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`, `TestConditionCheckOverlapsAnUploadAndDelaysNoBusyWriter`, `TestConditionCheckDependsOnTheProfile`, `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable`.
+
+**Cost.** One PUT for a push on a quiet instance, at most two a second per instance, and one empty object per bucket. A follower that takes over waits a round trip for it.
