@@ -103,14 +103,9 @@ func findOperation(ctx context.Context, segment lineage.LogSegment, slot uint64,
 // It returns ErrRelatedLogRemains for the others, until their own namespaces are erased.
 // It deletes no record, because a running backup may have read a log before its erasure.
 func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error {
-	slotsByLog := make(map[reponame.Name][]uint64)
-	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.RelatedLogsRoot, name)}) {
-		if err != nil {
-			return err
-		}
-		if related, ok := keys.ParseRelatedSlotKey(info.Key); ok {
-			slotsByLog[related.Log] = append(slotsByLog[related.Log], related.Slot)
-		}
+	slotsByLog, err := p.listRecordedSlots(ctx, keys.GetPrefix(keys.RelatedLogsRoot, name))
+	if err != nil {
+		return err
 	}
 	var remainingLogs []reponame.Name
 	for _, log := range slices.Sorted(maps.Keys(slotsByLog)) {
@@ -128,13 +123,34 @@ func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error
 	return nil
 }
 
-// eraseRelatedLog erases the log of name if each of its repositories was created in one of slots.
+// listRecordedSlots returns the sorted slots of each log that the records under prefix name.
+func (p *Purger) listRecordedSlots(ctx context.Context, prefix string) (map[reponame.Name][]uint64, error) {
+	slotsByLog := make(map[reponame.Name][]uint64)
+	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: prefix}) {
+		if err != nil {
+			return nil, err
+		}
+		if related, ok := keys.ParseRelatedSlotKey(info.Key); ok {
+			slotsByLog[related.Log] = append(slotsByLog[related.Log], related.Slot)
+		}
+	}
+	for log, slots := range slotsByLog {
+		slotsByLog[log] = slices.Compact(slices.Sorted(slices.Values(slots)))
+	}
+	return slotsByLog, nil
+}
+
+// eraseRelatedLog erases the log of name if each of its repositories was created in one of slots. It also succeeds if slots hold only pins without actors.
 func (p *Purger) eraseRelatedLog(ctx context.Context, name reponame.Name, slots []uint64) (isErased bool, _ error) {
 	repo, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return false, err
 	}
-	isCommitted := repo.State.LastReset.ErasesSlot(slices.Max(slots))
+	pinSlots, hasCreation, err := p.classifyRelatedSlots(ctx, repo, slots)
+	if err != nil && !errors.Is(err, repostate.ErrDamaged) { // An erasure also replaces a damaged slot.
+		return false, err
+	}
+	isCommitted := err == nil && len(pinSlots) == 0 && !hasCreation
 	if repo.State.Exists() || len(repo.State.Pins)+len(repo.State.Sources)+len(repo.State.Retained) > 0 {
 		return isCommitted, nil
 	}

@@ -39,17 +39,6 @@ func TestDelayedCheckpointDoesNotOutliveTheErasure(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "remains in .*latest")
 }
 
-func TestErasureRemovesTheActorFromThePinOfAnEarlierRelease(t *testing.T) {
-	var violation error
-	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-		pushBranch(server, templateName, "main")
-		forkWithActorInPin(server, templateName)
-		purgeNamespace(t, server, true)
-		violation = checkNoKeyHasPersonalText(t, store)
-	})
-	knownbug.ExpectFailure(t, violation, "remains in .*log/acme/template/slots")
-}
-
 func TestRepeatedErasureRemovesWhatAnEarlierReleaseLeft(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		eraseBeforeDelayedCheckpoint(t, store, server)

@@ -90,6 +90,9 @@ func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remain
 		return newRemainder(name, p.Maintainer.RecordRelatedLogs(ctx, name))
 	})
 	if err == nil && len(failures) == 0 {
+		if err := p.Maintainer.RemovePinActors(ctx, p.Namespace); err != nil { // eraseLog reports each source that keeps an actor.
+			p.OnProgress(reponame.Name(p.Namespace), err.Error())
+		}
 		failures, err = p.runForEach(ctx, names, p.eraseLog)
 	}
 	return append(remainders, failures...), err

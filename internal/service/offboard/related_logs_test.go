@@ -36,12 +36,12 @@ func renameRepository(t *testing.T, server *maintenancetest.Instance, from, to r
 	require.NoError(t, err)
 }
 
-// forkWithActorInPin creates globex/task as release 0.4.0 does.
-func forkWithActorInPin(server *maintenancetest.Instance, source reponame.Name) {
-	pinned := server.Submit(source, repostate.Operation{Actor: personalText, AddPin: &repostate.AddPin{Holder: "globex/task"}}).State
+// forkWithActorInPin creates holder as release 0.4.0 does.
+func forkWithActorInPin(server *maintenancetest.Instance, source, holder reponame.Name) {
+	pinned := server.Submit(source, repostate.Operation{Actor: personalText, AddPin: &repostate.AddPin{Holder: holder}}).State
 	create := pinned.MustViewRefs().NewCopy(source)
 	create.Settings = repostate.Settings{ForkedFrom: source, OriginSlot: pinned.Slot}
-	server.Submit("globex/task", repostate.Operation{Create: create})
+	server.Submit(holder, repostate.Operation{Create: create})
 }
 
 func deleteAndPurge(t *testing.T, server *maintenancetest.Instance, name reponame.Name) {
@@ -76,10 +76,6 @@ func TestErasureReportsARelatedLogUntilThatIsErased(t *testing.T) {
 			renameRepository(t, server, relatedName, "globex/moved")
 			server.Submit(relatedName, repostate.Operation{Create: &repostate.Create{}})
 			pushBranch(server, relatedName, "main")
-		},
-		"pin of release 0.4.0": func(_ *testing.T, server *maintenancetest.Instance) {
-			pushBranch(server, relatedName, "main")
-			forkWithActorInPin(server, relatedName)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
