@@ -66,11 +66,13 @@ Examples:
 func (c *namespaceEraseLogsCommand) Run(ctx context.Context, output *console) error {
 	return c.runOnNames(ctx, output, func(purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
 		remainders, err := purger.EraseLogs(ctx, names)
-		return namespaceResult{Remainders: remainders, successText: fmt.Sprintf("Erased the logs of %d names.\n", len(names))}, err
+		return namespaceResult{Remainders: remainders, IsFinal: new(false), successText: fmt.Sprintf("Erased the logs of %d names.\n%s", len(names), provisionalErasureNotice)}, err
 	})
 }
 
-// namespaceResult is the JSON result of a namespace command. Only a purge sets IsFinal.
+const provisionalErasureNotice = "Not final: a delayed or paused write can store a ref name or an actor again. A sweep deletes it later, and so does a repetition of this command.\n"
+
+// namespaceResult is the JSON result of a namespace command.
 type namespaceResult struct {
 	NameCount   int                   `json:"names"`
 	Remainders  []*offboard.Remainder `json:"remaining"`

@@ -11,4 +11,7 @@
 **What remains.** No sender can recall a request that is already in the network, and a store accepts it for 15 minutes. A repeated erasure deletes it, and [is safe](repeated-erasure-deletes-later-repository.md).
 The wait of `namespace purge` covers every checkpoint from before the deletion. The upload of a paused push is garbage, like any rejected one.
 
+**Why no wait closes it.** A paused instance may send its upload at any later time, under a key that the erasure cannot predict, and the store offers no way to refuse a plain PUT.
+So for every end of the command there is a run in which the write follows it. The command claimed completion anyway; it now prints `Not final`, and a sweep deletes such a key.
+
 **Test.** `TestCheckpointThatWasPausedAcrossAnErasureIsNotStored`.

@@ -51,7 +51,7 @@ func TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged(t *testing.T) {
 		}
 	}
 
-	operator.RunPacklog("namespace", "erase-logs", "globex", "--yes")
+	require.Contains(t, operator.RunPacklog("namespace", "erase-logs", "globex", "--yes"), "Not final")
 	for _, key := range maintenancetest.ListKeys(t, store, "") {
 		if strings.Contains(key, "/globex/") {
 			content, _ := store.Get(t.Context(), key, objstore.Range{})
