@@ -114,7 +114,7 @@ func (c *collectorFlags) runCollector(
 		return withExitCode(exitcode.NotFound, err)
 	case errors.Is(err, purge.ErrObjectFormat), errors.Is(err, purge.ErrNoDeletion):
 		return withExitCode(exitcode.Usage, err)
-	case errors.Is(err, maintenance.ErrReachable):
+	case errors.Is(err, maintenance.ErrReachable), errors.Is(err, purge.ErrLargeObjectRemains):
 		return withExitCode(exitcode.Conflict, err)
 	case err != nil:
 		return err

@@ -12,6 +12,9 @@ and a collection a recorded retention period.
 **Open.** If MinIO reaches its limit again between that read and the second listing, all three answers equal those of a bucket without the keys. More rounds
 only make that rarer. rclone lists once, so a backup runs each command twice.
 
+**A purge** needs no listing for the packs that it has removed from the state itself. It now reads each that the listing lacks, and deletes it unless the store reports it absent, at one GET each:
+`TestPurgeDeletesAPackThatEveryListingOmits`. That leaves the keys that no state names, such as the upload of a rejected push, or a pack that an earlier run has retired. For those the argument above holds.
+
 **Test.** `objstore/list_confirmation_test.go`, whose `TestConfirmedListingIsCompleteAfterTwoExhaustions` is expected to fail, and `TestListAndPurgeDoNotTrustOneEmptyListing`.
 
 **Cost.** On MinIO, three round trips in place of one for each of those pages. Pushes and fetches are unchanged.

@@ -35,6 +35,9 @@ func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 		if err == nil && !c.toleratesMissingPacks {
 			err = c.consistency.checkLivePacks(ctx, state, objects)
 		}
+		if err == nil && !isTruncated {
+			objects, err = c.addUnlistedPacks(ctx, objects)
+		}
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -116,6 +117,9 @@ func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Reque
 		return result, err
 	} else if !result.IsFinal {
 		err = AwaitCachedStates(ctx, name, observer)
+	}
+	if err == nil && len(request.ObjectIDs) > 0 && request.ObjectsOf == "" && len(request.DeletionSlots) == 0 {
+		err = p.checkLargeObjects(ctx, name, inventory.NewObjectIDs(slices.Clone(request.ObjectIDs)))
 	}
 	return result, cmp.Or(err, reachableErr)
 }

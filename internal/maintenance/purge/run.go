@@ -154,6 +154,9 @@ func (p *purgeRun) removeDelayedUploads(ctx context.Context, network []reponame.
 		return err
 	}
 	err := p.searchRelatives(ctx, network)
+	if err == nil {
+		err = p.CheckForgottenUploads(ctx, p.listSearchedNames(network))
+	}
 	for _, target := range p.targets {
 		target.IsFinal = err == nil && !target.hasRemainder()
 	}

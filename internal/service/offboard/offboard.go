@@ -71,7 +71,10 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
 		return nil, err
 	}
-	return p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true})
+	if remainders, err = p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true}); err != nil || len(remainders) > 0 {
+		return remainders, err
+	}
+	return nil, p.Maintainer.CheckForgottenUploads(ctx, names)
 }
 
 // EraseLogs erases the logs of the purged ones among names, or none while a relative holds their objects.

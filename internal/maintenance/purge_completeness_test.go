@@ -1,0 +1,84 @@
+package maintenance_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/lfspointer"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+func TestPurgeDeletesAPackThatEveryListingOmits(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			discardTopic(c)
+			omittedKeys := c.listPacksWithSecret()
+			if isDeleted {
+				deleteRepository(c, project)
+			}
+			store := objstore.Intercept(objstore.WithProfile(c.store, objstore.PatchedMinIOProfile), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				response, err := send(ctx)
+				response.Page.Objects = slices.DeleteFunc(response.Page.Objects, func(info objstore.ObjectInfo) bool { return slices.Contains(omittedKeys, info.Key) })
+				return response, err
+			})
+
+			_, err := maintenancetest.StartInstance(t, store).Purge(t.Context(), project, nil, maintenance.Observer{})
+
+			require.NoError(t, err)
+			assert.Empty(t, c.listPacksWithSecret())
+			c.requireIntact(project)
+		})
+	}
+}
+
+func TestPurgeOnMinIOIsNotFinalWhileAnUploadOfAnEarlyReleaseMayRemain(t *testing.T) {
+	for _, scenario := range []struct {
+		profile           objstore.Profile
+		isLegacy, isFinal bool
+	}{{objstore.PatchedMinIOProfile, true, false}, {objstore.PatchedMinIOProfile, false, true}, {objstore.GenericProfile, true, true}} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			if scenario.isLegacy {
+				c.convertToVersion1()
+			}
+			c.putEmptyObject(keys.GetLocationKey("s3://bucket"))
+			purger := maintenancetest.StartInstance(t, objstore.WithProfile(c.store, scenario.profile))
+			for _, isFinal := range []bool{scenario.isFinal, true} {
+				result, err := purger.RunPurge(t.Context(), project, purge.Request{AwaitsDelayedUploads: true}, maintenance.Observer{})
+				assert.Equal(t, isFinal, result.IsFinal)
+				assert.Equal(t, isFinal, err == nil, "error: %v", err)
+				time.Sleep(30 * time.Hour)
+			}
+		})
+	}
+}
+
+func TestPurgeOfAPointerReportsItsLargeObject(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		addLargeObject(c, project)
+		oid := fmt.Sprintf("%x", sha256.Sum256([]byte("data")))
+		purgeBlob := func(content string) error {
+			request := purge.Request{ObjectIDs: []object.ID{object.SHA1.HashObject(object.TypeBlob, []byte(content))}, KeepsOtherObjects: true}
+			_, err := c.RunPurge(t.Context(), project, request, maintenance.Observer{})
+			return err
+		}
+		require.NoError(t, purgeBlob("other"))
+		require.ErrorContains(t, purgeBlob(lfspointer.ListSpellings(oid, 4)[0]), oid)
+
+		deleteRepository(c, project)
+		require.Empty(t, c.purge(project))
+		require.NoError(t, purgeBlob(lfspointer.ListSpellings(oid, 4)[0]))
+		assert.Empty(t, c.listKeys(keys.LFSRoot))
+	})
+}
