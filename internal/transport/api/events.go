@@ -41,8 +41,9 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	case text == "now":
 		after = logevent.GetEndOfSlot(state.Slot)
 	case after.Slot > state.Slot:
-		err = newBadRequest("position %s is past the newest slot, %d", after, state.Slot)
+		return after, state, newBadRequest("position %s is past the newest slot, %d", after, state.Slot)
 	}
+	after, err = c.skipPurgedHistory(after, state)
 	return after, state, err
 }
 
