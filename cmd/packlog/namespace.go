@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/offboard"
 )
@@ -86,7 +87,7 @@ func (c *namespaceFlags) runOnNames(ctx context.Context, output *console, run fu
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	bucket, err := c.openNode(ctx, node.Options{}, nil)
+	bucket, err := c.openNode(ctx, node.Options{Objects: odb.CacheOptions{DetectsCorruption: true}}, nil)
 	if err != nil {
 		return err
 	}

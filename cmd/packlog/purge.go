@@ -47,7 +47,7 @@ func (c *purgeCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	c.memoryLimit = int64(c.MaintenanceMemory)
+	c.memoryLimit, c.detectsCorruption = int64(c.MaintenanceMemory), c.AllUnreachable || len(c.DeletionSlots) > 0
 	request := purge.Request{ObjectIDs: ids, ObjectsOf: c.ObjectsOf, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
 	return c.runPurge(ctx, output, c.Name, request)
 }

@@ -3,11 +3,13 @@ package maintenance_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -19,13 +21,7 @@ func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
 			corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
 			c.Push(project, "topic", topicCommit, noCommit)
 			c.Push(project, "topic", noCommit, topicCommit)
-			store := new(objstore.Retrier).Wrap(objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-				response, err := send(ctx)
-				if err == nil && request.Kind == objstore.KindGet && request.Key == corruptKey {
-					return objstore.Response{}, objstore.ErrServerFailure
-				}
-				return response, err
-			}))
+			store := failReadsOfKey(c.store, corruptKey)
 			collector := maintenancetest.StartInstanceWithOptions(t, store, node.Options{Objects: odb.CacheOptions{DetectsCorruption: detectsCorruption}})
 
 			_, err := collector.TryCollect(t.Context(), project, maintenance.Policy{Grace: maintenance.DefaultGrace, Exhaustive: true})
@@ -35,4 +31,30 @@ func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
 			c.requireIntact(project)
 		})
 	}
+}
+
+func TestPurgeWaitsOnlyOnceForAPackWhoseReadsTheStoreFails(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+		c.Push(project, "topic", topicCommit, noCommit)
+		purger := maintenancetest.StartInstanceWithOptions(t, failReadsOfKey(c.store, corruptKey), node.Options{Objects: odb.CacheOptions{DetectsCorruption: true}})
+		start := time.Now()
+
+		_, err := purger.PurgeStore(t.Context(), project, purge.Request{}, maintenance.Observer{})
+
+		assert.NoError(t, err)
+		assert.Empty(t, c.listPacksWithSecret())
+		assert.Less(t, time.Since(start), 2*time.Minute)
+	})
+}
+
+func failReadsOfKey(store objstore.Store, key string) objstore.Store {
+	return new(objstore.Retrier).Wrap(objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		response, err := send(ctx)
+		if err == nil && request.Kind == objstore.KindGet && request.Key == key {
+			return objstore.Response{}, objstore.ErrServerFailure
+		}
+		return response, err
+	}))
 }

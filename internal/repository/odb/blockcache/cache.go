@@ -6,6 +6,7 @@ package blockcache
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,14 +78,16 @@ type Stats struct {
 type Cache struct {
 	store             objstore.Store
 	detectsCorruption bool
-	memoryBytes       int64
-	diskBytes         int64
-	directory         string
-	chunks            *memcache.Cache[chunkKey, *chunk]
-	transient         transientQueue
-	disk              *diskCache
-	queue             *loadQueue
-	onForcedDeferral  func()
+	// corruptKeys holds the keys whose reads have failed for a whole retry period, so that a later read need not wait as long.
+	corruptKeys      sync.Map
+	memoryBytes      int64
+	diskBytes        int64
+	directory        string
+	chunks           *memcache.Cache[chunkKey, *chunk]
+	transient        transientQueue
+	disk             *diskCache
+	queue            *loadQueue
+	onForcedDeferral func()
 	// closed is done after Close, and cancels the loads in flight.
 	closed context.Context
 	close  context.CancelFunc

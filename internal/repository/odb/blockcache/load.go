@@ -119,7 +119,9 @@ func (f *File) loadBlocks(ctx context.Context, target *chunk, first, end int) er
 		cache.disk.removeChunk(target.key)
 	}
 	getRange := cache.store.Get
-	if cache.detectsCorruption {
+	if _, isCorrupt := cache.corruptKeys.Load(f.key); isCorrupt {
+		getRange = objstore.CorruptionCheck{Store: cache.store}.TryGet
+	} else if cache.detectsCorruption {
 		getRange = objstore.CorruptionCheck{Store: cache.store}.Get
 	}
 	data, err := getRange(ctx, f.key, objstore.Range{Offset: span.Offset, Length: span.Length})
@@ -127,6 +129,7 @@ func (f *File) loadBlocks(ctx context.Context, target *chunk, first, end int) er
 	case errors.Is(err, objstore.ErrNotFound):
 		return &MissingError{Key: f.key}
 	case errors.Is(err, objstore.ErrCorrupt):
+		cache.corruptKeys.Store(f.key, true)
 		return &DamageError{f.key, fmt.Sprintf("%s: %v", f.key, err)}
 	case err != nil:
 		return fmt.Errorf("read pack %s: %w", f.key, err)
