@@ -26,6 +26,8 @@ type Pruner struct {
 	unreadableKeys []string
 	// intactKeys names the blob segments that the run has read whole. A regrouping relies on each in many steps.
 	intactKeys []string
+	// lastPrunedSequence, unless 0, makes a pruning keep the packs whose objects were all added after that sequence number.
+	lastPrunedSequence uint64
 }
 
 // NewPruner returns a Pruner that builds its packs in queues.
@@ -49,6 +51,7 @@ const pruneDelayDivisor = 4
 // period, in two operations: Condemn and Retire. It first finishes a pruning
 // that another instance left between the two.
 func (p *Pruner) PruneObjects(ctx context.Context) error {
+	startSequence := p.GetState().Sequence
 	for range job.MaxStepAttempts {
 		err := p.ResumePruning(ctx, p.GetState())
 		if err == nil {
@@ -60,6 +63,7 @@ func (p *Pruner) PruneObjects(ctx context.Context) error {
 		if p.Policy.LastPurgedSlot > 0 && p.areRequiredObjectsGone(ctx) {
 			return nil
 		}
+		p.lastPrunedSequence = startSequence // A busy repository merges its newest packs before any plan can commit.
 	}
 	if p.Policy.Exhaustive {
 		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", job.ErrSuperseded, job.MaxStepAttempts)

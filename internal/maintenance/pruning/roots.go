@@ -1,6 +1,7 @@
 package pruning
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -44,7 +45,13 @@ func (p *Pruner) loadRoots(ctx context.Context, state *repostate.State, objects 
 // addKeptObjects fills survey.Reachable. It returns the value of Condemn.RetainedIDs.
 func (p *Pruner) addKeptObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, roots rootSet) ([]object.ID, error) {
 	if len(p.Policy.PurgedIDs) == 0 {
-		return nil, survey.Reachable.AddHistory(ctx, slices.Concat(roots.retained, roots.tips))
+		if err := survey.Reachable.AddHistory(ctx, slices.Concat(roots.retained, roots.tips)); err != nil || p.lastPrunedSequence == 0 {
+			return nil, err
+		}
+		laterPacks, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
+			return cmp.Or(pack.Contents.First, pack.AddedAt) > p.lastPrunedSequence
+		})
+		return nil, survey.AddClosures(ctx, laterPacks)
 	}
 	if err := survey.Reachable.AddHistory(ctx, roots.tips); err != nil {
 		return nil, err
