@@ -53,3 +53,22 @@ func TestOneInstanceTakesOverARepackOnlyAfterItsOwnerHasCrashed(t *testing.T) {
 		c.requireIntact(project)
 	})
 }
+
+func TestLostReplyOfAClaimDoesNotDelayATakeover(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		content := make([]byte, 5<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		result := c.Push(project, "main", baseCommit, maintenancetest.NewCommit(string(content), baseCommit))
+		successor := maintenancetest.StartInstance(t, objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindCreate && strings.HasPrefix(request.Key, keys.GetDerivedKey(project, keys.RepackClaim, "")) {
+				_, _ = send(ctx) // The retry finds the key of this attempt.
+			}
+			return send(ctx)
+		}))
+		successor.ObserveWonSlot(project, result.State)
+
+		time.Sleep(compaction.TakeoverPeriod * 5 / 2)
+
+		assert.Zero(t, odb.SumUnoptimizedSizes(c.Sync(project)))
+	})
+}

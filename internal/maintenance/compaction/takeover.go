@@ -39,11 +39,11 @@ func getClaimKey(name reponame.Name, at time.Time) string {
 
 // tryClaimRepack reports whether no other instance has claimed the current period. It then also claims the next one.
 func (c *Compactor) tryClaimRepack(ctx context.Context, name reponame.Name) (bool, error) {
-	now := c.Clock.ReadTime()
+	now, nonce := c.Clock.ReadTime(), c.OpenRepository(name).Log.Runtime.DrawNonce()
 	for _, at := range []time.Time{now, now.Add(TakeoverPeriod)} {
-		if err := c.Store.Create(ctx, getClaimKey(name, at), nil); errors.Is(err, objstore.ErrExists) {
+		if isStored, err := objstore.CreateOrCompare(ctx, c.Store, getClaimKey(name, at), nonce[:]); errors.Is(err, objstore.ErrNotFound) {
 			return false, nil
-		} else if err != nil {
+		} else if !isStored {
 			return false, err
 		}
 	}
