@@ -181,7 +181,8 @@ func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request
 // checkName returns ErrNameInUse if repo has a repository to which the request does not apply.
 func (r Request) checkName(repo lineage.SyncedRepository) error {
 	observedSlot, isObserved := r.ObservedSlots[repo.Name]
-	if (r.RequiresUnusedName || isObserved && repo.State.CreatedSlot > observedSlot) && (repo.State.Exists() || hasDeletionAfter(repo.State, observedSlot)) {
+	isNewer := isObserved && repo.State.CreatedSlot > observedSlot
+	if (r.RequiresUnusedName || isNewer) && (repo.State.Exists() || hasDeletionAfter(repo.State, observedSlot)) || isNewer && repo.State.Status == repostate.Redirected {
 		return ErrNameInUse
 	}
 	return nil

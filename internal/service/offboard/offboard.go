@@ -71,7 +71,7 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
 		return nil, err
 	}
-	if remainders, err = p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true}); err != nil || len(remainders) > 0 {
+	if remainders, err = p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true, ObservedSlots: observedSlots}); err != nil || len(remainders) > 0 {
 		return remainders, err
 	}
 	return nil, p.Maintainer.CheckForgottenUploads(ctx, names)

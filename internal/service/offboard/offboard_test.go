@@ -95,3 +95,21 @@ func TestCheckpointThatWasPausedAcrossAnErasureIsNotStored(t *testing.T) {
 		requireErased(t, store)
 	})
 }
+
+func TestPurgeAdvisesNothingAgainstARepositoryThatPassedThroughItsNameDuringTheWait(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		time.AfterFunc(10*time.Minute, func() {
+			pushBranch(server, erasedName, "main")
+			renameRepository(t, server, erasedName, "acme/later")
+			_, err := server.Node.Admin.Delete(t.Context(), "admin", "acme/later")
+			assert.NoError(t, err)
+		})
+		purger := newPurger(maintenancetest.StartInstance(t, store))
+		purger.AwaitsDelayedUploads = true
+
+		remainders := runOnAllNames(t, purger, offboard.Purger.PurgeNames)
+
+		requireOnlyRemainder(t, remainders)
+		assert.Empty(t, remainders[0].Holders)
+	})
+}
