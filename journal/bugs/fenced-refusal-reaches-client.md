@@ -9,3 +9,5 @@
 **Fix.** The answer is the verdict inside the refusal. The rule that decides the slot is unchanged, so stored logs and checkpoints still verify, and 0.4.0 computes the same state.
 
 **Test.** `TestRefusalThatAResetFencesKeepsItsVerdict`.
+
+**Cost.** None.

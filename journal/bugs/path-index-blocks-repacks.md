@@ -7,3 +7,4 @@
 - **Rejected.** A limit per commit, which many cheap commits multiply. One per object alone, which would drop the index where directories are large and it helps most.
 - **Wrong guess.** That the newest commit loses its index. Commits are compared in the order of the pack, newest first.
 - **Test.** `TestComparedBytesFollowTheSizeOfTheStoredTrees`.
+- **Cost.** `commits?path=` reads the trees of the commits beyond the budget, which is slower than the index.
