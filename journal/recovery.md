@@ -41,6 +41,6 @@ linked holders one at a time. All rules together are safe in 15,427 states. With
 
 ## Limits
 
-- A replica with its source's bucket name and prefix, or of a bucket that no instance of 0.4.0 has served, has no foreign location. If it also lacks
+- A replica with its source's bucket name and prefix is detected only by [its origin key](bugs/copy-under-same-name-is-collected.md). If that shows nothing, and it also lacks
   a pin's announcement and is served without `recover`, the source can delete packs of that fork.
 - The command replays every log, and keeps the listings of forks, sources and active repositories in memory. It was not measured on a large bucket.

@@ -13,7 +13,7 @@ as it checks that of an announced pin, so it fails until `recover` or `repair` h
 **Rejected.** Storing real links at once: collection would then pass in a replica that still needs `recover` for other reasons.
 Recording the endpoint with the location: one store often has several endpoints, and each would stop all collection.
 
-**Remainder.** A source that is collected before anything has looked at the fork has the same keys as one without a fork. Only a scan of all logs tells them apart.
+**Remainder.** A source that is collected before anything has looked at the fork has the same keys as one without a fork. Only a scan of all logs tells them apart. [Copies are now detected under the same name too](copy-under-same-name-is-collected.md).
 
 **Tests.** `TestCollectionOfASourceStopsOnceAForkHasMissedItsPin`; `TestSourceThatIsCollectedBeforeItsUnpinnedForkKeepsItsPacks` is expected to fail.
 

@@ -12,29 +12,34 @@ import (
 // A replica may lack the only keys that would show it to be inconsistent. So a bucket
 // records its own location, and a process that finds another one knows that it has a copy.
 
-// RecordLocation stores Options.Location unless the bucket has a location. For a copy it returns ErrNeedsRecovery.
+// RecordLocation stores Options.Location and the origin unless the bucket has them. For a copy it returns ErrNeedsRecovery.
 func (c *Collector) RecordLocation(ctx context.Context) error {
-	isRecorded, err := c.checkLocation(ctx)
-	if err != nil || isRecorded {
+	listed, err := c.checkLocation(ctx)
+	if err != nil || c.Location == "" || len(listed.locationKeys) > 0 && listed.hasOrigin() {
 		return err
 	}
-	return ReplaceLocation(ctx, c.Store, c.Location)
+	if err := objstore.PutShared(ctx, c.Store, keys.GetLocationKey(c.Location), objstore.NewBody(nil)); err != nil {
+		return err
+	}
+	return recordOrigin(ctx, c.Store)
 }
 
-func (c *Collector) checkLocation(ctx context.Context) (isRecorded bool, _ error) {
+func (c *Collector) checkLocation(ctx context.Context) (listed locationListing, err error) {
 	if c.Location == "" {
-		return false, nil
+		return listed, nil
 	}
-	storeKeys, err := listLocationKeys(ctx, c.Store)
-	if slices.ContainsFunc(storeKeys, func(key string) bool { return key != keys.GetLocationKey(c.Location) }) {
-		err = newRecoveryError("the keys under %s were written to another bucket or prefix", c.Location)
+	if listed, err = listLocation(ctx, c.Store); err != nil {
+		return listed, err
 	}
-	return len(storeKeys) > 0, err
+	if slices.ContainsFunc(listed.locationKeys, func(key string) bool { return key != keys.GetLocationKey(c.Location) }) {
+		return listed, newRecoveryError("the keys under %s were written to another bucket or prefix", c.Location)
+	}
+	return listed, listed.checkOrigin(ctx, c.Store)
 }
 
-// ReplaceLocation makes location, unless that is empty, the only one that the bucket records.
+// ReplaceLocation makes location, unless that is empty, the only one that the bucket records, and gives it a new origin.
 func ReplaceLocation(ctx context.Context, store objstore.Store, location string) error {
-	storeKeys, err := listLocationKeys(ctx, store)
+	listed, err := listLocation(ctx, store)
 	if err != nil || location == "" {
 		return err
 	}
@@ -42,19 +47,11 @@ func ReplaceLocation(ctx context.Context, store objstore.Store, location string)
 	if err := store.Put(ctx, ownKey, objstore.NewBody(nil)); err != nil {
 		return err
 	}
-	return store.Delete(ctx, slices.DeleteFunc(storeKeys, func(key string) bool { return key == ownKey })...)
-}
-
-func listLocationKeys(ctx context.Context, store objstore.Store) (storeKeys []string, _ error) {
-	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.LocationRoot}) {
-		if err != nil {
-			return nil, err
-		}
-		if keys.IsLocationKey(info.Key) {
-			storeKeys = append(storeKeys, info.Key)
-		}
+	otherKeys := slices.DeleteFunc(listed.locationKeys, func(key string) bool { return key == ownKey })
+	if err := store.Delete(ctx, slices.Concat(otherKeys, listed.originTimeKeys, []string{keys.OriginKey})...); err != nil {
+		return err
 	}
-	return storeKeys, nil
+	return recordOrigin(ctx, store)
 }
 
 // PrepareCollections returns the links of the bucket, or ErrNeedsRecovery if nothing in it may be deleted.
