@@ -6,8 +6,10 @@
 
 **Cause.** Each attempt also selected the newest packs, which compaction merged before the plan could commit.
 
-**Fix.** From its second attempt on, a pruning keeps the packs whose objects were all added after it began, with everything that those reach. That only retains more, as the rescue of a concurrent push does.
+**Fix.** From its second attempt on, a pruning keeps the unoptimized packs whose objects were all added after it began, with everything that those reach. That only retains more, as the rescue of a concurrent push does.
 A purge still searches for its own objects afterwards.
+
+**Wrong guess.** Keeping every later pack also kept the segments that a concurrent split had added, which hold old objects.
 
 **Limit.** A small pack that mixes earlier and later objects is merged again until it has 128 KiB. With pushes of a few hundred bytes, that can outlast the attempts; the command then fails as before, and can be repeated.
 

@@ -26,7 +26,7 @@ type Pruner struct {
 	unreadableKeys []string
 	// intactKeys names the blob segments that the run has read whole. A regrouping relies on each in many steps.
 	intactKeys []string
-	// lastPrunedSequence, unless 0, makes a pruning keep the packs whose objects were all added after that sequence number.
+	// lastPrunedSequence, unless 0, makes a pruning keep the unoptimized packs whose objects were all added after that sequence number.
 	lastPrunedSequence uint64
 }
 

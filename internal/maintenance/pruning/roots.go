@@ -49,7 +49,7 @@ func (p *Pruner) addKeptObjects(ctx context.Context, state *repostate.State, sur
 			return nil, err
 		}
 		laterPacks, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
-			return cmp.Or(pack.Contents.First, pack.AddedAt) > p.lastPrunedSequence
+			return !odb.IsOptimized(pack) && cmp.Or(pack.Contents.First, pack.AddedAt) > p.lastPrunedSequence
 		})
 		return nil, survey.AddClosures(ctx, laterPacks)
 	}
