@@ -115,7 +115,9 @@ func (r *Refresher) followHint(ctx context.Context, repo *repository.Repository,
 			continue
 		}
 		hint, err := buildTipHint(ctx, &tiphint.Header{Repository: repo.Name, Slot: state.Slot}, repo.Tip.FindTipBlocks(state, kind))
-		if err != nil {
+		if odb.NeedsOtherPack(err) { // A restore omits the layers and the replaced uploads. Whoever replaces them updates the hint.
+			continue
+		} else if err != nil {
 			return job.ClassifyReadError(ctx, repo, state, state.Packs, err)
 		}
 		if err := job.PutUnlessOutdated(ctx, r.Store, repo, state.Slot, keys.GetHintKey(repo.Name, kind), objstore.NewBody(hint)); err != nil {
