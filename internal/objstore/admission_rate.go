@@ -98,7 +98,7 @@ func (a *admissionRate) getBacklogRate() float64 {
 
 // updateRates applies the intervals that have ended by now.
 func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
-	a.futility.evaluatePeriod(now)
+	a.futility.evaluatePeriod(now, a.baseline.isHigh())
 	for index := range min(now.Sub(a.intervalStart)/controlInterval, maxIdleIntervalCount) {
 		if index == 0 || !hasBacklog { // A pause of the process does not show spare capacity.
 			a.updateIntegralRate(hasBacklog)
@@ -112,7 +112,7 @@ func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
 func (a *admissionRate) updateIntegralRate(hasBacklog bool) {
 	a.unthrottledCount = countConsecutive(a.unthrottledCount, hasBacklog && a.reads.throttled < negligibleThrottledCount)
 	a.emptyBacklogCount = countConsecutive(a.emptyBacklogCount, !hasBacklog && !a.hasDeferred)
-	a.baseline.endInterval(hasBacklog && !a.futility.hasQueuedRead)
+	a.baseline.endInterval(hasBacklog, a.futility.hasQueuedRead)
 	gain := integralGain
 	if a.backlogCount = countConsecutive(a.backlogCount, hasBacklog); a.backlogCount > settlingIntervalCount {
 		gain = settledIntegralGain

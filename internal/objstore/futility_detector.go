@@ -45,8 +45,8 @@ func (d *futilityDetector) isFutile() bool { return d.ineffectivePeriodCount >= 
 // recordQueueing takes a read that has waited long for a permit, which proves an overload.
 func (d *futilityDetector) recordQueueing() { d.ineffectivePeriodCount, d.hasQueuedRead = 0, true }
 
-// evaluatePeriod does nothing until futilityPeriod has elapsed.
-func (d *futilityDetector) evaluatePeriod(now time.Time) {
+// evaluatePeriod does nothing until futilityPeriod has elapsed. hasHighBaseline shows that the limit has never reached its target.
+func (d *futilityDetector) evaluatePeriod(now time.Time, hasHighBaseline bool) {
 	if now.Sub(d.periodStart) < futilityPeriod {
 		return
 	}
@@ -56,7 +56,9 @@ func (d *futilityDetector) evaluatePeriod(now time.Time) {
 	}
 	isBelowQuota := d.hasDeferred && readRate < max(minQuotaReadRate, d.peakReadRate*minQuotaShareOfPeak-minQuotaReadRate)
 	hasOtherCause := d.hasDeferred && d.reads.total-d.reads.throttled > maxReadsPerAdmission*max(d.admittedCount, 1)
-	isIneffective := (d.isFutile() || isBelowQuota || hasOtherCause) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare
+	// The slow drain of a backlog under such a baseline would otherwise last until a read queues by chance.
+	isServedAboveTarget := hasHighBaseline && !d.hasDeferred
+	isIneffective := (d.isFutile() || isBelowQuota || hasOtherCause || isServedAboveTarget) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare
 	d.ineffectivePeriodCount = countConsecutive(d.ineffectivePeriodCount, isIneffective)
 	d.periodStart, d.reads, d.admittedCount, d.hasDeferred, d.hasQueuedRead = now, readCounts{}, 0, false, false
 }

@@ -16,13 +16,17 @@ const (
 type throttleBaseline struct {
 	reads    readCounts
 	minShare float64
-	// intervalCount counts the consecutive intervals with isLasting.
+	// intervalCount counts the intervals of the backlog, up to the end of the ramp.
 	intervalCount int
 }
 
-// endInterval takes whether the interval had a backlog, and no proof of an overload.
-func (b *throttleBaseline) endInterval(isLasting bool) {
-	b.intervalCount = countConsecutive(b.intervalCount, isLasting)
+// endInterval reverses the ramp with hasQueuedRead. That suggests an overload, but random throttling of half of the reads can cause it too.
+func (b *throttleBaseline) endInterval(hasBacklog, hasQueuedRead bool) {
+	if hasBacklog && hasQueuedRead {
+		b.intervalCount = max(b.intervalCount-1, 0)
+	} else {
+		b.intervalCount = min(countConsecutive(b.intervalCount, hasBacklog), baselineDelayCount+baselineRampCount)
+	}
 	if b.intervalCount <= 1 {
 		b.minShare = maxBaselineShare
 	} else {
@@ -32,5 +36,10 @@ func (b *throttleBaseline) endInterval(isLasting bool) {
 }
 
 func (b *throttleBaseline) getShare() float64 {
-	return b.minShare * min(float64(max(b.intervalCount-baselineDelayCount, 0))/baselineRampCount, 1)
+	return b.minShare * float64(max(b.intervalCount-baselineDelayCount, 0)) / baselineRampCount
+}
+
+// isHigh reports whether the share has stayed above activationThrottleShare throughout a backlog of baselineDelayCount intervals or more.
+func (b *throttleBaseline) isHigh() bool {
+	return b.intervalCount >= baselineDelayCount && b.minShare > activationThrottleShare
 }

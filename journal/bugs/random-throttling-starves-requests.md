@@ -16,7 +16,7 @@ and the streams' polls keep them constant.
 
 **Second fix.** The two cases need not be told apart, if the treatment is harmless to an overload. Between 10 and 20 s after a backlog began, the controller starts to subtract a baseline from the throttled share:
 its minimum since then, averaged over 5 s, and at most 45%. Under random throttling nothing is left, so the rate grows and the backlog drains. In a real overload the share rises once, from 25% to at most about 50%,
-and the quota stays saturated. Unlike the learned baseline of [an earlier attempt](../store-overload.md#throttling-that-ignores-the-load), a minimum cannot follow the load that it admits. A read that queues for 2 s resets it.
+and the quota stays saturated. Unlike the learned baseline of [an earlier attempt](../store-overload.md#throttling-that-ignores-the-load), a minimum cannot follow the load that it admits. While reads queue for 2 s, it falls again at the same speed.
 
 Longest wait in seconds, for 0 to 4 pollers and 1 to 10 pushes a second; two or three runs of each:
 
@@ -30,8 +30,13 @@ Longest wait in seconds, for 0 to 4 pollers and 1 to 10 pushes a second; two or 
 | The minimum, up to 50%, paused while the detector counts | 43 | 76 | 111 | 158 | Goodput kept |
 | **The minimum, up to 45%; the backlog gets at least the rate of new requests** | 34 | 41 | 56 | 76 | Goodput at least 84% |
 
-**Cost.** While the backlog of a long real overload drains, more reads are throttled, and an instance with a lower baseline than the others defers new requests. After overloads of 30 to 120 s, the p99 of the following minute
-exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its median rose from 0.8 to 1.0 s. Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 76 s.
+**A regression of that fix.** At a share of 50%, the baseline raised the reads before the detector had seen three periods. The backlog then drained slowly, until a read queued by chance, and 4 of 250 runs of
+`TestRandomThrottlingOfAnyShareStopsDelayingAdmissions` failed. Lowering the baseline gradually after such a read, instead of resetting it, did not help (13 of 1,000). Counting every period with a baseline above 33% as futile did,
+but a sevenfold overload then fell to 68% of its goodput. Now only such a period without a deferral counts. The lowest goodput of 400 runs is 9.9 (limit 8), and the longest wait at 50% is 59 s.
+
+**Cost.** While the backlog of a long real overload drains, more reads are throttled, and an instance with a lower baseline than the others defers new requests. After overloads of three times the quota for 30 to 120 s, the p99 of the following minute
+exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its median rose from 0.8 to 1.0 s. After seven times the quota for 50 s, it did in 10 of 14 runs (49 s), against 4 of 14 (33 s).
+Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 59 s.
 
 **Test.** `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
 `TestOverloadOfAVeryLargeFleetKeepsGoodput` is an expected failure for the opposite mistake: a real overload that looks futile.
