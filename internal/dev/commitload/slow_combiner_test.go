@@ -1,11 +1,10 @@
 package commitload
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/replay"
 )
@@ -16,10 +15,12 @@ func TestSlowCombinerIsReplacedInTimeOnEverySeed(t *testing.T) {
 	if os.Getenv("TEST_LONG") == "" || replay.HasRandomScheduler {
 		t.Skip("set TEST_LONG=1 to run it, without the race detector")
 	}
-	slowCombiner := scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}
+	slowCombiner := scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10, controlsGarbageCollection: true}
 	for _, seed := range []uint64{25, 32, 139, 196} { // These exceeded the limit in 0.3.0.
-		measured := slowCombiner.run(t, seed)
-		require.Zero(t, measured.failureCount, "failed pushes")
-		require.Less(t, getPercentile(measured.commitLatencies, 99), maxCommitP99, "p99 from the upload with seed %d", seed)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			replay.RunTest(t, func(t *testing.T) {
+				limits{commitP99: maxCommitP99}.checkResults(t, slowCombiner.run(t, seed))
+			})
+		})
 	}
 }

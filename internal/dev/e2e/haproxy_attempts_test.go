@@ -49,7 +49,7 @@ func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Re
 }
 
 func (m *mockInstances) startHAProxy(t *testing.T) (url string) {
-	return startHAProxyWithHandlers(t, slices.Repeat([]http.Handler{m}, 20))
+	return startHAProxyWithoutCheckTimeouts(t, slices.Repeat([]http.Handler{m}, 20))
 }
 
 // startHAProxyWithHandlers runs the shipped configuration with one instance per handler. replacements holds pairs of its old and new text.
