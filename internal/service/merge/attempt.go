@@ -22,7 +22,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectReservations)
 	switch refusal := getRefusal(err); {
 	case err == nil:
-		c.history.addOutcomes(slot, basisSlot, outcomes...)
+		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: basisSlot}, outcomes...)
 		return c.finishBatch(ctx, requests[:len(outcomes)])
 	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
 		refusal.Code == repostate.Protected && c.target.repo.Log.NewCursor().State.Slot > basisSlot: // A source lost its check.

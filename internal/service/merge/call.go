@@ -80,6 +80,11 @@ func (c *queuedCall) run(ctx context.Context) (_ slotOutcome, err error) {
 		err = c.adoptResults(ctx)
 	}
 	if outcome, isDecided := c.history.findOutcome(c.own.MergeRequestHeader); isDecided {
+		if outcome.unconfirmed != nil {
+			if err := c.target.repo.Log.Verdicts.ConfirmRecord(ctx, outcome.unconfirmed); err != nil {
+				return slotOutcome{}, markOutcomeUnknown(err)
+			}
+		}
 		if outcome.RequestID != c.own.ID {
 			c.isCopy = true
 			c.queue.deleteRequests(ctx, c.own)
@@ -104,7 +109,7 @@ func (c *queuedCall) adoptResults(ctx context.Context) error {
 	}
 	if err == nil {
 		slot := max(c.own.ObservedSlot, c.own.ResultsSlot)
-		c.history.addOutcomes(slot, slot, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
+		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: slot}, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
 	}
 	return err
 }

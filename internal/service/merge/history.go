@@ -29,6 +29,8 @@ type slotOutcome struct {
 	slot uint64
 	// basisSlot is the slot of the state on which the sources were merged.
 	basisSlot uint64
+	// unconfirmed has the number and the stamp of the slot if the call has only read it, and is otherwise nil.
+	unconfirmed *repostate.Record
 }
 
 func newRefHistory(target *target) *refHistory {
@@ -72,7 +74,8 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			h.addOutcomes(record.Slot, decision.Operation.GetObservedSlot(), merges.Outcomes...)
+			unconfirmed := &repostate.Record{Slot: record.Slot, Stamp: record.Stamp}
+			h.addOutcomes(slotOutcome{slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(), unconfirmed: unconfirmed}, merges.Outcomes...)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {
@@ -85,12 +88,14 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 	return nil
 }
 
-func (h *refHistory) addOutcomes(slot, basisSlot uint64, outcomes ...repostate.MergeOutcome) {
+// addOutcomes adds each of outcomes with the other fields of position.
+func (h *refHistory) addOutcomes(position slotOutcome, outcomes ...repostate.MergeOutcome) {
 	for _, outcome := range outcomes {
+		position.MergeOutcome = outcome
 		groupID := getCopyGroupID(outcome.RequestID)
-		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot, basisSlot})
+		h.outcomes[groupID] = append(h.outcomes[groupID], position)
 		for _, source := range outcome.ListMergedSources() {
-			h.mergeSlotByCommit[source.Commit] = max(h.mergeSlotByCommit[source.Commit], slot)
+			h.mergeSlotByCommit[source.Commit] = max(h.mergeSlotByCommit[source.Commit], position.slot)
 			if source.Ref != "" {
 				h.mergedCommitsByRef[source.Ref] = append(h.mergedCommitsByRef[source.Ref], source.Commit)
 			}

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -20,8 +23,11 @@ func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeR
 	if history.readMissingSlots(ctx, request.ObservedSlot) != nil || history.checkObsolescence(request) != nil || history.isDecided(request.MergeRequestHeader) {
 		return
 	}
+	state := t.state
+	var confirmation errgroup.Group // A source can be up to date because of a slot that the store is about to overwrite.
+	confirmation.Go(panicguard.Wrap(func() error { return t.repo.Log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp) }))
 	results, err := t.trySources(ctx, request, true)
-	if err != nil || len(results) < len(request.Sources) { // After an error the queue decides the request.
+	if err != nil || len(results) < len(request.Sources) || confirmation.Wait() != nil { // After an error the queue decides the request.
 		return
 	}
 	request.ResultsSlot = t.state.Slot
