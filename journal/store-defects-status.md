@@ -25,6 +25,6 @@ Three arguments recur.
 | A silent loss under a busy writer loses pushes in flight, or damages the log | [Fixed](bugs/lost-slots-under-busy-instance.md) for pushes that begin afterwards. Otherwise proven: last request. A write in flight cannot be recalled, so it may follow a reused number; the hash chain then reports that. | `TestPushInFlightDuringASilentLossStaysReadable`, expected to fail |
 | An instance serves lost refs for 10 s | [Fixed](bugs/checks-for-lost-writes-had-exceptions.md) for every read that must be fresh. An idle event stream, which need not be, still notices within 10 s. | `TestFirstReadAfterASilentLossShowsALaterPush`, `TestReadOfAThrottledLogDetectsASilentLoss` |
 | A listing of MinIO omits keys | [Fixed](bugs/minio-listing-omits-repositories.md) for one exhaustion of its files. Otherwise proven: unknown key. | `TestConfirmedListingIsCompleteAfterTwoExhaustions`, expected to fail |
-| A push gets `ok` after a damaged slot above 1 MiB | [Fixed](bugs/checks-for-lost-writes-had-exceptions.md), except for an uncached slot beside a combiner on a log with 1,024 packs, where [covering it failed](bugs/small-pushes-each-rewrite-ref-table.md) | `TestPushCoversADamagedSlotAboveOneMebibyte` |
+| A push gets `ok` after a damaged slot above 1 MiB, or an uncached one on a log with 1,024 packs | [Fixed](bugs/checks-for-lost-writes-had-exceptions.md) | `TestPushCoversADamagedSlotAboveOneMebibyte`, `TestPushBesideACombinerCoversAnUncachedSlotOfALogWithManyPacks` |
 | A push gets `ok` after a slot that was just damaged | Proven: last request. [An attempt](bugs/push-follows-undetected-slot-damage.md) shortened the interval from 48 round trips to 12 for twice the GETs, and cannot close it. No data is lost: `repair` or the next checkpoint heals it. | `TestPushBesideACombinerCoversASlotThatWasJustDamaged`, expected to fail |
 | A push is validated on the latest checkpoint of a lost history | [Fixed](bugs/lost-latest-validates-push.md) | `TestLogThatLoadedALostLatestCheckpointFailsAndTheNextOneLoads` |

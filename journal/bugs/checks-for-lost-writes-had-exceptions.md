@@ -8,15 +8,17 @@ a [damaged upload with a current timestamp](combiner-commits-damaged-upload.md),
 also when that does not sync, and by name for any store. The manual listed it, and `r2`, as losing writes.
 
 **Fix.** The four checks depend on `MayLoseWrites`, and the flag `MaySkipSync` is gone. `aws` is unchanged.
+A fifth exception went too: beside a combiner on a log with 1,024 packs, no uncached slot was compared.
 
 **First attempt.** Reading the last slot beside every probe made a throttled reader send 83 GETs against a limit of 24. On a paced or throttled log the read now follows only a probe that finds no slot,
 and concurrent syncs share it. The reader then sends under 12 such reads, and every overload of `commitload` recovers within its unchanged limits, also with serial listings, which an earlier attempt had failed.
 A combiner also hashed Git LFS objects of an upload that it then refused, so it now checks the required keys first.
 
-**Test.** The four former expected failures, now on all six profiles, and `TestReadOfAThrottledLogDetectsASilentLoss`.
+**Test.** The four former expected failures, now on all six profiles, `TestReadOfAThrottledLogDetectsASilentLoss` and `TestPushBesideACombinerCoversAnUncachedSlotOfALogWithManyPacks`.
 
 **Cost.** On `generic` and `r2`: one GET of 128 bytes per sync, and a combiner reads the uploads at the start of a burst. Settling takes 38 GETs instead of 31 on `aws`.
-On every profile but `aws`, a sync of a paced or throttled log that finds no slot takes one more round trip. The table has `commitload` on `generic`, with six sets of seeds. Latencies are the p99 from the upload, in round trips.
+On every profile but `aws`, a sync of a paced or throttled log that finds no slot takes one more round trip,
+and a pusher reads a slot again that no checkpoint has covered within 48 round trips. The table has `commitload` on `generic`, with six sets of seeds. Latencies are the p99 from the upload, in round trips.
 
 | Case | Former limit | Now | New limit |
 |---|---:|---:|---:|

@@ -87,13 +87,8 @@ func (d *damageTracker) startSlotComparison(hasCombiner bool) <-chan struct{} {
 	if hasCombiner {
 		maxAge = maxBurstVerificationAge
 	}
-	// A busy combiner's slots exceed the cache, and every instance would read them again.
-	skipsUncached := hasCombiner && logstore.HasLargeCheckpoint(d.log.state.Load())
 	for slot := lastSlot; slot > 0 && slot+logstore.MaxReplayLength > lastSlot; slot-- {
-		isSkipped := skipsUncached
-		if d.log.store.Frames.GetFrame(slot) != nil {
-			isSkipped = slot+MaxDetachedSlotCount > lastSlot
-		}
+		isSkipped := slot+MaxDetachedSlotCount > lastSlot && d.log.store.Frames.GetFrame(slot) != nil
 		if !isSkipped && d.needsComparison(slot, maxAge) {
 			slots = append(slots, slot)
 		}

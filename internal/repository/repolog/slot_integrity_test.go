@@ -232,3 +232,25 @@ func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
 func TestPushBesideACombinerCoversASlotThatWasJustDamaged(t *testing.T) {
 	knownbug.ExpectFailure(t, pushBesideACombinerAfterDamage(t, time.Second), "slot 2 .*damaged")
 }
+
+func TestPushBesideACombinerCoversAnUncachedSlotOfALogWithManyPacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := newBusyStore(t)
+		follower, _ := openRecordedLog(t, memory)
+		require.True(t, logstore.HasLargeCheckpoint(syncLog(t, follower)))
+		createBranches(t, follower, 1, 1)
+		updates := make([]repostate.RefUpdate, 2000)
+		for index := range updates {
+			updates[index] = newBranchUpdate(strings.Repeat(newID(index).String(), 4), object.ID{}, newID(-index))
+		}
+		result, err := submitPush(t.Context(), follower, updates...)
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		require.Nil(t, follower.Store.Frames.GetFrame(result.Slot))
+		clearSlotSuffix(t, memory, result.Slot, repostate.RecordPrefixSize)
+		startCombiner(t, memory, follower)
+		createBranches(t, follower, 101, 101)
+		_, err = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+		require.NoError(t, err)
+	})
+}

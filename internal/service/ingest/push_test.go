@@ -40,7 +40,8 @@ func TestPushAfterAdvertisementTakesTwoRoundTrips(t *testing.T) {
 		server.updateRef(mainBranch, first[0].id, second[0].id, second[0], second[1], second[2].withDeltaBase(first[2]))
 		stats := server.recorder.GetStats()
 		require.Equal(t, 1, stats.Counts[objstore.KindPut])
-		require.EqualValues(t, 2*repostate.RecordPrefixSize, stats.BytesRead, "the thin base is cached, so only the preceding slot is read, for the first head and the verdict")
+		require.Contains(t, []int64{repostate.RecordPrefixSize, 2 * repostate.RecordPrefixSize}, stats.BytesRead,
+			"the thin base is cached, so only the preceding slot is read, for the first head and the verdict, which may share that read")
 		require.Equal(t, 2, stats.RoundTrips)
 		require.Equal(t, []trace.Phase{trace.PhaseQueue, trace.PhaseIndex, trace.PhaseValidate, trace.PhaseCommit}, phases)
 		requireObjects(t, store, second...)
