@@ -39,6 +39,9 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	if isRanged && objstore.IsRangeSupportRequired(ctx) && result.header.Get("Content-Range") == "" {
 		return nil, c.describeError(r, fmt.Errorf("the answer to Range %q is the whole object", formatRange(byteRange)))
 	}
+	if result.header.Get("X-Amz-Replication-Status") == "REPLICA" {
+		objstore.ReportReplica(ctx)
+	}
 	data, err := extractRange(result, byteRange)
 	if err != nil {
 		return nil, c.describeError(r, err)
