@@ -6,9 +6,13 @@
 
 **Cause.** Any tip's URL excused every pointer. The import kept only the OIDs that each pack found under `filter=lfs` by itself.
 
-**Fix.** Only branches supply the URL, unless the push has none. An import keeps every missing pointer with its size, and finally searches the imported branches for those that no batch had under `filter=lfs`.
+**Fix.** In a push with branches, the URL of another ref covers only the commits that no ref without one reaches. An import keeps every missing pointer with its size. Before it sets the refs, it searches the
+branches for those that no batch had under `filter=lfs`, and warns.
 
-**Test.** `TestImportReportsEveryPointerThatABranchCannotCheckOut` and `TestServerURLOfATagDoesNotAdmitTheMissingObjectsOfABranch`.
+**First attempt.** It ignored every URL outside the received branches, and so rejected a mirror push whose new pointer was under `refs/pull/`. It also warned only after the refs were set,
+so a kill in between lost the warning. An independent model test of the fix found both.
+
+**Test.** `TestImportReportsEveryPointerThatABranchCannotCheckOut`, `TestServerURLOfAnotherRefAdmitsItsOwnMissingObjects` and `TestServerURLOfATagDoesNotAdmitTheMissingObjectsOfABranch`.
 
 **Cost.** An import inflates the blobs of up to 1 KiB of every batch, also without a `.gitattributes`. If it has a pointer outside `filter=lfs`, it reads the trees of its branches once more.
 

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
@@ -21,17 +19,14 @@ const AllowMissingLFSOption = "allow-missing-lfs-objects"
 // UploadLFSObjectsAdvice tells a client how to supply missing Git LFS objects.
 const UploadLFSObjectsAdvice = "run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE'"
 
-// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl, unless the value is empty.
-var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=[ \t"]*[^\s"#;]`)
-
 // largeObjectCheck compares the Git LFS pointers of a push with the objects of the repository.
 type largeObjectCheck struct{ *pendingPush }
 
 // checkLargeObjects rejects a push that adds a Git LFS pointer whose object the repository lacks. git-lfs uploads
 // nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
-	if c.request.OnMissingPointers != nil {
-		return c.reportMissingPointers(ctx, c.basis.selectNewObjects)
+	if c.request.ImportedPointers != nil {
+		return c.checkImport(ctx)
 	}
 	if !c.request.RequiresLargeObjects && c.request.OnMissingLargeObjects == nil {
 		return nil
@@ -86,14 +81,11 @@ func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string
 	if len(pointers) == 0 {
 		return nil, err
 	}
-	tips := slices.DeleteFunc(listCheckedOutTips(c.request.Updates), func(tip object.ID) bool {
-		_, isReceivedCommit := c.graph.parents[tip]
-		return !isReceivedCommit
-	})
-	if hasURL, err := c.hasLFSServerURL(ctx, tips); hasURL || err != nil {
+	_, commits, err := c.listLocalTipsAndCommits(ctx)
+	if len(commits) == 0 {
 		return nil, err
 	}
-	err = c.markFilteredPointers(ctx, pointers, c.listReceivedCommits(), false)
+	err = c.markFilteredPointers(ctx, pointers, commits, false)
 	return pointers.listFilteredOIDs(), err
 }
 
@@ -123,10 +115,6 @@ func (c largeObjectCheck) findMissingPointers(ctx context.Context, selectNewObje
 	return pointers, nil
 }
 
-func (c largeObjectCheck) listReceivedCommits() []object.ID {
-	return slices.SortedFunc(maps.Keys(c.graph.parents), object.ID.Compare)
-}
-
 // allowsMissingLargeObjects confirms that setting on fresh state, since the log does not check it again.
 func (c largeObjectCheck) allowsMissingLargeObjects(ctx context.Context) (bool, error) {
 	if c.basis.state.MissingLFSObjects != repostate.AllowMissingLFS { // runCheck repeats a rejection on a fresh basis.
@@ -134,44 +122,6 @@ func (c largeObjectCheck) allowsMissingLargeObjects(ctx context.Context) (bool, 
 	}
 	state, err := c.repo.Log.ReadState(ctx, repolog.Fresh)
 	return err == nil && state.Exists() && state.MissingLFSObjects == repostate.AllowMissingLFS, err
-}
-
-// listCheckedOutTips returns the new values of the branches or, if updates has none, of all refs. So an old tag does not speak for a branch.
-func listCheckedOutTips(updates []repostate.RefUpdate) []object.ID {
-	var branchTips, tips []object.ID
-	for _, update := range updates {
-		if update.New.IsZero() {
-			continue
-		}
-		if tips = append(tips, cmp.Or(update.Peeled, update.New)); strings.HasPrefix(update.Name, "refs/heads/") {
-			branchTips = append(branchTips, update.New)
-		}
-	}
-	if len(branchTips) > 0 {
-		tips = branchTips
-	}
-	return object.SortIDs(tips)
-}
-
-// hasLFSServerURL reports whether the .lfsconfig file of one of the commits tips sets a URL.
-func (c largeObjectCheck) hasLFSServerURL(ctx context.Context, tips []object.ID) (bool, error) {
-	reader := c.newObjectReader()
-	for _, tip := range tips {
-		treeID, err := reader.readRootTreeID(ctx, tip)
-		if err != nil {
-			return false, err
-		}
-		_, tree, err := reader.readObject(ctx, treeID)
-		if err != nil {
-			return false, err
-		}
-		if entry := object.FindTreeEntry(c.request.Format, tree, ".lfsconfig"); isBlobEntry(entry) {
-			if content, err := reader.readConfigBlob(ctx, entry.ID); err != nil || lfsURLSyntax.Match(content) {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
 }
 
 func isBlobEntry(entry object.TreeEntry) bool {

@@ -216,3 +216,21 @@ func TestLaterAttributesRequireTheObjectOfAStoredPointer(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation, "cannot be checked out")
 }
+
+func TestServerURLOfAnotherRefAdmitsItsOwnMissingObjects(t *testing.T) {
+	const config = "[lfs]\nurl = https://lfs.example.com\n"
+	for _, isBranchStored := range []bool{false, true} {
+		runWithStore(t, func(t *testing.T, store objstore.Store) {
+			server, base := startInstance(t, store, ingest.Options{}), newFileSnapshot(map[string]string{"readme": "text"})
+			objects := newFileSnapshot(map[string]string{".lfsconfig": config, ".gitattributes": lfsAttributes, "model.bin": formatPointer(modelOID)}, base[0])
+			if isBranchStored {
+				server.updateRef(topicBranch, object.ID{}, base[0].id, base...)
+			} else {
+				objects = append(objects, base...)
+			}
+			request := newRequest(t, "refs/pull/1/head", object.ID{}, objects[0].id, objects...)
+			request.RequiresLargeObjects, request.Updates = true, append(request.Updates, repostate.RefUpdate{Name: mainBranch, New: base[0].id})
+			require.Empty(t, server.push(request).Verdict.Message)
+		})
+	}
+}

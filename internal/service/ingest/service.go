@@ -100,8 +100,9 @@ type Request struct {
 	RequiresLargeObjects bool
 	// OnMissingLargeObjects, if not nil, receives the OIDs of those objects, possibly none, in each validation.
 	OnMissingLargeObjects func(oids []string)
-	// OnMissingPointers, if not nil, replaces that check. It receives the input of ListMissingLargeObjects in each validation.
-	OnMissingPointers func(MissingPointers)
+	// ImportedPointers, if not nil, collects the missing pointers of an import's pushes. OnMissingLargeObjects
+	// is then called only for the push with Updates, and covers all of them.
+	ImportedPointers MissingPointers
 	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
 	RestoresRefs bool
 	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.

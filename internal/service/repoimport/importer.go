@@ -30,7 +30,7 @@ type Importer struct {
 	Force bool
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
-	// OnMissingLargeObjects receives, once the refs are set, the sorted OIDs of the Git LFS objects that the new commits
+	// OnMissingLargeObjects receives, just before the refs are set, the sorted OIDs of the Git LFS objects that the new commits
 	// need and Repository lacks, if there are any. An import copies no such object, so none rejects it.
 	OnMissingLargeObjects func(oids []string)
 	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
@@ -44,6 +44,7 @@ type Importer struct {
 	source *Source
 	// missingPointers collects those of each pack.
 	missingPointers ingest.MissingPointers
+	hasReportedOIDs bool
 }
 
 // Run updates the refs, all or none, and then the default branch. It returns the count
@@ -53,7 +54,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	i.missingPointers = ingest.MissingPointers{}
+	i.missingPointers, i.hasReportedOIDs = ingest.MissingPointers{}, false
 	if i.source, err = i.OpenSource(); err != nil {
 		return 0, err
 	}
@@ -75,7 +76,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(planned.updates), cmp.Or(i.reportMissingLargeObjects(ctx, result), i.setDefaultBranch(ctx, result.State))
+	return len(planned.updates), i.setDefaultBranch(ctx, result.State)
 }
 
 func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, planned *plan) (result repolog.Result, err error) {
@@ -95,13 +96,14 @@ func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, plan
 func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
-		Configure:           planned.configure,
-		RetainedIDs:         planned.retainedIDs,
-		Precondition:        precondition,
-		CopyKind:            ingest.SameBlobs,
-		OnMalformedObject:   i.OnMalformedObject,
-		OnMissingPointers:   i.addMissingPointers,
-		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
+		Configure:             planned.configure,
+		RetainedIDs:           planned.retainedIDs,
+		Precondition:          precondition,
+		CopyKind:              ingest.SameBlobs,
+		OnMalformedObject:     i.OnMalformedObject,
+		ImportedPointers:      i.missingPointers,
+		OnMissingLargeObjects: i.reportMissingLargeObjects,
+		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
 	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }

@@ -98,8 +98,11 @@ func TestImportReportsEveryPointerThatABranchCannotCheckOut(t *testing.T) {
 				var actualOIDs []string
 				importer := Importer{
 					Ingester: instance.Node.Ingester, Repository: instance.Open(name), Progress: io.Discard, BatchLimit: batchLimit, OnBatch: func(int) {},
-					OpenSource:            func() (*Source, error) { return OpenSource(t.Context(), git.Directory) },
-					OnMissingLargeObjects: func(oids []string) { actualOIDs = append(actualOIDs, oids...) },
+					OpenSource: func() (*Source, error) { return OpenSource(t.Context(), git.Directory) },
+					OnMissingLargeObjects: func(oids []string) {
+						assert.Zero(t, instance.Sync(name).Refs.Len(), "a repetition after the refs are set would report nothing")
+						actualOIDs = append(actualOIDs, oids...)
+					},
 				}
 				_, err := importer.Run(t.Context())
 				require.NoError(t, err)
