@@ -3,6 +3,7 @@ package merge_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,22 +69,20 @@ func TestNoCallAnswersFromASlotThatIsOverwrittenBeforeItsReadBack(t *testing.T) 
 				requireResults(t, second, newRequest(second, repostate.ByMergeCommit, "main"))
 			}
 			instance.Sync(testRepository)
-			errs := make(chan error, 2)
+			var calls sync.WaitGroup
+			defer calls.Wait()
 			mergeBranch := func(instance *maintenancetest.Instance, branch string) {
 				results, err := sendRequest(ctx, instance, newRequest(instance, repostate.ByMergeCommit, branch))
 				if err == nil {
 					time.Sleep(5 * storeLatency)
 					assert.True(t, maintenancetest.StartInstance(t, memory).HasObject(testRepository, results[0].Tip), "%s: the merge of %s is lost", name, branch)
 				}
-				errs <- err
 			}
-			go mergeBranch(instance, "0")
+			calls.Go(func() { mergeBranch(instance, "0") })
 			if test.isStartedLate {
 				<-slotWritten
 			}
 			mergeBranch(second, test.branch)
-			<-errs
-			<-errs
 		})
 	}
 }
