@@ -10,4 +10,11 @@
 
 **Test.** `TestWaitingRequestWasSentAtItsLastInputIfThatIsItsOwn`.
 
-**What remains.** A body of up to 32 KiB that takes seconds on a reused connection is dated by its end, like any [write that waits in the network](abandoned-push-reverts-rollback.md).
+**Cost.** A write with a large body on a reused connection dates from the start of the pause, so any change of its name, setting or restored ref during the pause refuses it.
+
+**What remains.** A body of up to 32 KiB that takes seconds on a reused connection is dated by its end, like any [write that waits in the network](abandoned-push-reverts-rollback.md). It undoes no rollback of its own copy,
+because its earliest arrival is still the start of the pause, but it can reach the next repository of its name. `TestSlowSmallBodyOnAReusedConnectionDatesFromItsHeader` is expected to fail.
+
+**Tried.** Receive timestamps (`SO_TIMESTAMPNS`), in a program of its own on Linux. A header and a body were sent 1.5 s apart, and read afterwards. Even the first byte had the time of the body, because the kernel
+merges queued segments. `TCP_INFO` has only the number of segments and the time of the last. So a header before a change and a body after it look exactly like both after it, which is how clients that write them
+separately send a valid request. Any rule refuses the second or applies the first.

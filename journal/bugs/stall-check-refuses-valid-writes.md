@@ -38,3 +38,7 @@ In the checker's record, the rollback preceded the push by 70 ms. The answer is 
 `TestDelayedDeliberateMergeOfARolledBackSourceIsApplied`, `TestDelayedDeliberateRefRestorationIsApplied` and `TestDeliberateSecondDeletionAtAPausedInstanceIsApplied`.
 
 **Cost.** One read and one listing, only where a stalled call met such a change; for a merge, also a trial merge per source and rewind. One sync for a queued call.
+
+**Narrowed for reused connections.** Such a request could have arrived at any time since the start of the pause, so a repetition of anything that was undone during it was refused. If the kernel has received only one
+segment since the previous request began, the time of that segment is now both bounds, as the start of a new connection is. `TestRequestInOneSegmentDidNotArriveBeforeIt` covers it, and it costs one `getsockopt` per request.
+Counting a slot as earlier by its writer's timestamp would narrow the last 2 s too, but lets a slow clock undo a rollback, which the case "short stall, writer behind" forbids.

@@ -92,6 +92,12 @@ func (h *firstHead) isPrompt(arrivedAt time.Time, maxDelay time.Duration) bool {
 	return h.readAt.Sub(arrivedAt) < min(promptRoundTrips*h.roundTrip, maxDelay)
 }
 
+func (h *firstHead) getReadTime() time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.readAt
+}
+
 // followsUpload reports whether slot was read over maxUploadRoundTrips after the start of the first upload.
 func (h *firstHead) followsUpload() bool {
 	h.mutex.Lock()

@@ -27,10 +27,10 @@ var ErrUnorderedChange = errors.New("the repository changed while the request wa
 
 // CheckOrder returns ErrUnorderedChange if the write is late, and a dependency of operation changed in a slot that
 // follows the arrival, or in a slot of unproven order that operation could undo. Commit calls it before each attempt.
-// It sends no store request unless the write is late and a dependency changed after the head known at the arrival.
+// A write with a short stall gets that check only for the changes during it. It sends no store request unless one of those holds, and a dependency changed after the head known at the arrival.
 func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) error {
-	headSlot := w.GetObservedSlot()
-	if !w.isLate(getMaxDelay(operation)) || headSlot == w.request.Precondition.head.knownSlot || operation.Refusal != nil {
+	headSlot, isLate := w.GetObservedSlot(), w.isLate(getMaxDelay(operation))
+	if !isLate && w.getStallEnd() == 0 || headSlot == w.request.Precondition.head.knownSlot || operation.Refusal != nil {
 		return nil
 	}
 	var err error
@@ -43,6 +43,9 @@ func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) 
 	var dependencies []repostate.Dependency
 	knownSlot := w.request.Precondition.head.knownSlot
 	err = w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { dependencies = refs.ListDependencies(operation, knownSlot) })
+	if err == nil && !isLate {
+		dependencies, err = w.selectChangesDuringStall(ctx, dependencies, headSlot)
+	}
 	if err != nil || len(dependencies) == 0 {
 		return err
 	}
@@ -133,18 +136,11 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 		return verdict, err
 	}
 	if !isStated {
-		if lastSlot = min(lastSlot, afterSlot); !w.isLate(maxWriteDelay) || lastSlot <= w.request.Precondition.head.knownSlot {
-			return repostate.Verdict{}, nil
-		}
-		knownSlot, err := w.findKnownSlot(ctx, afterSlot, maxWriteDelay)
-		if err != nil || lastSlot <= knownSlot {
+		var err error
+		lastSlot = min(lastSlot, afterSlot)
+		if afterSlot, err = w.findEarlierSlot(ctx, lastSlot); err != nil {
 			return repostate.Verdict{}, err
 		}
-		order, err := w.orderSlots(ctx, knownSlot, afterSlot)
-		if err != nil {
-			return repostate.Verdict{}, err
-		}
-		afterSlot = order.lastEarlierSlot
 	}
 	for record, err := range w.log.History.ReadRecordsBackward(ctx, afterSlot+1, lastSlot) {
 		hasConflict := true
@@ -163,19 +159,36 @@ func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict fu
 	return repostate.Verdict{}, nil
 }
 
+// findEarlierSlot returns the last slot that counts as earlier than the arrival, or lastSlot, which is at most the first head.
+func (w *Write) findEarlierSlot(ctx context.Context, lastSlot uint64) (uint64, error) {
+	if !w.isLate(maxWriteDelay) || lastSlot <= w.request.Precondition.head.knownSlot {
+		return w.findSlotBeforeStall(ctx, lastSlot)
+	}
+	headSlot := w.GetObservedSlot()
+	knownSlot, err := w.findKnownSlot(ctx, headSlot, maxWriteDelay)
+	if err != nil || lastSlot <= knownSlot {
+		return lastSlot, err
+	}
+	order, err := w.orderSlots(ctx, knownSlot, headSlot)
+	if err != nil {
+		return 0, err
+	}
+	return order.lastEarlierSlot, nil
+}
+
 // CheckLaterRecords is CheckRecords for a change that is no rollback of a copy, and that a client often makes just before its request. It covers
 // the slots up to lastSlot that follow the observed slot and, for a late write, those that the clocks place after the arrival.
 func (w *Write) CheckLaterRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.Record) (bool, error)) (repostate.Verdict, error) {
 	observedSlot := w.GetObservedSlot()
-	order := &slotOrder{lastProbablyEarlierSlot: observedSlot}
-	if w.isLate(maxWriteDelay) && lastSlot > w.request.Precondition.head.knownSlot {
-		knownSlot, err := w.findKnownSlot(ctx, observedSlot, maxWriteDelay)
-		if err == nil && knownSlot < min(lastSlot, observedSlot) {
-			order, err = w.orderSlots(ctx, knownSlot, observedSlot)
-		}
-		if err != nil {
-			return repostate.Verdict{}, err
-		}
+	earlierSlot, err := w.findEarlierSlot(ctx, min(lastSlot, observedSlot))
+	if err != nil {
+		return repostate.Verdict{}, err
+	}
+	order := &slotOrder{lastProbablyEarlierSlot: earlierSlot, lastUnorderedSlot: earlierSlot}
+	if earlierSlot >= min(lastSlot, observedSlot) {
+		order.lastProbablyEarlierSlot = observedSlot
+	} else if w.order != nil { // The write is late.
+		order = w.order
 	}
 	for record, err := range w.log.History.ReadRecordsBackward(ctx, order.lastProbablyEarlierSlot+1, lastSlot) {
 		hasConflict := true

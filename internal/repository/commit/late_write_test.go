@@ -192,9 +192,27 @@ func TestTimelyHeadOrdersARollbackRightBeforeTheArrival(t *testing.T) {
 	})
 }
 
+const shortStallDuration = maxWriteDelay / 4
+
 func TestCopyWithAShortStallDoesNotUndoARollback(t *testing.T) {
+	forEachRollback(t, func(t *testing.T, operation, rollback repostate.Operation) {
+		lateWrite{operation: operation, later: operations{operation, rollback}, headDelay: shortStallDuration}.requireRefused(t)
+		lateWrite{operation: operation, earlier: operations{operation}, later: operations{rollback}, headDelay: shortStallDuration}.requireRefused(t)
+	})
+}
+
+func TestRepetitionWithAShortStallAppliesRightAfterARollback(t *testing.T) {
+	forEachRollback(t, func(t *testing.T, operation, rollback repostate.Operation) {
+		for _, writerSkew := range []time.Duration{-clockSkew, 0, time.Second, clockSkew} {
+			lateWrite{operation: operation, earlier: operations{operation, rollback}, headDelay: shortStallDuration, writerSkew: writerSkew}.requireApplied(t)
+		}
+	})
+}
+
+// The slots equal those of a deliberate repetition after a rollback by a right clock. See journal/bugs/early-rollback-is-undone.md.
+func TestCopyWithAShortStallDoesNotUndoARollbackOfASlowClock(t *testing.T) {
 	push, rollback := newPush(1, 1, 1, 2), newPush(1, 1, 2, 1)
-	result, violation := lateWrite{operation: push, later: operations{push, rollback}, headDelay: maxWriteDelay / 4}.commitWrite(t)
+	result, violation := lateWrite{operation: push, later: operations{push, rollback}, headDelay: shortStallDuration, writerSkew: -200 * time.Millisecond}.commitWrite(t)
 	if violation == nil && result.Verdict.IsAccepted() {
 		violation = errors.New("the copy undid the rollback")
 	}

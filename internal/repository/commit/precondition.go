@@ -15,7 +15,7 @@ import (
 type Precondition struct {
 	// ObservedSlot, unless nil, is the slot that the client states. No clock is then involved.
 	ObservedSlot *uint64
-	// ArrivedAt is when the process began to serve the request.
+	// ArrivedAt is when the process began to serve the request, or when it had reached the machine if that is known to be much earlier.
 	ArrivedAt time.Time
 	// PausedAt, unless zero, is the start of a pause of the process, during which the request may have waited unread.
 	PausedAt time.Time

@@ -42,6 +42,8 @@ const (
 type Dependency struct {
 	// ChangedSlot is the slot of its last change. With Change, it is only an upper bound.
 	ChangedSlot uint64
+	// ChangedAt is the time of ChangedSlot, or 0 if the state lacks that.
+	ChangedAt Timestamp
 	// Change, unless nil, is an effect of every change.
 	Change *Effect
 	// IsOverwritten means that the operation can undo any change.
@@ -80,7 +82,7 @@ func (v RefView) ListDependencies(operation *Operation, afterSlot uint64) (depen
 		}
 		if ref.Slot > afterSlot && ref.ID == update.Old && update.Old != update.New {
 			add(Dependency{
-				ChangedSlot: ref.Slot, Change: &Effect{kind: changesRef, name: update.Name}, IsRef: true,
+				ChangedSlot: ref.Slot, ChangedAt: ref.UpdatedAt, Change: &Effect{kind: changesRef, name: update.Name}, IsRef: true,
 				// A restoration takes its old value from the state, so that value protects no change.
 				IsOverwritten: operation.Push.IsRestoration(),
 				CopyEffects:   []Effect{update.getEffect()}, Updates: operation.Push.Updates[index : index+1],

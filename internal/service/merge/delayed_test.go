@@ -136,3 +136,34 @@ func TestDelayedMergeFailsAfterAMergeOnlyIfThatHadItsSource(t *testing.T) {
 		})
 	}
 }
+
+func TestMergeWithAShortStallUndoesNoChangeAfterItsArrival(t *testing.T) {
+	newStore := exportDelayedMergeHistory(t)
+	for name, change := range map[string]func(*testing.T, *maintenancetest.Instance){
+		"rollback": func(t *testing.T, writer *maintenancetest.Instance) {
+			base := readMain(writer)
+			writer.Push(testRepository, "main", base, readBranch(t, writer, "0"))
+			writer.Push(testRepository, "main", readMain(writer), base)
+		},
+		"rewritten source": func(t *testing.T, writer *maintenancetest.Instance) {
+			writer.Push(testRepository, "0", readBranch(t, writer, "0"), readBranch(t, writer, "amended"))
+		},
+	} {
+		for _, isChangedFirst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				store := newStore(t)
+				writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+				if stalled.Sync(testRepository); isChangedFirst {
+					change(t, writer)
+				}
+				request, resumedAt := newRequest(stalled, repostate.BySquash, "0"), time.Now().Add(1500*time.Millisecond)
+				if request.Precondition = stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{}); !isChangedFirst {
+					change(t, writer)
+				}
+				time.Sleep(time.Until(resumedAt))
+				_, err := sendRequest(t.Context(), stalled, request)
+				require.ErrorIs(t, err, map[bool]error{false: commit.ErrUnorderedChange}[isChangedFirst], name)
+			})
+		}
+	}
+}

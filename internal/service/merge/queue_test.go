@@ -3,6 +3,7 @@ package merge_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -206,11 +208,13 @@ func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
 	}, func(t *testing.T, store objstore.Store, result merge.Result, err error) {
 		logged, _ := readOutcomes(t, store)
 		require.Equal(t, expectedMain.ID, logged["agent-1"].Tip, "the call after the rollback merged another request")
-		if wasStored {
-			require.Equal(t, expectedMain, readMain(maintenancetest.StartInstance(t, store)))
-		}
+		require.Equal(t, expectedMain, readMain(maintenancetest.StartInstance(t, store)))
 		if _, isDecided := logged["agent-0"]; isDecided {
 			checkAnswerIsLogged(t, store, result, err)
+			return
+		}
+		if errors.Is(err, commit.ErrUnorderedChange) { // The rollback preceded the call's first state.
+			require.False(t, wasStored)
 			return
 		}
 		require.ErrorContains(t, err, "rewound")

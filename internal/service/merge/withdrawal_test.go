@@ -88,7 +88,7 @@ func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
 			_, _ = sendRequest(t.Context(), call.other, request) // It is stale if the paused call comes first.
 			if results, err := call.resume(); err == nil {
 				assert.NotEqual(t, repostate.UpToDate, results[0].Status)
-			} else {
+			} else if !errors.Is(err, commit.ErrUnorderedChange) { // The squash preceded the call's first state.
 				assert.Equal(t, repostate.Stale, getVerdictCode(err), err)
 			}
 		})

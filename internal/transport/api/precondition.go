@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -44,7 +45,7 @@ func (c *call) takePrecondition() (err error) {
 		c.query.Del(observedSlotParameter)
 	}
 	if c.repo == nil { // The body names the repository.
-		c.precondition.ArrivedAt = time.Now()
+		c.precondition.ArrivedAt = cmp.Or(c.precondition.ArrivedAt, time.Now())
 		return nil
 	}
 	c.precondition = c.repo.Committer.Observe(c.ctx, c.precondition)

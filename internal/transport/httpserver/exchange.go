@@ -45,7 +45,7 @@ type exchange struct {
 	bytesWritten int64
 }
 
-// GetArrival returns the PausedAt and SentAt of the request.
+// GetArrival returns what is known about a wait of the request before it was read.
 func (e *exchange) GetArrival() commit.Precondition { return e.arrival }
 
 // Unwrap supports http.ResponseController.

@@ -26,6 +26,10 @@ const maxUnthrottledBodySize = 32 << 10
 // pauseBacklog records whether a connection had unread input at the end of a pause of the process.
 type pauseBacklog struct {
 	getLastInputTime func() time.Time
+	// countSegments returns the number of the data segments that the connection has received. It may be nil.
+	countSegments func() uint32
+	// segmentCount is its result at the start of the previous request.
+	segmentCount atomic.Uint32
 	// connectedAt is zero unless the kernel established the connection during a pause. None of its requests arrived earlier.
 	connectedAt time.Time
 	// firstInputAt is nil, or the start of a connection that had input when it was accepted after a pause. Its first request takes it.
@@ -48,6 +52,7 @@ type pauseTracker struct {
 // withPauseBacklog takes a socket that was just accepted, because a TLS handshake would renew the time of its last input.
 func (t *pauseTracker) withPauseBacklog(ctx context.Context, socket net.Conn) context.Context {
 	backlog := &pauseBacklog{getLastInputTime: func() time.Time { return getLastInputTime(socket) }}
+	backlog.countSegments = func() uint32 { return countInputSegments(socket) }
 	if pausedAt, resumedAt := t.detector.GetRecentInterval(); !pausedAt.IsZero() {
 		backlog.detectWaitingInput(resumedAt)
 		if hasReceivedInput(socket) {
@@ -70,13 +75,30 @@ func (b *pauseBacklog) detectWaitingInput(resumedAt time.Time) bool {
 	return recorded != nil && recorded.Equal(resumedAt)
 }
 
-// getArrival returns the PausedAt and SentAt of a request that may have waited during a pause, and otherwise the zero value.
+// isSingleSegment reports whether request, which has just begun, is all that its connection has received since the
+// previous one began, and came in one segment. The last input is then also its first. Each request calls it once.
+func (b *pauseBacklog) isSingleSegment(request *http.Request) bool {
+	if b.countSegments == nil || request.ProtoMajor != 1 {
+		return false
+	}
+	count := b.countSegments()
+	return count-b.segmentCount.Swap(count) == 1
+}
+
+// getArrival returns the PausedAt and SentAt of a request that may have waited during a pause, or the
+// ArrivedAt of one whose last input shows a shorter wait. Otherwise it returns the zero value.
 func (t *pauseTracker) getArrival(request *http.Request) commit.Precondition {
 	pausedAt := t.getPauseStart(request)
 	arrival := commit.Precondition{PausedAt: pausedAt, SentAt: pausedAt}
 	backlog, found := request.Context().Value(pauseBacklogKey{}).(*pauseBacklog)
 	if !found {
 		return arrival
+	}
+	isSingleSegment := backlog.isSingleSegment(request)
+	if pausedAt.IsZero() && request.Method != http.MethodGet {
+		if inputAt := backlog.getLastInputTime(); time.Since(inputAt) >= commit.MinStallDuration {
+			arrival.ArrivedAt = inputAt
+		}
 	}
 	// On a reused connection, the last input shows when the request was sent, unless it belongs to another
 	// stream, to the rest of a large body, or to a push that followed its probe.
@@ -89,6 +111,10 @@ func (t *pauseTracker) getArrival(request *http.Request) commit.Precondition {
 	}
 	if sentAt != nil && sentAt.After(pausedAt) {
 		arrival.SentAt = *sentAt
+		_, resumedAt := t.detector.GetRecentInterval() // Input near its end may have waited in the network, as for a suspended virtual machine.
+		if earliest := sentAt.Add(-pause.MaxStartError); isSingleSegment && earliest.After(pausedAt) && sentAt.Before(resumedAt.Add(-minConnectionAge)) {
+			arrival.PausedAt = earliest
+		}
 	}
 	return arrival
 }

@@ -26,6 +26,16 @@ func hasReceivedInput(connection net.Conn) (hasInput bool) {
 	return hasInput
 }
 
+// countInputSegments returns the number of the segments with data that the kernel has received on connection, or 0 if that is unknown.
+func countInputSegments(connection net.Conn) (count uint32) {
+	controlSocket(connection, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = info.Data_segs_in
+		}
+	})
+	return count
+}
+
 func getSocketEventTime(connection net.Conn, getAgeMilliseconds func(*unix.TCPInfo) uint32) (eventTime time.Time) {
 	now := time.Now() // A delay before the system call can only make the result earlier.
 	controlSocket(connection, func(descriptor int) {

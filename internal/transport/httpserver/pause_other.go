@@ -13,3 +13,5 @@ func getLastInputTime(net.Conn) time.Time { return time.Time{} }
 func getConnectionTime(net.Conn) time.Time { return time.Time{} }
 
 func hasReceivedInput(net.Conn) bool { return false }
+
+func countInputSegments(net.Conn) uint32 { return 0 }
