@@ -169,6 +169,9 @@ func syncState(request Request, operation string) (*repostate.State, error) {
 	if err == nil && (!state.Exists() || state.IsImporting) {
 		err = request.Grant.Limits.CheckCreation(string(request.Repository.Name))
 	}
+	if err == nil && state.LargeObjects.Len() > 0 { // A registration in state confirms the upload, without a verdict of its own.
+		err = request.Repository.Log.Verdicts.AwaitFinalSlot(request.Context(), state.Slot, state.Stamp)
+	}
 	return state, err
 }
 
