@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestPurgeOfOneDeletionIgnoresUnrelatedRepositories(t *testing.T) {
@@ -70,5 +71,37 @@ func TestPurgeOfAnotherDeletionKeepsTheRecordOfAnUnfinishedPurge(t *testing.T) {
 		require.NoError(t, err)
 		assert.Contains(t, ids, baseCommit.ID)
 		assert.Equal(t, 1, countHolders(firstSlot))
+	})
+}
+
+// recoverWithoutLaterSlots gives project 10 more slots, calls addHolder, and recovers a copy that lacks all those slots of project.
+func recoverWithoutLaterSlots(c *cluster, addHolder func()) {
+	lastSlot := c.Sync(project).Slot
+	for index := range 10 {
+		c.Push(project, fmt.Sprint("task-", index), noCommit, maintenancetest.Commit{ID: baseCommit.ID})
+	}
+	addHolder()
+	c.restoreCopy(map[reponame.Name]uint64{project: lastSlot})
+}
+
+func TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) })
+		renameRepository(c, project, renamed)
+		c.Submit(project, repostate.Operation{Create: &repostate.Create{}})
+		c.Push(renamed, "topic", topicCommit, noCommit)
+
+		assert.Contains(t, c.purge(renamed), string(fork))
+	})
+}
+
+func TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		recoverWithoutLaterSlots(c, func() { renameRepository(c, project, renamed) })
+		deleteRepository(c, project)
+		c.Push(project, "main", noCommit, maintenancetest.NewCommit("later"))
+
+		assert.Empty(t, c.purge(renamed))
 	})
 }

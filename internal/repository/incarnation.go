@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type Incarnation struct {
 	// Source is zero unless a fork or rename created the repository. IsRenameTarget tells which.
 	Source         repostate.Source
 	IsRenameTarget bool
+	// CreatedAt is the time of the repository's creation. A restore keeps it.
+	CreatedAt repostate.Timestamp
 	// Rename is zero unless a rename ended the incarnation.
 	Rename Rename
 }
@@ -61,6 +64,7 @@ func (list Incarnations) findLast(matches func(Incarnation) bool) (Incarnation, 
 // incarnationScan is the result of reading a log through slot.
 type incarnationScan struct {
 	slot, sequence uint64
+	time           repostate.Timestamp
 	incarnations   Incarnations
 	lastRename     Rename
 }
@@ -82,7 +86,11 @@ func (h *NameHistory) LoadIncarnations(ctx context.Context, state *repostate.Sta
 	if state.Exists() {
 		return h.scanIncarnations(ctx, state.CreatedSlot)
 	}
-	return h.scanIncarnations(ctx, state.DeletedSlot)
+	incarnations, err := h.scanIncarnations(ctx, state.DeletedSlot)
+	if errors.Is(err, repostate.ErrDamaged) {
+		return h.scanAcrossDamage(ctx, state, err)
+	}
+	return incarnations, err
 }
 
 // LoadRepositoryIDs is LoadIncarnations for a caller that only attributes slots and sequence numbers to
@@ -103,14 +111,18 @@ func (h *NameHistory) scanIncarnations(ctx context.Context, lastSlot uint64) (In
 		if err != nil {
 			return nil, err
 		}
-		scan.slot = record.Slot
-		for _, decision := range record.Decisions {
-			if decision.Verdict.IsAccepted() {
-				scan.addOperation(h.name, decision.Operation)
-			}
-		}
+		scan.addRecord(h.name, record)
 	}
 	return scan.incarnations, nil
+}
+
+func (s *incarnationScan) addRecord(name reponame.Name, record *repostate.Record) {
+	s.slot, s.time = record.Slot, record.Time
+	for _, decision := range record.Decisions {
+		if decision.Verdict.IsAccepted() {
+			s.addOperation(name, decision.Operation)
+		}
+	}
 }
 
 func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.Operation) {
@@ -119,14 +131,15 @@ func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.
 	exists := lastIndex >= 0 && s.incarnations[lastIndex].DeletedSlot == 0
 	switch {
 	case operation.IsErasure():
-		*s = incarnationScan{slot: s.slot, sequence: operation.Reset.State.Metadata.Sequence + 1}
+		*s = incarnationScan{slot: s.slot, time: s.time, sequence: operation.Reset.State.Metadata.Sequence + 1}
 	case operation.Reset != nil: // The scan cannot count the operations of a lost slot.
 		s.sequence = operation.Reset.State.Metadata.Sequence + 1
 	case !exists && (operation.Create != nil || operation.Push != nil):
-		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence}
+		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence, CreatedAt: s.time}
 		if create := operation.Create; create != nil && create.RestoredPinID != 0 {
 			restored, _ := s.incarnations.FindBySequence(create.RestoredPinID)
 			created.RepositoryID, created.Source, created.IsRenameTarget = restored.RepositoryID, restored.Source, restored.IsRenameTarget
+			created.CreatedAt = restored.CreatedAt
 		} else if create != nil && create.Source != nil {
 			created.Source, created.IsRenameTarget = *create.Source, create.Settings.RenamedFrom != ""
 		}

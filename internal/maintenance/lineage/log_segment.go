@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -48,7 +50,9 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 		if segment.Incarnations, err = repo.NameHistory.LoadRepositoryIDs(ctx, repo.State); err != nil {
 			return nil, nil, err
 		}
-		segment.Incarnation, _ = segment.Incarnations.FindBySequence(incarnation.Source.PinID)
+		if segment.Incarnation, err = findPinnedIncarnation(ctx, env, segment.Incarnations, incarnation); err != nil {
+			return nil, nil, err
+		}
 		if incarnation.IsRenameTarget && len(sources) == 0 {
 			formerNames = append(formerNames, segment)
 		} else {
@@ -57,4 +61,19 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 		incarnation = segment.Incarnation
 	}
 	return formerNames, sources, nil
+}
+
+// findPinnedIncarnation returns the one of incarnations from which holder descends, or the zero value. A log that has lost
+// the pin uses its ID again, so if it owns a link, a repository that is younger than holder is not the source.
+func findPinnedIncarnation(ctx context.Context, env *job.Environment, incarnations repository.Incarnations, holder repository.Incarnation) (repository.Incarnation, error) {
+	isYounger := func(incarnation repository.Incarnation) bool { return incarnation.CreatedAt > holder.CreatedAt }
+	pinned, _ := incarnations.FindBySequence(holder.Source.PinID)
+	if !isYounger(pinned) {
+		return pinned, nil
+	}
+	for _, err := range objstore.ListAll(ctx, env.Store, objstore.ListQuery{Prefix: keys.LinksRoot + string(holder.Source.Name) + "~", MaxKeys: 1}) {
+		pinned, _ = slices.DeleteFunc(slices.Clone(incarnations), isYounger).FindBySequence(holder.Source.PinID)
+		return pinned, err
+	}
+	return pinned, nil
 }

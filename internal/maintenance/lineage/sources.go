@@ -43,7 +43,7 @@ func ListPacksOfFormerNames(ctx context.Context, env *job.Environment, state *re
 	if state.RenamedFrom == "" {
 		return nil, nil
 	}
-	formerNames, _, err := LoadAncestry(ctx, env, repository.Incarnation{Source: source, IsRenameTarget: true})
+	formerNames, _, err := LoadAncestry(ctx, env, repository.Incarnation{Source: source, IsRenameTarget: true, CreatedAt: state.CreatedAt})
 	isOwn := make(map[string]bool)
 	for _, former := range formerNames {
 		for _, pack := range former.ListProtectedPacks() {

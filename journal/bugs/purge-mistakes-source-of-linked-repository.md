@@ -1,0 +1,15 @@
+# After `recover`, a purge took a later repository of a name for the source
+
+**Found by** an independent model test of the operator's commands on recovered copies.
+
+**Symptom.** A purge exited with 0 while a linked fork served the secret. Another named an unrelated repository as a holder, and printed a command that destroyed its restorable branch.
+
+**Cause.** The source was the repository that had the name at the pin's sequence number. A log that has lost the pin uses that number again, possibly after the name is reused.
+
+**Fix.** If the name owns a link, a repository that was created after the holder is not its source. The latest older one is, or the source is unknown, which counts as related to all.
+
+**Limit.** That compares the times of two slots, since existing links store nothing else. Only a fork or rename within the clock skew of its source's creation can be misjudged.
+
+**Test.** `TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused`, `TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName`.
+
+**Cost.** One listing, only if the supposed source is younger than its holder.
