@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -60,7 +61,7 @@ func (r *Run) GetRetentionStart(record *repostate.Record) time.Time {
 }
 
 // ReadSlotTime returns the time from which period counts for slot. If period has passed since timestamp, its writer's clock may have been
-// behind, so the result is the latest time among it and a sample of its predecessors. It ignores damaged slots, and times in the future.
+// behind, so the result is the latest time among it and a sample of its predecessors. It ignores lost and damaged slots, and times in the future.
 func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate.Timestamp, period time.Duration) (time.Time, error) {
 	latest, now := timestamp.ToTime(), r.Clock.ReadTime()
 	if period == 0 || !HasElapsed(period, latest, now) {
@@ -74,7 +75,7 @@ func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate
 	}
 	times, err := MapConcurrently(ctx, r.CollectionConcurrency, sampledSlots, func(ctx context.Context, slot uint64) (time.Time, error) {
 		record, err := r.Repository.Log.History.ReadRecord(ctx, slot)
-		if errors.Is(err, repostate.ErrDamaged) {
+		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			return time.Time{}, nil
 		} else if err != nil {
 			return time.Time{}, err

@@ -1,0 +1,15 @@
+# An old lost slot kept a removed tenant's packs for good
+
+**Found by** an independent model test of the operator's commands.
+
+**Symptom.** A checkpoint hid a lost slot. `namespace purge` deleted the repository and exited with 1, `repair` then refused because of that deletion, and collection failed after the retention period.
+
+**Cause.** The purge reads the log up to the deletion, to learn whether that was a rename. Collection's sample of earlier timestamps, from [an earlier fix](slow-clock-ends-retention.md), ignored a damaged slot but not an absent one.
+
+**Fix.** The sample ignores both. The search for the end of the name's last repository skips unreadable slots after its creation, and fails only if one of them held that end or its freeze.
+
+**Limit.** If the name has been used again, the lost slot precedes a creation, and purges of that name still exit with 1. Collection removes the deleted repository after its retention period.
+
+**Test.** `TestOldLostSlotDoesNotBlockTheRemovalOfATenant`, `TestOldLostSlotDoesNotKeepADeletedRepository`. `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` is expected to fail.
+
+**Cost.** For such a log, each search reads the slots again.
