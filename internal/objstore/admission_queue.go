@@ -21,6 +21,8 @@ const (
 	oldestTurnPeriod = 4
 	// Random throttling of half of the reads can make one wait up to maxRandomPermitWait for its permit.
 	maxRandomPermitWait = 2 * time.Second
+	// scopeCheckInterval also spreads the requests that leave the backlog because their repository is no longer throttled.
+	scopeCheckInterval = 5 * time.Second
 	// backlogPollInterval separates the admissions from the backlog.
 	backlogPollInterval = 50 * time.Millisecond
 )
@@ -49,20 +51,23 @@ type waitingRepository struct {
 	admitted     chan struct{}
 }
 
-// awaitAdmission only counts a request with isExempt.
-func (q *admissionQueue) awaitAdmission(ctx context.Context, repository string, isExempt bool) error {
-	waiting := q.enqueueRequest(repository, isExempt)
+// awaitAdmission delays a request only while scope includes its repository.
+func (q *admissionQueue) awaitAdmission(ctx context.Context, repository string, scope *throttleScope) error {
+	waiting := q.enqueueRequest(repository, !scope.includesRepository(repository))
 	if waiting == nil {
 		return nil
 	}
 	defer trace.StartWait(ctx, trace.PhaseQueue)()
-	select {
-	case <-waiting.admitted:
-		return nil
-	case <-ctx.Done():
-		q.cancelRequest(waiting)
-		return context.Cause(ctx)
+	for ctx.Err() == nil && scope.includesRepository(repository) {
+		select {
+		case <-waiting.admitted:
+			return nil
+		case <-time.After(scopeCheckInterval):
+		case <-ctx.Done():
+		}
 	}
+	q.cancelRequest(waiting)
+	return context.Cause(ctx)
 }
 
 // enqueueRequest returns nil if the request is admitted at once.

@@ -249,3 +249,30 @@ func TestCanceledRequestsLeaveTheBacklog(t *testing.T) {
 		assert.Less(t, time.Since(start), 15*time.Second)
 	})
 }
+
+func TestBacklogReleasesARepositoryThatIsNoLongerThrottled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 120
+		model := newPushModel(t, 1, func(model *pushModel, key string) bool {
+			elapsed := time.Since(model.start)
+			return elapsed < 10*time.Second || elapsed < seconds*time.Second && strings.Contains(key, "/busy/app/")
+		})
+		model.toleratesFailures = true
+		model.pushes.Go(func() {
+			for range seconds {
+				model.pushes.Go(func() { model.runPush("busy/app") })
+				time.Sleep(time.Second)
+			}
+		})
+		defer model.pushes.Wait()
+		for index := range 100 {
+			model.pushes.Go(func() {
+				repository, arrival := fmt.Sprint("acme/", index), time.Now()
+				assert.NoError(t, model.limiters[0].AwaitCapacity(t.Context(), repository))
+				assert.Less(t, time.Since(arrival), 50*time.Second)
+				_, _ = model.stores[0].Get(t.Context(), "log/"+repository+"/1", objstore.Range{}) // It is only load.
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}

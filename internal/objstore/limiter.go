@@ -72,9 +72,22 @@ func newDirectionLimits() *directionLimits {
 }
 
 type (
-	partPoolKey struct{}
-	sweepKey    struct{}
+	partPoolKey  struct{}
+	sweepKey     struct{}
+	limitHookKey struct{}
 )
+
+// WithRepositoryLimitHook returns a context whose requests call onLimit whenever they may have to wait because the store
+// throttles their repository, but not the whole bucket. The caller can then release what other repositories need.
+func WithRepositoryLimitHook(ctx context.Context, onLimit func()) context.Context {
+	return context.WithValue(ctx, limitHookKey{}, onLimit)
+}
+
+func (l *directionLimits) runLimitHook(ctx context.Context) {
+	if onLimit, isSet := ctx.Value(limitHookKey{}).(func()); isSet && !l.scope.isBucketWide() {
+		onLimit()
+	}
+}
 
 // WithSweepPriority returns a context of priority Low whose requests are the first to yield when the store throttles.
 func WithSweepPriority(ctx context.Context) context.Context {
@@ -94,7 +107,7 @@ func getRequestClass(ctx context.Context) requestClass {
 
 // AwaitCapacity delays a new client request for repository while the store throttles reads, so that the pushes in progress commit first.
 func (l *Limiter) AwaitCapacity(ctx context.Context, repository string) error {
-	return l.admissions.awaitAdmission(ctx, repository, !l.reads.scope.includesRepository(repository))
+	return l.admissions.awaitAdmission(ctx, repository, &l.reads.scope)
 }
 
 // Wrap returns a Store whose attempts l limits. store must not retry.
@@ -112,6 +125,7 @@ func (l *Limiter) Wrap(store Store) Store {
 		isThrottled := errors.Is(err, ErrThrottled)
 		if isThrottled {
 			limits.scope.addRepository(getKeyRepository(request.Key))
+			limits.runLimitHook(ctx)
 		}
 		if class == highClass && request.Kind.isRead() && (isThrottled || isConclusive(err)) {
 			l.admissions.recordRead(isThrottled)
@@ -126,6 +140,9 @@ func (l *Limiter) Wrap(store Store) Store {
 func (l *Limiter) sendWithPermit(ctx context.Context, limits *directionLimits, class requestClass, request Request, send Sender) (_ Response, err error) {
 	var permit *admission.Lease
 	if class == sweepClass || limits.scope.includesRepository(getKeyRepository(request.Key)) {
+		if limits.byClass[class].isActive.Load() {
+			limits.runLimitHook(ctx)
+		}
 		start := time.Now()
 		permit, err = limits.byClass[class].acquirePermit(ctx, admission.Waiter{Tenant: getRatePrefix(request.Key), IsRetry: ctx.Value(retriedKey{}) != nil})
 		if class == highClass && limits == l.reads {

@@ -55,6 +55,10 @@ func (s *throttleScope) includesRepository(repository string) bool {
 	return throttledCount == bucketWideRepositoryCount
 }
 
+func (s *throttleScope) isBucketWide() bool {
+	return s.includesRepository("/") // No repository has that name.
+}
+
 // getKeyRepository returns the NAMESPACE/NAME that follows the top-level directory of key, without the suffix of a shard.
 func getKeyRepository(key string) string {
 	_, repository, _ := strings.Cut(getRatePrefix(key), "/")

@@ -46,6 +46,8 @@ type load struct {
 	urgent chan struct{}
 	// pacedSlot, unless nil, replaces the slots of the queue.
 	pacedSlot chan struct{}
+	// leaveQueue is set before the load runs. It releases what the load holds of the loadQueue, and may be called repeatedly.
+	leaveQueue func()
 	// promotion keeps a push from waiting for the store at the priority of the clone that started the load.
 	promotion *admission.Promotion
 	done      chan struct{}

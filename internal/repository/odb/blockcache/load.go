@@ -94,6 +94,7 @@ func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*
 
 func (f *File) runLoad(ctx context.Context, target *chunk, claimed *load) error {
 	cache := f.reader.cache
+	ctx = objstore.WithRepositoryLimitHook(ctx, claimed.leaveQueue)
 	attemptLoad := func() error {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()

@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,20 +62,30 @@ func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 	case claimed.isBulk():
 		slots = q.bulkSlots
 	}
+	var hasSlot bool
 	if len(claimed.urgent) == 0 { // Otherwise select would choose at random whether it takes a slot.
 		select {
 		case slots <- struct{}{}:
-			defer func() { <-slots }()
+			hasSlot = true
 		case <-claimed.urgent:
 		}
 	}
+	var slowLoadTimer *time.Timer
 	if claimed.isBulk() {
-		timer := time.AfterFunc(slowLoadTime, func() { q.slowLoadCount.Add(1) })
-		defer func() {
-			if !timer.Stop() {
-				q.slowLoadCount.Add(-1)
-			}
-		}()
+		slowLoadTimer = time.AfterFunc(slowLoadTime, func() { q.slowLoadCount.Add(1) })
 	}
+	// A load of a throttled repository leaves early. The store's limiter bounds those, and their duration shows no congestion.
+	claimed.leaveQueue = sync.OnceFunc(func() {
+		if slowLoadTimer != nil && !slowLoadTimer.Stop() {
+			q.slowLoadCount.Add(-1)
+		}
+		if hasSlot && slots != claimed.pacedSlot {
+			<-slots
+		}
+	})
+	if hasSlot && slots == claimed.pacedSlot {
+		defer func() { <-slots }()
+	}
+	defer claimed.leaveQueue()
 	return run()
 }
