@@ -5,3 +5,4 @@
 - **Cause.** A path was split into 16 bytes per slash before any limit applied, and a body reserves 6 bytes per byte.
 - **Fix.** A path is cleaned in one pass, and stays a string. A limit before the split would not have covered thousands of valid paths like `a/a/a/...`.
 - **Test.** `TestLongFieldsOfACommitNeedNoMoreMemoryThanLetters`.
+- **Cost.** None.

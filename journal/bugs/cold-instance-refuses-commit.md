@@ -5,3 +5,4 @@
 - **Cause.** The estimate for reading an unknown repository, 48 MiB, was added to the memory of the body as if it were a requirement.
 - **Fix.** Only the body can cause the refusal. The estimate takes what remains.
 - **Test.** `TestColdInstanceAcceptsTheCommitsOfAWarmOne`.
+- **Cost.** Beside such a body, the read of an unknown repository reserves less than its estimate.

@@ -5,3 +5,4 @@
 - **Cause.** The reservation counted relative paths, and the directory was then prepended to each.
 - **Fix.** One function reserves and prepends the directory, for whole lists and for pages. A list that cannot fit is [read in pages](many-changes-memory.md).
 - **Test.** `TestComparisonIsRefusedOnlyIfItsRenameCandidatesExceedTheMemoryLimit`.
+- **Cost.** A comparison below a long path reserves more memory, and so may wait or be read in pages.

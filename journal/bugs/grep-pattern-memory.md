@@ -5,3 +5,4 @@
 - **Cause.** The size of the program was checked after it was compiled.
 - **Fix.** The size is estimated from the parsed pattern. Only a pattern within eight times the limit is compiled for the exact check.
 - **Test.** `TestLargeProgramIsRefusedBeforeItIsCompiled`.
+- **Cost.** One more walk of the parsed pattern. A pattern whose estimate is over eight times the limit is refused even if its program would fit.

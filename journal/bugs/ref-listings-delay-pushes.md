@@ -8,3 +8,5 @@
 With 50 instances and 500 listings a second, it took 0.9 s at a quota of 700 reads a second, 27 s at 400, and 50 s at 200. That may be another cause of the same symptom.
 
 **Test.** `TestPushesBesideRefListingsOnAThrottledLogTakeUnderFiveSeconds`, an expected failure at the quota of 400.
+
+**Cost.** None, since nothing was changed.

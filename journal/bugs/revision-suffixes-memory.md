@@ -5,3 +5,4 @@
 - **Cause.** Only the size of the body limited a revision, and each suffix took a match and a step.
 - **Fix.** A revision has at most 64 KiB and 1,000 suffixes, which is checked before it is parsed.
 - **Test.** `TestLongFieldsOfACommitNeedNoMoreMemoryThanLetters`.
+- **Cost.** A longer revision gets 400.

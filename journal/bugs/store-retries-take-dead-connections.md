@@ -1,6 +1,7 @@
 # Retries took further dead connections to the store
 
 **Found by** an independent model test of store faults. After a gateway had silently dropped all connections, requests took 13-17 s, while a new connection took 0.1 s.
+A later test had more idle connections, and pushes and ref listings then failed after 15 s.
 
 **Cause.** A timeout closed only its own connection. The retry took the next one from the pool, until those expired after 15 s.
 

@@ -1,0 +1,37 @@
+# Leads on hangs, capacity and unstable tests
+
+**Found by** independent model tests of store faults, stress and assumptions, and by a model's review of the tests. Leads that were bugs have their own files.
+
+| Lead | Result |
+|---|---|
+| A `POST` without a body misses HAProxy's retries | No longer, since [chunked bodies are buffered](haproxy-does-not-retry-chunked-push.md). A mock instance crashed on a restore without `Content-Length`, and the client got 200. |
+| The shards of one repository count as four throttled repositories | No: `getKeyRepository` removes the shard. Read, not run. |
+| MinIO keeps getting expired credentials after a failed renewal | [Its refusal invalidates them](minio-credential-expiry-fails-pushes.md). Read, not run. |
+| A stream's client that does not read delays the exit by 118 s | That is within `--drain-timeout`. Unchanged. |
+| Kubernetes restarts an instance that waits for the store every 60 s | True by the two documents. The start-up probe of the example now waits for a day. Not run on Kubernetes. |
+| Round-trip estimates include retries, and may explain [slow ref listings](ref-listings-delay-pushes.md) | Not followed |
+| A pause above 60 s ends the retry period of a store request | True by reading. The request fails as "unavailable", which is no wrong answer. Unchanged. |
+| SSH, webhooks and event streams across an outage of the store | Not run |
+
+## Limits of capacity
+
+Two known issues had no test. Both now have a model in virtual time, with real pushes and compaction, in which store requests stand for the work of one core. Each has a control that passes. No fix was tried: it needs
+either more throughput, or pushes that wait for compaction.
+
+| Expected failure | Result |
+|---|---|
+| `TestUnoptimizedBytesStayBoundedAboveTheSpeedOfARepack` | At three times the speed of a repack, 85% of the pushed bytes are unoptimized. With a fast repack, 32% are. |
+| `TestPushLatencyStaysBoundedNearTheCPULimit` | Pushes that use 95% of the core take 0.2 s. With the merges of their packs, the latency grows from 1 s to 7 s in 18 s. The model omits the work per live pack. |
+
+## Unstable tests
+
+All runs were on a machine with a load average of twice its cores.
+
+| Test | Result |
+|---|---|
+| `TestSlowCombinerIsReplacedInTimeOnEverySeed` | Each run was a new sample of a figure that is 5.8 to 9.7 on 60 seeds, against a limit of 10. Its seeds now replay in their own processes, and gave equal figures in 10 runs. |
+| `TestEveryTriggerKeepsGoodputAndRecovers/serial_listings` | 40 seeds gave 5.5 to 6.8 against a limit of 10, and the other limits were as distant. Unchanged. |
+| `TestHAProxyHidesFailedAttemptsFromTheClient` | Its instances fail checks by status, so it no longer has the check timeout of 550 ms, which load could exceed. |
+| The tests of revocation, endless conflicts and the write limit of a key, and six of HAProxy with real instances | Four runs each on two shared cores passed. The push with endless conflicts took 34-38 s of its 60. Unchanged. |
+
+**Cost.** None in the product. The two models take about 3 s.
