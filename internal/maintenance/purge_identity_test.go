@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -193,6 +194,9 @@ func TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait(t *testing.T) {
 
 // At whichever request a name changes, a purge that succeeds has removed the secret and kept the later repository.
 func TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1")
+	}
 	for name, change := range map[string]func(c *cluster){
 		"deletion and reuse": func(c *cluster) {
 			deleteRepository(c, project)

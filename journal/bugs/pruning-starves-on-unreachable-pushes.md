@@ -13,6 +13,6 @@ A purge still searches for its own objects afterwards.
 
 **Limit.** A small pack that mixes earlier and later objects is merged again until it has 128 KiB. With pushes of a few hundred bytes, that can outlast the attempts; the command then fails as before, and can be repeated.
 
-**Test.** `TestPruningEndsWhileEveryNewPackHasUnreachableObjects`.
+**Test.** `TestPruningEndsWhileEveryNewPackHasUnreachableObjects`. `TestPruningEndsWhileEveryTinyPackHasUnreachableObjects` is expected to fail.
 
 **Cost.** Those objects stay until a later pruning.
