@@ -59,7 +59,8 @@ func (f *fixture) requireMaintainable(expectedRefs []string) {
 	incarnations, err := f.Open(project).NameHistory.LoadIncarnations(f.t.Context(), restored)
 	require.NoError(f.t, err)
 	require.Equal(f.t, restored.FirstSlot, incarnations[0].CreatedSlot)
-	require.Equal(f.t, repository.Incarnation{RepositoryID: 1, CreatedSlot: restored.Slot, CreatedSequence: restored.Sequence}, incarnations[len(incarnations)-1])
+	expected := repository.Incarnation{RepositoryID: 1, CreatedSlot: restored.Slot, CreatedSequence: restored.Sequence, CreatedAt: incarnations[0].CreatedAt}
+	require.Equal(f.t, expected, incarnations[len(incarnations)-1])
 	f.RequireCollect(project, maintenance.Policy{})
 	maintenancetest.RequireIntact(f.t, f.store, project)
 	require.Equal(f.t, expectedRefs, f.listRefValues())
