@@ -1,4 +1,4 @@
-# Behind HAProxy, a fetch waited 90 s for a paused instance
+# Behind HAProxy, a fetch waited 90 s for a paused instance (partly open)
 
 **Found by** a benchmark, and reproduced by an independent model test. A clone and a push of 400 kB failed after 90 s, although HAProxy marked their instance as down within a second.
 
@@ -17,3 +17,4 @@ go on to post "kill sessions" for that instance to HAProxy's statistics page. Th
 A paused instance that has already closed its port, or that runs but stalls, still holds its requests until the server timeout.
 
 **Test.** `TestHAProxyEndsAFetchOnlyIfItsInstanceIsPaused`, in which the fetches of a draining, a cut-off and a slow instance survive.
+`TestHAProxyEndsAFetchWhoseDrainingInstanceIsPaused` is an expected failure: without a port, nothing tells a pause from a slow fetch, which must survive.

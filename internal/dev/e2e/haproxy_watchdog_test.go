@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 )
 
 // holdingInstance answers its first fetch only once released is closed.
@@ -87,4 +90,20 @@ func TestHAProxyEndsAFetchOnlyIfItsInstanceIsPaused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With its port closed, a paused instance looks like a draining one whose fetch is slow.
+func TestHAProxyEndsAFetchWhoseDrainingInstanceIsPaused(t *testing.T) {
+	t.Parallel()
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(1, func(response http.ResponseWriter, request *http.Request) {
+		if _, _ = io.Copy(io.Discard, request.Body); request.Method == http.MethodPost {
+			_ = request.Context().Value(http.ServerContextKey).(*http.Server).Shutdown(t.Context()) // It waits for this request.
+		}
+		writeOK(response, request)
+	}), "timeout server 90s", "timeout server 20s")
+	var violation error
+	if sendHTTPRequest(t, "POST", url+"/acme/app/git-upload-pack", "", "0000").status == http.StatusGatewayTimeout {
+		violation = errors.New("the fetch ended only with the server timeout")
+	}
+	knownbug.ExpectFailure(t, violation, "only with the server timeout")
 }
