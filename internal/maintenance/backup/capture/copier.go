@@ -34,6 +34,8 @@ type copier struct {
 	isEmptied bool
 	// hasNewReset means that the Git LFS objects of files may not be those of the history.
 	hasNewReset bool
+	// redactingReset is the argument of redactSlot for each copied slot.
+	redactingReset repostate.ResetSummary
 	// hasNewSlot means that manifest is no longer that of entry.
 	hasNewSlot bool
 	// endsInOldFormat describes the last new slot.
@@ -164,6 +166,11 @@ func (c *copier) copyHistory(ctx context.Context) error {
 			return err
 		}
 		c.hasNewReset = false
+		if isDiscarded, err := c.discardPinActors(ctx); err != nil {
+			return err
+		} else if isDiscarded {
+			continue
+		}
 		if isRead, err := c.readLargeObjectSizes(ctx); isRead || err != nil {
 			return err
 		} else if hasOwnBundles {
@@ -216,6 +223,8 @@ func (c *copier) readSlotOrPlaceholder(ctx context.Context, slot uint64) ([]byte
 	data, err := c.readSlot(ctx, slot)
 	if err != nil && slot < c.head.listedSlot && c.head.readLastReset().SupersedesSlot(slot) {
 		return (&repostate.Record{Slot: slot, IsPlaceholder: true}).Encode(), nil
+	} else if placeholder := redactSlot(data, slot, c.redactingReset); placeholder != nil {
+		return placeholder, nil
 	}
 	return data, err
 }
