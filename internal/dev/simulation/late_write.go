@@ -104,7 +104,7 @@ func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
 // hasLifecycleChangeAfter reports whether one of names or its settings changed after a result of listKnownSequences.
 func (m *model) hasLifecycleChangeAfter(sequences map[reponame.Name]uint64, names ...reponame.Name) bool {
 	for _, name := range repositoryNames {
-		if slices.Contains(names, name) && slices.ContainsFunc(m.logs[name].operations[sequences[name]:], func(change acceptedOperation) bool {
+		if slices.Contains(names, name) && slices.ContainsFunc(m.logs[name].listOperationsAfter(sequences[name]), func(change acceptedOperation) bool {
 			return change.isCreation || change.Delete != nil || change.Configure != nil
 		}) {
 			return true

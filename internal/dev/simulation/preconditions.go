@@ -75,11 +75,16 @@ func (a acceptedOperation) invalidates(pending *repostate.Operation) bool {
 	}
 }
 
+// listOperationsAfter allows for a sequence beyond the log, which the state of a mutated instance may have.
+func (l *logModel) listOperationsAfter(sequence uint64) []acceptedOperation {
+	return l.operations[min(sequence, uint64(len(l.operations))):]
+}
+
 // hasConflictAfter reports whether an operation after sequence changed a ref of updates or deleted the repository.
 func (c *client) hasConflictAfter(sequence uint64, updates ...repostate.RefUpdate) (hasConflict bool) {
 	push := &repostate.Operation{Push: &repostate.Push{Updates: updates}}
 	c.runLocked(func() {
-		hasConflict = slices.ContainsFunc(c.getLog().operations[sequence:], func(change acceptedOperation) bool { return change.invalidates(push) })
+		hasConflict = slices.ContainsFunc(c.getLog().listOperationsAfter(sequence), func(change acceptedOperation) bool { return change.invalidates(push) })
 	})
 	return hasConflict
 }
