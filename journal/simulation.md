@@ -147,3 +147,13 @@ and the pack copies of a reset, which have their own tests. The first 6,000 seed
 
 One seed also committed an instance's own upload after the slot on which it relied was lost, and a checkpoint of the new history had replaced that state.
 That is [fixed](bugs/upload-relies-on-lost-slot.md), and the check `history` covers every upload.
+
+## New seeds on every profile
+
+13,000 seeds on `generic`, `aws`, `minio` and `unknown` gave 11 failures: [a gap after a repair](bugs/repair-leaves-gap-at-vanished-slot.md), and [a rejection of an applied push](bugs/push-rejected-after-repair-applied-it.md).
+The next 13,000 gave [one](bugs/push-fails-on-condemned-object-of-later-state.md). None failed on `aws`. Before those fixes, a run of CI's 280 seeds under the race detector, which is a new sample, would have failed about one time in six.
+
+The mutation `no-condemned-input` is caught by a check that restates its rule. Without that check, 2 of 5,000 seeds on `aws` fail `closure`, so the simulation does reach the loss of objects.
+
+A refusal of a late lifecycle call or ref restoration now needs a change of its own names, at most 4 s before its arrival. The same bound for pushes failed in 1 of 3,000 seeds, and was not kept:
+an instance that had not read an old deletion refused a push because the name was then taken, although it would have accepted that push after reading the deletion.

@@ -23,3 +23,5 @@ of 480 racing pushes, 475 got `ok`, 5 an unknown outcome, and none was lost. `mi
 **Test.** `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`, `TestConditionCheckOverlapsAnUploadAndDelaysNoBusyWriter`, `TestConditionCheckDependsOnTheProfile`, `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable`.
 
 **Cost.** One PUT for a push on a quiet instance, at most two a second per instance, and one empty object per bucket. A follower that takes over waits a round trip for it.
+In three alternating runs of `burst` on 20 instances and a shared machine, the median push took 727-836 ms on MinIO against 703-967 before, with a p99 of 941-1,140 against 912-1,350.
+On `minio-patched`, whose writers wait for the check, the quieter runs had a median of 330-366 ms against 277-336, and of 1.5-2.1 s against 1.1-1.4 s for 300 pushes at once. Four more pairs were all noise.
