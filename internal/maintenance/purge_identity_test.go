@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -158,6 +159,25 @@ func TestLostPackDoesNotKeepADeletedRepository(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		purger := c.startInstance()
+		pause := purger.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindList && request.Key == keys.GetPrefix(keys.PacksRoot, project)
+		})
+		var purgeErr error
+		running := startTask(t, func(ctx context.Context) { _, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+		<-pause.Reached
+		deleteRepository(c, project)
+		pause.Resume()
+		<-running.done
+		require.NoError(t, purgeErr)
+		assert.Empty(t, c.listPacksWithSecret())
+		assert.Len(t, c.Sync(project).Pins, 1)
+	})
 }
 
 func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {

@@ -6,8 +6,9 @@
 
 **Cause.** Its last step required the same repository, although only the pruning and the release of deletions need that.
 
-**Fix.** A later change does not fail a purge whose collection has ended before it, and whose search finds no holder. The namespace commands still report every reused name.
+**Fix.** A later change does not fail a purge whose pruning has ended before it, and whose search finds no holder. The namespace commands still report every reused name.
+A change before the end of the pruning still gives exit code 1, since the objects may then be in the newer deletion. The first version also failed a change during the deletion of garbage.
 
-**Test.** `TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone`, `TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait`, and `TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret` at every store request.
+**Test.** `TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning`, `TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone`, `TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait`, and `TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret` at every store request.
 
 **Cost.** None.

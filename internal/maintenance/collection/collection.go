@@ -65,6 +65,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
 	rewriteErr := c.rewritePacks(ctx, c.settlement.ShouldSettle(ctx, isQuiet))
+	if rewriteErr == nil && c.Observer.OnPruned != nil {
+		c.Observer.OnPruned(c.GetState())
+	}
 	if rewriteErr == nil && !c.Policy.IsPurge() {
 		rewriteErr = snapshot.MaintainSnapshot(ctx, c.Run, isQuiet || c.Policy.Exhaustive)
 	}

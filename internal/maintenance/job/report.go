@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Report is the summary of one collection, or in a dry run its plan.
@@ -45,6 +46,8 @@ func (u *Usage) AddKey(size int64) { u.Add(Usage{KeyCount: 1, Bytes: size}) }
 
 // Observer receives the events of collections, possibly concurrently. Nil fields are skipped.
 type Observer struct {
+	// OnPruned gets a state that follows the release of deletions and the pruning of a collection.
+	OnPruned func(*repostate.State)
 	// OnProgress receives a one-line description of each step before it starts.
 	OnProgress func(name reponame.Name, message string)
 	// OnReport receives the result of each repository's collection.

@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // purgeTarget is one name of a purge. No step runs for it after an error.
@@ -24,8 +25,8 @@ type purgeTarget struct {
 	recordKeys []string
 	// unrelatedIDs holds the objects of plan that an unrelated repository stores.
 	unrelatedIDs inventory.ObjectIDs
-	// isCollected means that the collection ended before the name gained a repository or a deletion.
-	isCollected bool
+	// isPruned means that the pruning ended before the name gained a repository or a deletion.
+	isPruned bool
 }
 
 // purgeRun purges related names together, so that it searches and collects their fork network once.
@@ -129,8 +130,9 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 		}
 	}
 	policy.SkipsSources = true // searchRelatives collects them.
-	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, p.observer)
-	target.isCollected = isSameRepository(target.initial.State, target.initial.Log.NewCursor().State)
+	observer := p.observer
+	observer.OnPruned = func(state *repostate.State) { target.isPruned = isSameRepository(target.initial.State, state) }
+	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, observer)
 	if target.AbortedUploadCount += abortedCount; collection.MayUploadRemain(err) { // searchRelatives reports that.
 		return nil
 	}
@@ -184,7 +186,7 @@ func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name)
 		isPruned := func(holder Holder) bool {
 			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.DeletionSlots) == 0)
 		}
-		if !target.isCollected || len(target.Holders) > 0 || p.request.RequiresUnusedName || p.request.ObservedSlots != nil {
+		if !target.isPruned || len(target.Holders) > 0 || p.request.RequiresUnusedName || p.request.ObservedSlots != nil {
 			if err := p.checkSameRepository(ctx, target.initial); err != nil {
 				return err
 			}
