@@ -34,8 +34,10 @@ func (c largeObjectCheck) collectMissingPointers(ctx context.Context, selectNewO
 	if len(pointers) > 0 && len(c.graph.gitattributes) > 0 {
 		err = c.markFilteredPointers(ctx, pointers, slices.SortedFunc(maps.Keys(c.graph.parents), object.ID.Compare), false)
 	}
-	if err == nil {
-		maps.Copy(c.request.ImportedPointers, pointers)
+	for id, pointer := range pointers {
+		if err == nil && !c.request.ImportedPointers[id].isFiltered { // The batches of a resumed import may repeat a blob.
+			c.request.ImportedPointers[id] = pointer
+		}
 	}
 	return err
 }

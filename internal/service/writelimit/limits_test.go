@@ -66,3 +66,15 @@ func TestInstancesShareTheWriteRate(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation, "above the rate")
 }
+
+func TestOnlyThePushAfterUploadsWaitsForTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, policy, startedAt := NewRateLimiter(), Policy{Limits: Limits{MaxWritesPerMinute: 60}, Subject: "agent"}, time.Now()
+		for range 60 {
+			require.NoError(t, limiter.AdmitUpload(policy))
+		}
+		require.NoError(t, limiter.AdmitPush(t.Context(), policy))
+		require.ErrorIs(t, limiter.AdmitPush(t.Context(), policy), ErrExceeded)
+		assert.Equal(t, time.Second, time.Since(startedAt))
+	})
+}
