@@ -654,10 +654,11 @@ paths:
   /revocations:
     post:
       operationId: createRevocation
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Revoke a token, or the credentials that a subject or a namespace has now
       description: |
         Requires scope admin on every repository, and exactly one of token, subject and namespace. Every instance applies it within 10 seconds.
-        It has no idempotency key: a repeated request also revokes the credentials that were issued since the first.
+        Without an idempotency key, a repeated request also revokes the credentials that were issued since the first.
       requestBody:
         required: true
         content:

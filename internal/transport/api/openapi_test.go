@@ -28,7 +28,7 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 		for method, operation := range item.Operations() {
 			writesToLog := method != http.MethodGet && path != "/revocations"
 			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
-			require.Equal(t, writesToLog, hasKey, "Idempotency-Key of %s %s", method, path)
+			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
 			hasSlot := operation.Parameters.GetByInAndName(openapi3.ParameterInQuery, observedSlotParameter) != nil
 			require.Equal(t, writesToLog, hasSlot, "%s of %s %s", observedSlotParameter, method, path)
 			var names []string

@@ -27,7 +27,7 @@ func createRevocation(c *call) error {
 	}
 	request := auth.RevocationRequest{
 		Token: body.Token, Subject: body.Subject, Namespace: body.Namespace, TTL: time.Duration(body.TTLSeconds) * time.Second, ReplacesEarlier: body.Replace,
-		IsFromRemoteHost: true,
+		IsFromRemoteHost: true, ID: uint64(c.getRequestID()),
 	}
 	if err := request.Validate(); err != nil {
 		return newBadRequest("%w", err)

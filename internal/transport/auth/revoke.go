@@ -27,6 +27,8 @@ type RevocationRequest struct {
 	ReplacesEarlier bool
 	// IsFromRemoteHost means that the system clock dates no credential, so it counts only while it is near the store's.
 	IsFromRemoteHost bool
+	// ID, unless 0, gives the copies of a request the entry of the first.
+	ID uint64
 }
 
 // Revocation is an entry of the revocation list, with its target.
@@ -75,7 +77,7 @@ func (r *Revocations) Revoke(ctx context.Context, request RevocationRequest) (Re
 	if err := r.completeEntry(ctx, request, &result.Entry); err != nil {
 		return result, err
 	}
-	if err := r.cache.AddEntry(ctx, result.Target, result.Entry); err != nil {
+	if result.Entry, err = r.cache.AddEntryOnce(ctx, request.ID, result.Target, result.Entry); err != nil {
 		return result, err
 	}
 	if request.Token == "" {

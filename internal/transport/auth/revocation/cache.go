@@ -80,10 +80,12 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 	return c.current.Load().list, nil
 }
 
-// AddEntry stores a revision in which target has entry, and waits for a refresh that follows it.
-func (c *Cache) AddEntry(ctx context.Context, target Target, entry Entry) error {
-	if err := c.storeEntry(ctx, target, entry); err != nil {
-		return err
+// AddEntryOnce stores a revision in which target has entry, and waits for a refresh that follows it.
+// A copy of the request with requestID, unless that is 0, changes no entry, and returns that of the first.
+func (c *Cache) AddEntryOnce(ctx context.Context, requestID uint64, target Target, entry Entry) (Entry, error) {
+	entry, err := c.storeEntry(ctx, requestID, target, entry)
+	if err != nil {
+		return entry, err
 	}
 	for range 2 { // The first refresh may have been sent before the write.
 		select {
@@ -91,15 +93,15 @@ func (c *Cache) AddEntry(ctx context.Context, target Target, entry Entry) error 
 		case <-ctx.Done():
 		}
 	}
-	return nil
+	return entry, nil
 }
 
-func (c *Cache) storeEntry(ctx context.Context, target Target, entry Entry) error {
+func (c *Cache) storeEntry(ctx context.Context, requestID uint64, target Target, entry Entry) (Entry, error) {
 	if err := c.writer.Acquire(ctx, 1); err != nil {
-		return err
+		return entry, err
 	}
 	defer c.writer.Release(1)
-	return AddEntry(ctx, c.store, target, entry)
+	return addEntryOnce(ctx, c.store, requestID, target, entry)
 }
 
 // startRefresh starts or joins a refresh. It outlives the request that needs it;

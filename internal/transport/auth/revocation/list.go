@@ -62,6 +62,8 @@ type List struct {
 	Version  int      `json:"version"`
 	Revision uint32   `json:"revision"`
 	Entries  entrySet `json:"targets"`
+	// Receipts holds the entry of each recent request with an idempotency key. Release 0.4.0 drops the field.
+	Receipts map[uint64]Entry `json:"receipts,omitempty"`
 
 	// lostEntries is from revisions that the store no longer has.
 	lostEntries entrySet

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -21,23 +22,47 @@ const (
 	// minReadBackDelay and maxReadBackDelay bound the wait for competing writes of a revision.
 	minReadBackDelay = 250 * time.Millisecond
 	maxReadBackDelay = 2 * time.Second
+	// receiptLifetime is the promised 10 minutes of an idempotency key, and the largest difference between two clocks that are not corrected.
+	receiptLifetime = 10*time.Minute + 2*objstore.MaxClockSkew
 )
 
 // AddEntry stores a revision in which target has entry.
 func AddEntry(ctx context.Context, store objstore.Store, target Target, entry Entry) error {
-	return storeRevision(ctx, store, formatVersion, func(entries entrySet) entrySet { return entries.withEntry(target, entry) })
+	_, err := addEntryOnce(ctx, store, 0, target, entry)
+	return err
+}
+
+// addEntryOnce is AddEntry, unless a request with requestID, which may be 0, has added an entry within receiptLifetime. It
+// returns the entry of the first. A copy stores a revision too, because the one that it has read may not be confirmed yet.
+func addEntryOnce(ctx context.Context, store objstore.Store, requestID uint64, target Target, entry Entry) (first Entry, _ error) {
+	err := storeRevision(ctx, store, formatVersion, func(next *List) {
+		maps.DeleteFunc(next.Receipts, func(_ uint64, earlier Entry) bool {
+			return entry.getStoreTime().Sub(earlier.RevokedAt) > receiptLifetime
+		})
+		var isCopy bool
+		if first, isCopy = next.Receipts[requestID]; isCopy {
+			return
+		}
+		if first, next.Entries = entry, next.Entries.withEntry(target, entry); requestID != 0 {
+			next.Receipts[requestID] = entry
+		}
+	})
+	return first, err
 }
 
 // storeRevision stores the result of update. A writer that loses the race for a revision builds on the winner's, so no entry is lost.
 // Its format version is minVersion, or that of the newest revision if that is later.
-func storeRevision(ctx context.Context, store objstore.Store, minVersion int, update func(entrySet) entrySet) error {
+func storeRevision(ctx context.Context, store objstore.Store, minVersion int, update func(next *List)) error {
 	for {
 		startedAt := time.Now()
 		newest, err := readList(ctx, store)
 		if err != nil {
 			return err
 		}
-		data, err := encodeList(List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: update(newest.mergeCopies())})
+		next := List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: newest.mergeCopies(), Receipts: map[uint64]Entry{}}
+		maps.Copy(next.Receipts, newest.Receipts)
+		update(&next)
+		data, err := encodeList(next)
 		if err != nil {
 			return err
 		}

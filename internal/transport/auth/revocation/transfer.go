@@ -31,5 +31,5 @@ func ImportList(ctx context.Context, store objstore.Store, exported []byte) erro
 	if stored, err := readList(ctx, store); err != nil || len(stored.Entries.selectUncovered(imported.Entries)) == 0 {
 		return err
 	}
-	return storeRevision(ctx, store, imported.Version, func(entries entrySet) entrySet { return entries.mergeWith(imported.Entries) })
+	return storeRevision(ctx, store, imported.Version, func(next *List) { next.Entries = next.Entries.mergeWith(imported.Entries) })
 }
