@@ -9,3 +9,5 @@
 **Fix.** The status decides: each 404 and 409 is recorded as the verdict of every copy.
 
 **Test.** `TestRejectedCommitStaysRejectedWhenItsParentChanges`.
+
+**Cost.** Two round trips and one slot for a keyed API commit that gets 404 or 409 before its push.

@@ -9,3 +9,5 @@
 **Fix.** The service checks it, among its other rejections.
 
 **Test.** `TestCopyOfAForkGetsItsVerdictUnderARefLimit`.
+
+**Cost.** Two round trips and one slot for a keyed fork that the limit rejects.

@@ -9,3 +9,5 @@
 **Fix.** Ref updates and commits pass every error that depends on the state through one function, which looks the key up.
 
 **Test.** `TestCopyIsNotInvalidInARepositoryOfAnotherObjectFormat`.
+
+**Cost.** A lookup of the key for a keyed write that is invalid on the current state.

@@ -11,3 +11,5 @@
 **Test.** The cases with a reused name in `TestWriteThatWaitedDoesNotOverwriteALaterChange`.
 
 **What remains.** The deletion follows the arrival by under 2 s, and its writer's clock is behind by more than that delay.
+
+**Cost.** That of the same fix: a valid write is refused if its name changed during the pause and the time of its input is unknown.

@@ -10,3 +10,5 @@ a deletion, a creation, a change of the settings, and a decided merge request.
 **Fix.** All preconditions are evaluated on the state after the slot, before the observed slot rises.
 
 **Test.** `TestUnverifiedWriteIsRejectedForALaterOperationOfItsSlot`.
+
+**Cost.** No further request, unless the refs of the push are not loaded.

@@ -25,7 +25,7 @@ func Parse(text string) (Name, error) {
 	if !namePattern.MatchString(trimmed) || max(len(namespace), len(name)) > MaxSegmentLength ||
 		strings.Trim(name, ".") == "" || strings.HasSuffix(name, ".git") {
 		return "", fmt.Errorf("invalid repository name %.220q: expected NAMESPACE/NAME, "+
-			"each of 1 to %d letters, digits, '.', '_' or '-'", text, MaxSegmentLength)
+			"each of 1 to %d letters, digits, '.', '_' or '-'; neither starts with '-', nor NAMESPACE with '.'", text, MaxSegmentLength)
 	}
 	return Name(normalized), nil
 }

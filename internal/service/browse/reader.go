@@ -120,8 +120,7 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostat
 	if id, err := r.state.Format.ParseID(revision); err == nil && !id.IsZero() {
 		return repostate.Ref{ID: id}, nil
 	}
-	// The ref that a write to revision would update comes first.
-	names := slices.Compact([]string{refname.Qualify(revision), "refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision})
+	names := ListRefNames(revision)
 	if revision == "" || revision == "HEAD" || revision == "@" {
 		revision, names = r.state.Head, []string{r.state.Head}
 	}
@@ -161,4 +160,9 @@ func (r *Reader) readCommit(ctx context.Context, id object.ID) (*Commit, error) 
 func (r *Reader) OpenBlob(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
 	info, content, err := r.objects.OpenObject(ctx, id)
 	return info.Size, content, err
+}
+
+// ListRefNames returns the refs that revision can name, in the order of their precedence. The one that a write to revision would update comes first.
+func ListRefNames(revision string) []string {
+	return slices.Compact([]string{refname.Qualify(revision), "refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision})
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/process/trace"
@@ -67,7 +68,7 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	}
 	t.phases.startPhase(ctx, trace.PhaseValidate)
 	if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
-		return commit.Upload{}, err
+		return commit.Upload{}, t.preferDeletion(err)
 	}
 	if (t.uploads.upload == nil || t.uploads.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 		t.reservation.Release()
@@ -81,6 +82,15 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	upload.Operation.Push.Updates = slices.Clone(t.request.Updates)
 	upload.Operation.Pack, upload.StoredPack = t.uploads.upload.getStoredPack()
 	return upload, t.request.ConfirmAccess()
+}
+
+// preferDeletion returns err, unless it calls the push invalid in a repository that has replaced the observed one.
+func (t *transaction) preferDeletion(err error) error {
+	state := t.basis.state
+	if rejection, found := errors.AsType[*rejectionError](err); found && rejection.verdict.Code == repostate.Invalid && state.DeletedSlot > t.write.GetObservedSlot() {
+		return &rejectionError{state.CheckPreconditionsAfter(&repostate.Operation{Push: &repostate.Push{}}, t.write.GetObservedSlot())}
+	}
+	return err
 }
 
 // validatePush checks the push against the basis, completes t.request.Updates and prepares t.uploads.upload.

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
@@ -136,10 +135,10 @@ func resolveCommits(ctx context.Context, repo *repository.Repository, state *rep
 
 // findSourceRef returns the full name of the ref that revision names, or "".
 func findSourceRef(ctx context.Context, repo *repository.Repository, state *repostate.State, revision string) (string, error) {
-	if _, err := state.Format.ParseID(revision); err == nil {
+	if _, err := state.Format.ParseID(revision); err == nil || revision == "HEAD" || revision == "@" {
 		return "", nil
 	}
-	for _, name := range []string{refname.Qualify(revision), "refs/" + revision, "refs/tags/" + revision, "refs/heads/" + revision} {
+	for _, name := range browse.ListRefNames(revision) {
 		if ref, err := repo.Log.Refs.GetRef(ctx, state, name); err != nil || !ref.ID.IsZero() {
 			return name, err
 		}

@@ -45,7 +45,9 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if err := s.finishIncomingRename(ctx, r.source); err != nil {
 		return nil, err
 	}
-	if r.source.state.Exists() && !r.target.state.Exists() {
+	if r.source.state.IsImporting {
+		r.startErr = CheckExistence(ctx, r.source.Repository, r.source.state)
+	} else if r.source.state.Exists() && !r.target.state.Exists() {
 		r.startErr = r.checkTarget(ctx)
 	}
 	initial := r.source.state

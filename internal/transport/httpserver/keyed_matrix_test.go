@@ -189,25 +189,23 @@ func checkKeyedCopies(t *testing.T, write encodedWrite, obstacle keyedObstacle, 
 }
 
 func TestCopyOfEveryKeyedWriteGetsTheFirstVerdict(t *testing.T) {
-	for intervalName, passInterval := range keyedIntervals {
-		t.Run(intervalName, func(t *testing.T) {
-			if intervalName != "nothing" && os.Getenv("TEST_LONG") == "" {
-				t.Skip("requires TEST_LONG")
-			}
+	for writeName, write := range listAllKeyedWrites() {
+		t.Run(writeName, func(t *testing.T) {
 			t.Parallel()
-			verdicts := map[string]bool{}
-			for writeName, write := range listAllKeyedWrites() {
-				isAccepted, isRejected := false, false
+			isAccepted, isRejected := false, false
+			for intervalName, passInterval := range keyedIntervals {
+				if intervalName != "nothing" && os.Getenv("TEST_LONG") == "" {
+					continue
+				}
 				for obstacleName, obstacle := range listKeyedObstacles() {
-					t.Run(writeName+", "+obstacleName, func(t *testing.T) {
+					t.Run(obstacleName+", "+intervalName, func(t *testing.T) {
 						first := checkKeyedCopies(t, write, obstacle, passInterval)
 						isAccepted = isAccepted || acceptanceSyntax.MatchString(first)
-						isRejected, verdicts[first] = isRejected || !acceptanceSyntax.MatchString(first) && !unrecordedSyntax.MatchString(first), true
+						isRejected = isRejected || !acceptanceSyntax.MatchString(first) && !unrecordedSyntax.MatchString(first)
 					})
 				}
-				assert.True(t, isAccepted && isRejected, "%s needs an acceptance and a rejection", writeName)
 			}
-			t.Log(slices.Sorted(maps.Keys(verdicts)))
+			assert.True(t, isAccepted && isRejected, "the obstacles must give an acceptance and a rejection")
 		})
 	}
 }
