@@ -9,3 +9,5 @@
 **Fix.** The two routes of refs report the slot that they read. Revisions are resolved at the loaded slot, so the other routes were right.
 
 **Test.** `TestSlotHeaderCoversRefsFromAReplacedTable`.
+
+**Cost.** None.
