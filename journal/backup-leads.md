@@ -15,6 +15,9 @@ Independent model tests left these leads. Those that were bugs have their own fi
 | `recover` after `repair` prints intact pushes as `possibly_lost` | Nothing on MinIO, since [it replays repaired slots](bugs/recover-ignores-repaired-slots.md) |
 | On MinIO, `create` does not use the copy of a damaged list of revocations | Nothing, by reading: it reads the list with the code of the instances. It reports the damage, and keeps the last captured list. |
 | Collection fails in a bucket that 0.2.0 served after an rclone restore | As intended: its message names `recover`. The upgrade steps now say so. |
+| `recover` deletes the packs of a name without a log at any age | [A bug](bugs/recover-deletes-packs-of-missing-log.md), partly open |
+| Ceph denies batch deletes under the shipped policy | [A bug](bugs/ceph-denies-deletes-under-shipped-policy.md) |
+| `create --full` at another endpoint exits with 4 after a repair | As intended, against a mistyped store; its message names `--rescan`. The manual said that `--full` includes that flag, and no longer does. |
 
 ## The manual's procedures on MinIO
 

@@ -12,16 +12,22 @@ import (
 // planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
 // so none of them may ever be committed: each is deleted, or fenced if a fork has inherited it.
 func (p *planner) planGarbage(context.Context) error {
-	isProtected := make(map[string]bool)
-	for _, d := range p.drafts {
-		maps.Copy(isProtected, d.state.GetProtectedKeys())
-	}
+	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
 		if err := d.planGarbage(isProtected); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listProtectedKeys returns the set of the keys that any draft protects.
+func (p *planner) listProtectedKeys() map[string]bool {
+	isProtected := make(map[string]bool)
+	for _, d := range p.drafts {
+		maps.Copy(isProtected, d.state.GetProtectedKeys())
+	}
+	return isProtected
 }
 
 func (d *draft) planGarbage(isProtected map[string]bool) (err error) {

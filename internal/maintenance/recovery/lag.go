@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ func (p *planner) exceedsMaxLag(writtenAt time.Time) bool {
 
 // enforceMaxLag marks as damaged each name whose rollback has a cause that is older than lag explains.
 func (p *planner) enforceMaxLag(ctx context.Context) error {
+	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
 		if d.lastValidSlot == d.report.LastKnownSlot {
 			continue
@@ -33,6 +35,7 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		defects = append(defects, d.listPacksOfMissingSlots(isProtected)...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
 			if err := p.markOldDefect(ctx, d, defects[index]); err != nil {
 				return err
@@ -68,6 +71,16 @@ func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, 
 		}
 	}
 	return defects, nil
+}
+
+// listPacksOfMissingSlots dates the keys under packs/ whose writers knew a slot after the last stored one, except those that another name keeps.
+func (d *draft) listPacksOfMissingSlots(isProtected map[string]bool) (defects []defect) {
+	for _, key := range slices.Sorted(maps.Keys(d.content)) {
+		if base, isPack := keys.ParsePackKey(key); isPack && base > d.getLastSlot() && !isProtected[key] {
+			defects = append(defects, defect{key, d.content[key].ModifiedAt})
+		}
+	}
+	return defects
 }
 
 // readUndoneCheckpoint returns nil unless key holds an intact checkpoint of a slot that d undoes.
