@@ -34,9 +34,10 @@ func (m *writeMonitor) recordResult(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case isConclusive(err) || errors.Is(err, ErrThrottled) || errors.Is(err, ErrConflict):
+	case err == nil || errors.Is(err, ErrThrottled):
 		m.hasFailed, m.failedPingCount, m.answeredAt = false, 0, time.Now()
-	case !errors.Is(err, context.Canceled):
+	case errors.Is(err, ErrExists) || errors.Is(err, ErrConflict) || errors.Is(err, context.Canceled): // A store that cannot write gives these too.
+	default:
 		m.hasFailed = true
 	}
 }

@@ -66,3 +66,27 @@ func TestWriteFailureThatIsNotTheInstancesFailsNoCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteThatStoresNothingDoesNotHideFailingWrites(t *testing.T) {
+	for _, refusal := range []error{objstore.ErrExists, objstore.ErrConflict} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &latencyStore{}
+			store.Store = store.Wrap(objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Kind == objstore.KindCreate {
+					return objstore.Response{}, refusal
+				}
+				if request.Kind == objstore.KindPut {
+					return objstore.Response{}, objstore.ErrServerFailure
+				}
+				return send(ctx)
+			}))
+			var err error
+			for range 20 {
+				require.Error(t, store.Put(t.Context(), "upload", objstore.NewBody(nil)))
+				require.ErrorIs(t, store.Create(t.Context(), "slot", nil), refusal)
+				err = store.runChecks(t.Context(), time.Millisecond)
+			}
+			require.ErrorIs(t, err, objstore.ErrUnavailable, "beside %v", refusal)
+		})
+	}
+}
