@@ -156,4 +156,4 @@ The next 13,000 gave [one](bugs/push-fails-on-condemned-object-of-later-state.md
 The mutation `no-condemned-input` is caught by a check that restates its rule. Without that check, 2 of 5,000 seeds on `aws` fail `closure`, so the simulation does reach the loss of objects.
 
 A refusal of a late lifecycle call or ref restoration now needs a change of its own names, at most 4 s before its arrival. The same bound for pushes failed in 1 of 3,000 seeds, and was not kept:
-an instance that had not read an old deletion refused a push because the name was then taken, although it would have accepted that push after reading the deletion.
+an instance that had not read an old deletion refused a push because the name was then taken, although the code accepts such a push once the deletion is cached.
