@@ -157,3 +157,5 @@ The mutation `no-condemned-input` is caught by a check that restates its rule. W
 
 A refusal of a late lifecycle call or ref restoration now needs a change of its own names, at most 4 s before its arrival. The same bound for pushes failed in 1 of 3,000 seeds, and was not kept:
 an instance that had not read an old deletion refused a push because the name was then taken, although the code accepts such a push once the deletion is cached.
+
+Every mutation is still detected. One seemed not to be: it has two patches of one file, and the overlay kept only the second. With both, seeds fail within the first hundred.

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -204,7 +205,7 @@ func writeOverlay(t *testing.T, patches []patch) string {
 	for _, change := range patches {
 		path, err := filepath.Abs(filepath.Join("..", "..", change.path))
 		require.NoError(t, err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(replacements[path], path)) // An earlier patch may have changed it.
 		require.NoError(t, err)
 		patched := strings.Replace(string(source), change.original, change.replacement, 1)
 		if patched == string(source) {
