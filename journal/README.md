@@ -155,6 +155,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [newcomer-check](newcomer-check.md) | The guide, a deployment and a recovery, from the README alone (model-labelled) | No wrong answer; seven gaps in the manual |
 | [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |
 | [replaced-checks](replaced-checks.md) | Second reading of the checks replaced since 0.4.0 (model-labelled) | Two were loosened, and are restored |
+| [store-defects-status](store-defects-status.md) | What each defect of a store can still lose (model-labelled) | Fixes, failed attempts and proofs |
+| [backup-leads](backup-leads.md) | Leads on backups and recovery, and the manual's steps on MinIO | Findings and fixes |
+| [leads-on-verdicts](leads-on-verdicts.md) | Leads on verdicts and merges, and the matrix of keyed writes | Three bugs |
 | [compatibility-review](compatibility-review.md) | Review against git's and S3's documents (model-labelled) | Findings and fixes |
 | [design-review-data-path](design-review-data-path.md) | Code review of the data path (model-labelled) | Findings and fixes |
 | [design-review-transports-and-tools](design-review-transports-and-tools.md) | The same, of transports, commands and tools | Findings and fixes |

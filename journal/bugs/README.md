@@ -84,7 +84,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A keyed API commit with a patch applied twice](keyed-patch-commit-applies-twice.md)
 - [The copy of an applied ref update got 400 in a repository of another object format](keyed-ref-update-copy-is-invalid.md)
 - [The copy of a merge call deleted a source that the first call had kept](merge-copy-deletes-kept-source.md)
-- [The copy of a merge call has another `deleted` (open)](merge-copy-reports-other-deletion.md)
+- [The copy of a merge call had another `deleted`](merge-copy-reports-other-deletion.md)
+- [The copy of a keyed revocation was applied again](keyed-revocation-applies-twice.md)
 
 ## A name was taken for the identity of a repository
 
@@ -114,6 +115,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A read-only instance failed the feed of a half-renamed repository](read-only-feed-fails-after-interrupted-rename.md)
 - [A rename dropped the former values of the default branch](rename-drops-former-heads.md)
 - [An unfinished import existed for writes, but not for reads](unfinished-import-exists-for-writes.md)
+- [An unfinished import could be renamed](unfinished-import-is-renamed.md)
 
 ## A request relied on state that changed meanwhile
 
@@ -133,7 +135,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge was `up_to_date` because another call had squashed its source](concurrent-squash-makes-merge-up-to-date.md)
 - [Concurrent pushes exceeded `--max-refs` above 1,000 refs](max-refs-is-inexact-above-1000.md)
 - [A merge landed a source that had advanced and was then rewritten](merge-lands-advanced-and-rewritten-source.md)
-- [A merge never ended while its source was fast-forwarded to stored commits (partly open)](merge-starves-while-source-fast-forwards.md)
+- [A merge never ended while its source was fast-forwarded to stored commits](merge-starves-while-source-fast-forwards.md)
 - [A pending merge landed a source that had been deleted or replaced (partly open)](merge-lands-withdrawn-source.md)
 - [A merge changed a denied path of a branch that had just become the default](merge-misses-change-of-default-branch.md)
 - [The response of a merge had no slot](merge-response-has-no-slot.md)
@@ -142,6 +144,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Instances could plan different repacks, and a test failed at random](repack-plan-depends-on-merged-pack.md)
 - [`Packlog-Slot` was older than the refs of its response](slot-header-precedes-refs.md)
 - [`delete_sources` deleted a branch whose work the target no longer had](source-deletion-ignores-target.md)
+- [A merge landed a source that was rewritten after its observed slot](merge-lands-source-rewritten-after-observed-slot.md)
 
 ## Collection or a purge covered the wrong keys
 
@@ -186,6 +189,16 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A branch that a template had deleted blocked the purge of a tenant](template-blocks-namespace-purge.md)
 - [A slot that MinIO could not read blocked `erase-logs`](unreadable-slot-blocks-erasure.md)
 - [A purge named an unrelated repository as a holder](purge-blames-unrelated-repository.md)
+- [`erase-logs` exited with 0 in a restored bucket although a related log remained](backup-omits-erasure-records.md)
+- [An erasure deleted the packs of another tenant's repository](erasure-deletes-linked-packs.md)
+- [An erasure left the actor of a fork in its source's log](erasure-keeps-actor-of-old-pin.md)
+- [A name's next owner could read the ref names and actors of a purged repository](later-token-reads-purged-history.md)
+- [`namespace purge` advised the destruction of a newer repository](namespace-purge-blames-later-repository.md)
+- [A purge failed although its objects were gone](purge-fails-after-name-reuse.md)
+- [`purge --all-unreachable` failed on a pack that MinIO cannot read](purge-fails-on-corrupt-pack.md)
+- [A purge leaves the content of a Git LFS file (partly open)](purge-keeps-lfs-object.md)
+- [After `recover`, a purge took a later repository of a name for the source](purge-mistakes-source-of-linked-repository.md)
+- [Snapshots had outdated purge records](snapshot-misses-purge-records.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -248,6 +261,11 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Snapshots omitted a Git LFS object that a rebuilt slot had registered](snapshot-omits-lfs-object-of-repaired-slot.md)
 - [A repository beyond repair could not be replaced from a backup](unrepairable-repository-cannot-be-replaced.md)
 - [A repeated restore reported no problem for a repository of an earlier snapshot](repeated-restore-hides-outdated-repository.md)
+- [Snapshots kept the actor that an erasure had removed from a source's log](backup-keeps-erased-pin-actor.md)
+- [Every backup command exited with 5 after `recover`](backup-reports-unused-lfs-object.md)
+- [`recover` deleted the old packs of a repository whose whole log was missing (partly open)](recover-deletes-packs-of-missing-log.md)
+- [A repeated restore mixed its slots with those of a new repository](repeated-restore-interleaves-logs.md)
+- [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
 
 ## Stored bytes were trusted to remain
 
@@ -329,6 +347,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Behind a proxy, a purge left the multipart parts of a crashed push on MinIO](store-profile-misses-multipart-parts.md)
 - [A sweep never ended if a listing began with an empty page](sweep-loops-on-empty-page.md)
 - [A proxy that hid MinIO's headers disabled the defenses against its defects](unrecognized-store-has-no-overwrite-defense.md)
+- [MinIO answered with another tenant's object (partly open)](minio-returns-other-object.md)
 
 ## `repair` inferred what the log did not record
 
@@ -366,7 +385,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A repair dropped the pin of a fork, and collection then deleted the fork's packs](repair-unpins-fork.md)
 - [The rollback of a log went back to an old loss that a checkpoint covered](rollback-ignores-checkpoint.md)
 - [`repair` did not know the dependencies of a merge](repair-ignores-required-refs.md)
-- [`repair` moves an update to an earlier slot (open)](repair-moves-update-to-earlier-slot.md)
+- [After `repair`, a restoration used a guessed slot of an update](repair-moves-update-to-earlier-slot.md)
+- [`repair` ignored a `--prefer` that matched no push](repair-ignores-unknown-preference.md)
+- [`repair` left a gap at a slot that was lost while it ran](repair-leaves-gap-at-vanished-slot.md)
 
 ## Memory was not accounted for
 
@@ -474,7 +495,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A stopped committer kept an instance from adopting large manifests](leaked-manifest-budget.md)
 - [Merges ignored the reservation of a slow merge that they did not serve](merges-ignore-reservation.md)
 - [One path index blocked the repacks of all repositories](path-index-blocks-repacks.md)
-- [Random throttling beside event streams delayed requests for minutes (partly open)](random-throttling-starves-requests.md)
+- [Random throttling beside event streams delayed requests for minutes](random-throttling-starves-requests.md)
 - [Ref listings on a throttled log delay some requests by seconds (open)](ref-listings-delay-pushes.md)
 - [A reservation rejected a push whose ref never changed (partly open)](reservation-rejects-unchanged-ref.md)
 - [A single instance skipped whole sweeps](single-instance-skips-sweep.md)
@@ -482,6 +503,15 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pushes committed 20 s apart while listings of uploads timed out](takeovers-delay-pushes.md)
 - [One repository's throttled uploads delayed those of all others](throttled-repository-delays-other-uploads.md)
 - [The timeout of a webhook included the wait for a connection](webhook-timeout-counts-connection-wait.md)
+- [Requests waited for minutes behind another repository's throttling](backlog-holds-repository-that-is-not-throttled.md)
+- [A delayed write under `packs/` stays until the repository's next change (open)](delayed-pack-outlives-settling.md)
+- [On MinIO, a deletion at the start of a burst waited for 10 to 20 s](deletion-waits-for-window-on-minio.md)
+- [An instance took its own claim of a repack for another's](lost-reply-delays-repack-takeover.md)
+- [An old lost slot kept a removed tenant's packs for good](old-lost-slot-blocks-tenant-removal.md)
+- [A pruning never ended while new packs had unreachable objects](pruning-starves-on-unreachable-pushes.md)
+- [One throttled repository stopped the read-ahead of all others](throttled-repository-stops-read-ahead.md)
+- [An unreadable log delayed webhooks until collection](unreadable-log-delays-webhooks.md)
+- [The timeouts of one tenant starved the webhooks of later repositories](webhook-backoff-starves-later-repository.md)
 
 ## Cost grew with something other than the job
 
@@ -577,6 +607,11 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A required check refused the annotated tag of a checked commit](required-check-refuses-annotated-tag.md)
 - [`--shallow-exclude` refused the tag of a tree](shallow-exclude-refuses-tree-tag.md)
 - [The chaos run failed if its own control listing met a faulty instance](chaos-run-blames-fetch-for-failed-listing.md)
+- [An import did not report a missing Git LFS object (partly open)](import-omits-missing-lfs-object.md)
+- [A fetch corrupted the shallow clones of go-git and dulwich (partly open)](library-corrupts-shallow-clone.md)
+- [A series of patches kept a file that it had deleted](patch-series-keeps-deleted-file.md)
+- [A rebase corrupted text that is invalid in its declared encoding](rebase-corrupts-undecodable-message.md)
+- [A rebase of an old branch compared the trees of 10,000 commits](rebase-of-old-branch-diffs-every-commit.md)
 
 ## The behavior of git-lfs was guessed
 
@@ -633,6 +668,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A full overflow queue of HAProxy delayed the burst of another repository](haproxy-overflow-blocks-burst.md)
 - [Behind HAProxy, one repository's waiting clients blocked all others](haproxy-queue-blocks-other-repositories.md)
 - [A dead HTTP/2 connection stopped key rotation](jwks-reuses-dead-connection.md)
+- [Five throttled repositories blocked all others behind HAProxy](haproxy-connections-held-by-few-repositories.md)
+- [Retries took further dead connections to the store](store-retries-take-dead-connections.md)
 
 ## A credential was checked too rarely, or exposed
 
@@ -670,6 +707,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Traffic over SSH was not logged](ssh-traffic-is-not-logged.md)
 - [`token create` took the server's limits from the config file](token-takes-server-limits-from-config.md)
 - [100 unprotected branches hid a protected one from `--deny-path`](unprotected-branches-hide-trusted-branch.md)
+- [A token under another scheme was anonymous](token-under-other-scheme-is-anonymous.md)
 
 ## Releases or formats disagreed
 
@@ -731,6 +769,32 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A connection reset in an upload counted as a server error](client-reset-counts-as-server-error.md)
 - [`packlog log --json` lacked the `id` of each event](log-json-lacks-event-id.md)
 - [A skewed clock hid the first events of a subscription](webhook-subscription-ignores-clock-skew.md)
+- [An API commit ignored a byte order mark](api-commit-ignores-byte-order-mark.md)
+- [Ceph denied every deletion under the shipped policy](ceph-denies-deletes-under-shipped-policy.md)
+- [Two profiles named lost writes as a defect, but skipped four checks for them](checks-for-lost-writes-had-exceptions.md)
+- [Collection ran in a copy that had its original's bucket name](copy-under-same-name-is-collected.md)
+- [A Git LFS upload that waited for the store reached the next repository](cut-off-upload-reaches-next-repository.md)
+- [`git apply` refused the diff of a renamed link](diff-of-renamed-link-does-not-apply.md)
+- [`doctor` passed without the permission to abort multipart uploads](doctor-ignores-missing-abort-permission.md)
+- [On MinIO, a read error lost a push although no request was delayed](inflated-round-trip-loses-push.md)
+- [An instance that could read but not write passed its health check](instance-that-cannot-write-passes-health-check.md)
+- [Leads on access, contents and events](leads-access-and-contents.md)
+- [Leads on hangs, capacity and unstable tests](leads-hangs.md)
+- [Leads on `repair`, purges and collection that needed no change](leads-maintenance-commands.md)
+- [A merge compared its source with another ref than it had resolved](merge-compares-other-ref-than-it-resolved.md)
+- [A writer that had loaded a checkpoint rejected a merge whose source was only fast-forwarded](merge-rejected-after-checkpoint.md)
+- [Webhooks and the feed reported a slot that was then overwritten (partly open)](overwritten-slot-reaches-consumers.md)
+- [One snapshot from a host with a wrong clock made `prune` remove the others](prune-trusts-host-clock.md)
+- [A push failed with an internal error while a pruning was under way](push-fails-on-condemned-object-of-later-state.md)
+- [A push was rejected as stale although a repair had applied it](push-rejected-after-repair-applied-it.md)
+- [A rule could require checks that exclude each other](rule-requires-exclusive-checks.md)
+- [`serve` waited forever with wrong temporary credentials](serve-waits-with-wrong-temporary-credentials.md)
+- [A merge call answered from a slot before its read-back](shared-merge-answers-before-read-back.md)
+- [A snapshot during `recover` hid the rest of its changes from later snapshots](snapshot-during-recover-hides-its-changes.md)
+- [A push to a new branch was rejected as stale across a repair](stale-rejection-for-lost-history.md)
+- [A store that stopped enforcing put-if-absent lost pushes for 10 minutes (partly open)](store-stops-enforcing-conditions.md)
+- [A write rate failed a push of many Git LFS files](write-rate-fails-lfs-push.md)
+- [A write got 400 because its repository had been replaced](write-to-replaced-repository-is-invalid.md)
 
 ## Leads that were examined
 

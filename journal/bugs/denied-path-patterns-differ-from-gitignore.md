@@ -11,3 +11,5 @@
 Denying every link for `*.pem` was rejected: the path that such a link leads to matches too. `{A,B}`, enclosing quotes and line breaks are refused, since they would now silently deny nothing.
 
 **Test.** `TestPathPatternsAgreeWithGitCheckIgnore`, on seeded random patterns, and `TestPathPatterns`.
+
+**Cost.** No further request. The matching was not timed.

@@ -9,3 +9,5 @@
 **Fix.** Only HTTP/1 connections are closed during the delay. GOAWAY follows it.
 
 **Test.** `TestDrainDelayClosesNoMultiplexedConnection`.
+
+**Cost.** An HTTP/2 client keeps its connection until the end of the drain delay.

@@ -9,3 +9,5 @@
 **Fix.** An HTTP/2 connection stays open if the request has a header of a proxy. Git never saw that connection, so closing it prevented no resend.
 
 **Test.** `TestConnectionThatAProxySharesAmongClientsIsNotClosed`.
+
+**Cost.** None.

@@ -10,3 +10,5 @@
 Skipping an Ed25519 key with an invalid `x` was tried too, and dropped: a damaged document would then remove a working key.
 
 **Test.** `TestJWKSIgnoresOtherKeysOfAnyForm`.
+
+**Cost.** None.

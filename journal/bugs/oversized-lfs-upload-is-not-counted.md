@@ -9,3 +9,5 @@
 **Fix.** The upload is counted first.
 
 **Test.** `TestOversizedUploadCountsTowardTheWriteRate`.
+
+**Cost.** A refused upload uses one write of the rate.

@@ -9,3 +9,5 @@
 **Fix.** Each path loses its first directory, until a `diff -u` header names a path without one. That is git's rule. See [the parser](patch-drops-unparsed-hunks.md).
 
 **Test.** `TestUnusualPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`, `TestMutatedPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`.
+
+**Cost.** No further store request. The time was not measured.

@@ -13,3 +13,5 @@
 **Rejected.** Keeping the library. Four of the patch bugs were in its handling of headers, and it does not report the kind of each header, so a wrapper would have parsed them again.
 
 **What remains,** as in git: text after a valid hunk is ignored, also a further hunk under a bare `@@`. A series that edits a file and then deletes or renames it keeps the edited file.
+
+**Cost.** No further store request. The time was not measured.

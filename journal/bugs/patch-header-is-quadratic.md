@@ -9,3 +9,5 @@
 **Fix.** The search for the separator is linear, and a header line has at most 64 KiB. The search for hunks has a limit too, and the context is checked after each file.
 
 **Test.** `TestPatchWithALongHeaderIsRefusedQuickly`.
+
+**Cost.** A header line is limited to 64 KiB.

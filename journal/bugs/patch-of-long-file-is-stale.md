@@ -9,3 +9,5 @@
 **Fix.** Only the patch's own limit of 32 MiB applies, at 4 bytes of memory per line. See [the parser](patch-drops-unparsed-hunks.md).
 
 **Test.** `TestUnusualPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`, `TestMutatedPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`.
+
+**Cost.** No further store request. The time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** A hunk may match anywhere that no earlier one covers, nearest to its new line number. Sections apply in order. See [the parser](patch-drops-unparsed-hunks.md).
 
 **Test.** `TestUnusualPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`, `TestMutatedPatchHasTheTreeOfGitApplyOrIsRefusedLikeIt`.
+
+**Cost.** No further store request. The time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** It has `bytes_read` and `bytes_written`. As over HTTP, they count the payload, without framing or encryption.
 
 **Test.** `TestLogCountsTheBytesOfACommand`.
+
+**Cost.** Two counters per SSH command.

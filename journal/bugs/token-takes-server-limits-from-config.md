@@ -10,3 +10,5 @@ With `subject` in that file, `token revoke --namespace NAME` failed, and `--name
 **Fix.** One function counts a flag's occurrences on the command line. Any target of `token revoke` there overrides the configured ones.
 
 **Test.** `TestServerLimitsInTheConfigFileAreNotTokenLimits` and `TestRevocationTargetOnTheCommandLineOverridesAConfiguredOne`.
+
+**Cost.** The two size limits of a token can come only from the command line.
