@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -14,6 +15,9 @@ const (
 	maxConditionCheckAge = time.Second
 	// backgroundCheckInterval applies instead with Profile.MayOverwrite. The writer then reads before and after a Create, which must not wait.
 	backgroundCheckInterval = 10 * time.Second
+	// After maxKeyAttemptCount failed attempts for conditionCheckKey, races on new keys replace it for keyAvoidancePeriod.
+	maxKeyAttemptCount = 3
+	keyAvoidancePeriod = time.Minute
 )
 
 type conditionCheckMark struct{}
@@ -26,9 +30,13 @@ func WithConditionCheck(ctx context.Context) context.Context {
 
 // conditionChecker sends one check at a time for a Guard.
 type conditionChecker struct {
-	store Store
-	// onOverwrite runs before the end of a check in which the store has replaced conditionCheckKey.
+	// store hedges its requests, and racedStore does not.
+	store, racedStore Store
+	// onOverwrite runs before the end of a check in which the store has replaced a key.
 	onOverwrite func()
+
+	// keyFailedAt belongs to the check in flight.
+	keyFailedAt time.Time
 
 	mutex     sync.Mutex
 	checkedAt time.Time
@@ -78,11 +86,14 @@ func (c *conditionChecker) startCheckIfDue(interval time.Duration) (_ *condition
 // runCheck outlives the request that caused it. The retry period bounds it.
 func (c *conditionChecker) runCheck(check *conditionCheck) {
 	defer close(check.done)
-	err := c.store.Create(context.Background(), conditionCheckKey, nil)
-	if err == nil { // The key may have been absent.
-		err = c.store.Create(context.Background(), conditionCheckKey, nil)
+	err := ErrTransient
+	if time.Since(c.keyFailedAt) > keyAvoidancePeriod {
+		err = c.checkSharedKey()
 	}
-	if err == nil {
+	if errors.Is(err, ErrTransient) { // A fault of that one key must not stop every writer.
+		err = checkRaces(context.Background(), c.racedStore, 1)
+	}
+	if errors.Is(err, ErrUnsuitable) {
 		c.onOverwrite()
 	}
 	c.mutex.Lock()
@@ -93,4 +104,22 @@ func (c *conditionChecker) runCheck(check *conditionCheck) {
 	} else { // A command without permission for the key goes on unchecked.
 		c.checkedAt = time.Now()
 	}
+}
+
+// checkSharedKey returns ErrUnsuitable if the store replaces conditionCheckKey, and ErrTransient if it fails the writes of that key.
+func (c *conditionChecker) checkSharedKey() error {
+	attemptCount := 0
+	ctx := WithRetryCondition(context.Background(), func(error) bool {
+		attemptCount++
+		return attemptCount < maxKeyAttemptCount
+	})
+	err := c.store.Create(ctx, conditionCheckKey, nil)
+	if err == nil { // The key may have been absent.
+		err = cmp.Or(c.store.Create(ctx, conditionCheckKey, nil), ErrUnsuitable)
+	}
+	if errors.Is(err, ErrTransient) || errors.Is(err, ErrUnavailable) {
+		c.keyFailedAt = time.Now()
+		return ErrTransient
+	}
+	return err
 }

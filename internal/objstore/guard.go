@@ -42,7 +42,7 @@ type guardProbe struct {
 // Wrap returns a Store that g guards. store must not retry. Wrap must precede every other call.
 func (g *Guard) Wrap(store Store) Store {
 	g.probedStore, g.lastRaceAt = new(Retrier).Wrap(store), time.Now()
-	g.conditions = &conditionChecker{store: new(Retrier).Wrap(WithHedging(store)), onOverwrite: g.startProbe}
+	g.conditions = &conditionChecker{store: new(Retrier).Wrap(WithHedging(store)), racedStore: g.probedStore, onOverwrite: g.startProbe}
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		if g.getBlockingProbe() == nil {
 			if err := g.conditions.prepareRequest(ctx, request.Kind); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -161,6 +162,27 @@ func TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable(t *testing.T) {
 				return send(ctx)
 			}))
 			assert.ErrorIs(t, store.Create(objstore.WithConditionCheck(t.Context()), "slot", nil), expected)
+		})
+	}
+}
+
+func TestUnreadableKeyOfTheConditionCheckFailsNoWriteAndNoProbe(t *testing.T) {
+	const key = "probe/put-if-absent"
+	for _, expected := range []error{nil, objstore.ErrUnsuitable} {
+		runWithGuard(t, func(t *testing.T, bucket *reconfigurableBucket, recorder *storetest.Recorder, store objstore.Store) {
+			bucket.Store = objstore.Intercept(recorder, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if strings.HasPrefix(key, request.Key) { // That includes the listings which reach it.
+					return objstore.Response{}, objstore.ErrServerFailure
+				}
+				return send(ctx)
+			})
+			startedAt, ctx := time.Now(), objstore.WithConditionCheck(t.Context())
+			require.NoError(t, objstore.Probe(t.Context(), store))
+			require.NoError(t, store.Create(ctx, "first", nil))
+			assert.Less(t, time.Since(startedAt), time.Second)
+			bucket.ignoresConditions.Store(expected != nil)
+			time.Sleep(2 * time.Second)
+			assert.ErrorIs(t, store.Create(ctx, "second", nil), expected)
 		})
 	}
 }

@@ -181,7 +181,8 @@ func checkListing(ctx context.Context, store Store, query ListQuery, expected []
 }
 
 func listOldestProbeObjects(ctx context.Context, store Store) (ListPage, error) {
-	page, err := store.List(ctx, ListQuery{Prefix: probeDirectory, MaxKeys: 16})
+	// The first digit of the year excludes conditionCheckKey, which a store may fail to list.
+	page, err := store.List(ctx, ListQuery{Prefix: probeDirectory + "2", MaxKeys: 16})
 	if err != nil {
 		return ListPage{}, fmt.Errorf("probe LIST: %w", err)
 	}

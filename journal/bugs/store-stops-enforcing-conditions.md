@@ -18,6 +18,9 @@ and halve the rate of slots. It cannot close it: the write may arrive at any tim
 so for any number of races some small pool passes. With the profile `minio` the read-back covers that like a read error. A second, equal pool was added under five running instances:
 of 480 racing pushes, 475 got `ok`, 5 an unknown outcome, and none was lost. `minio-patched` has no such defense, but also lost none in that run.
 
+**A regression.** An independent model test of this fix failed only that key. Every push of the fleet then failed, and the listing of the start-up probe kept new instances from starting.
+After three failed attempts, races on new keys now replace it for a minute, and the probe no longer lists it (`TestUnreadableKeyOfTheConditionCheckFailsNoWriteAndNoProbe`).
+
 **A wrong guess.** The first proxy removed the header, which only broke the signature.
 
 **Test.** `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`, `TestConditionCheckOverlapsAnUploadAndDelaysNoBusyWriter`, `TestConditionCheckDependsOnTheProfile`, `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable`.
