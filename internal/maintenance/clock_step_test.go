@@ -122,3 +122,16 @@ func TestSystemClockThatIsFarAheadDoesNotProlongTheRetention(t *testing.T) {
 		assert.Empty(t, c.Sync(fork).Pins)
 	})
 }
+
+func TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		_, err := c.startInstanceWithClockSamples(-month).Node.Admin.Rename(t.Context(), "tester", project, renamed)
+		require.NoError(t, err)
+		for _, isRetained := range []bool{true, false} {
+			c.RequireCollect(renamed, namedCollectionPolicy)
+			assert.Equal(t, isRetained, c.HasObject(renamed, topicCommit.ID))
+			time.Sleep(maintenance.DefaultRetention + time.Hour)
+		}
+	})
+}

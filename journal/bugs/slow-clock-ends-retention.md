@@ -16,6 +16,9 @@ after the slot's time: the latest time by its system clock, by every earlier ans
 It is outside the stamp, because checkpoints hold the stamp, and 0.4.0 would encode them differently. Collectors of 0.4.0 ignore it.
 Counting from the first collection that sees the change was rejected: with `--sweep-interval 0s`, every `gc` would keep everything for one more period.
 
+The creation of a renamed, restored or forked repository protects its inherited values. An independent model test found that it still used its own timestamp; it is now dated like a deletion,
+at the same reads per pruning: `TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues`.
+
 **Limit.** If the writer has never seen a right clock (its host and the store are both behind, and it is a command or finds no earlier sweep), the slot and its upload equal those of a change
 at that earlier time, which must expire.
 

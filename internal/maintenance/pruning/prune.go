@@ -125,6 +125,12 @@ func (p *Pruner) pruneIfDue(ctx context.Context, state *repostate.State) error {
 	if err != nil || !state.Exists() || !isDue && !p.Policy.Exhaustive {
 		return err
 	}
+	if !p.Policy.IsPurge() { // The clock may have been behind at the creation.
+		createdAt, err := p.ReadSlotTime(ctx, state.CreatedSlot, state.CreatedAt, p.Policy.Retention)
+		if err != nil || !job.HasElapsed(p.Policy.Retention, createdAt, p.Clock.ReadTime()) {
+			return err
+		}
+	}
 	release, err := p.acquirePruningMemory(ctx, state)
 	if err != nil {
 		return err
