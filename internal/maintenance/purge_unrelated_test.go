@@ -105,3 +105,21 @@ func TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName(t *testing.T
 		assert.Empty(t, c.purge(renamed))
 	})
 }
+
+func TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("earlier"))
+		renameRepository(c, renamed, "team/legacy")
+		lastSlot := c.Sync(renamed).Slot
+		c.Push(project, "topic", noCommit, topicCommit)
+		renameRepository(c, project, renamed)
+		c.forkRepository(renamed, fork)
+		c.restoreCopy(map[reponame.Name]uint64{renamed: lastSlot})
+		incarnations, err := c.Open(renamed).NameHistory.LoadIncarnations(t.Context(), c.Sync(renamed))
+		require.NoError(t, err)
+		require.True(t, incarnations[1].IsRecreated)
+		c.Push(renamed, "topic", topicCommit, noCommit)
+
+		assert.Contains(t, c.purge(renamed), string(fork))
+	})
+}

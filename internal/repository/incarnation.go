@@ -25,9 +25,14 @@ type Incarnation struct {
 	IsRenameTarget bool
 	// CreatedAt is the time of the repository's creation. A restore keeps it.
 	CreatedAt repostate.Timestamp
+	// IsRecreated means that `packlog recover` has repeated an earlier creation, whose time is unknown.
+	IsRecreated bool
 	// Rename is zero unless a rename ended the incarnation.
 	Rename Rename
 }
+
+// recoveryActor is the Operation.Actor of `packlog recover`.
+const recoveryActor = "recovery"
 
 // Incarnations holds the incarnations of one name, oldest first.
 type Incarnations []Incarnation
@@ -135,11 +140,11 @@ func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.
 	case operation.Reset != nil: // The scan cannot count the operations of a lost slot.
 		s.sequence = operation.Reset.State.Metadata.Sequence + 1
 	case !exists && (operation.Create != nil || operation.Push != nil):
-		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence, CreatedAt: s.time}
+		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence, CreatedAt: s.time, IsRecreated: operation.Actor == recoveryActor}
 		if create := operation.Create; create != nil && create.RestoredPinID != 0 {
 			restored, _ := s.incarnations.FindBySequence(create.RestoredPinID)
 			created.RepositoryID, created.Source, created.IsRenameTarget = restored.RepositoryID, restored.Source, restored.IsRenameTarget
-			created.CreatedAt = restored.CreatedAt
+			created.CreatedAt, created.IsRecreated = restored.CreatedAt, restored.IsRecreated
 		} else if create != nil && create.Source != nil {
 			created.Source, created.IsRenameTarget = *create.Source, create.Settings.RenamedFrom != ""
 		}

@@ -8,6 +8,9 @@
 
 **Fix.** If the name owns a link, a repository that was created after the holder is not its source. The latest older one is, or the source is unknown, which counts as related to all.
 
+**Regression.** An independent model test of this fix found that `recover` dates a rename that it repeats with the current time, so the fork went to an earlier repository of that name, and the purge ignored it.
+Such a creation now never counts as younger, and an ancestor that only timestamps indicate leaves the root unknown: `TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated`.
+
 **Limit.** That compares the times of two slots, since existing links store nothing else. Only a fork or rename within the clock skew of its source's creation can be misjudged.
 
 **Test.** `TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused`, `TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName`.

@@ -17,6 +17,8 @@ type LogSegment struct {
 	// Incarnation is one of that repository, and Incarnations holds those of every repository of the name.
 	Incarnation  repository.Incarnation
 	Incarnations repository.Incarnations
+	// IsInferred means that only timestamps indicate that Incarnation is the ancestor.
+	IsInferred bool
 }
 
 func (s LogSegment) ContainsSlot(slot uint64) bool {
@@ -53,6 +55,8 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 		if segment.Incarnation, err = findPinnedIncarnation(ctx, env, segment.Incarnations, incarnation); err != nil {
 			return nil, nil, err
 		}
+		numbered, _ := segment.Incarnations.FindBySequence(incarnation.Source.PinID)
+		segment.IsInferred = numbered.RepositoryID != segment.Incarnation.RepositoryID
 		if incarnation.IsRenameTarget && len(sources) == 0 {
 			formerNames = append(formerNames, segment)
 		} else {
@@ -66,7 +70,9 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 // findPinnedIncarnation returns the one of incarnations from which holder descends, or the zero value. A log that has lost
 // the pin uses its ID again, so if it owns a link, a repository that is younger than holder is not the source.
 func findPinnedIncarnation(ctx context.Context, env *job.Environment, incarnations repository.Incarnations, holder repository.Incarnation) (repository.Incarnation, error) {
-	isYounger := func(incarnation repository.Incarnation) bool { return incarnation.CreatedAt > holder.CreatedAt }
+	isYounger := func(incarnation repository.Incarnation) bool {
+		return !incarnation.IsRecreated && incarnation.CreatedAt > holder.CreatedAt
+	}
 	pinned, _ := incarnations.FindBySequence(holder.Source.PinID)
 	if !isYounger(pinned) {
 		return pinned, nil

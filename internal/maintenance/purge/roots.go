@@ -30,7 +30,8 @@ func findRoot(segment lineage.LogSegment, formerNames, sources []lineage.LogSegm
 	lacksCreation := func(source repostate.Source) bool {
 		return !slices.ContainsFunc(root.Incarnations, func(incarnation repository.Incarnation) bool { return incarnation.Source.Name == source.Name })
 	}
-	if root.Incarnation.CreatedSlot == 0 || root.Incarnation.Source.Name != "" || slices.ContainsFunc(root.State.Sources, lacksCreation) {
+	isInferred := slices.ContainsFunc(ancestors, func(ancestor lineage.LogSegment) bool { return ancestor.IsInferred })
+	if isInferred || root.Incarnation.CreatedSlot == 0 || root.Incarnation.Source.Name != "" || slices.ContainsFunc(root.State.Sources, lacksCreation) {
 		return repositoryRoot{}
 	}
 	return repositoryRoot{root.Name, root.Incarnation.RepositoryID}
