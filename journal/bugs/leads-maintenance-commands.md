@@ -12,6 +12,7 @@ They come from independent model tests of maintenance, of the life cycle of name
 | `--all-unreachable` spares a rejected push under a reused former name | By reading: it selects every upload whose base precedes the name's last deletion or rename. |
 | One unreadable log stops the collection of a source during a repair's search for forks | Deliberate: it may be a fork without its pin. |
 | `verify` exits with 1, not 5, for a pack that MinIO cannot read | Documented. The store's answer does not prove damage. |
+| Two concurrent erasures often end with "superseded; run it again" | Not run. Each erasure is one slot, which only one of them can win, and it can be repeated. |
 | A fork inherits `missing_lfs_objects` | The manual omitted that. |
 
 **Cost.** None.
