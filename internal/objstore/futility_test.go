@@ -26,7 +26,7 @@ func (m *pushModel) startPolls(pollerCount int, duration time.Duration) {
 	}
 }
 
-func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64) (violation error) {
+func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64, waitLimit time.Duration) (violation error) {
 	const seconds, onsetDuration = 130, 4 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		model := newPushModel(t, 1, func(model *pushModel, _ string) bool {
@@ -35,7 +35,7 @@ func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64
 		})
 		model.startPolls(pollerCount, seconds*time.Second)
 		model.startPushes(4, seconds)
-		if maxWait := model.summarizeWindow(0, seconds).maxWait; maxWait > time.Minute {
+		if maxWait := model.summarizeWindow(0, seconds).maxWait; maxWait > waitLimit {
 			violation = fmt.Errorf("a request waited for %s", maxWait)
 		}
 	})
@@ -43,15 +43,26 @@ func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64
 }
 
 func TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute(t *testing.T) {
-	require.NoError(t, checkWaitUnderRandomThrottling(t, 20, 0.25))
+	require.NoError(t, checkWaitUnderRandomThrottling(t, 20, 0.25, time.Minute))
 }
 
 func TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute(t *testing.T) {
 	for _, share := range []float64{0.15, 0.2, 0.25} {
 		for _, pollerCount := range []int{0, 4} {
-			require.NoError(t, checkWaitUnderRandomThrottling(t, pollerCount, share), "share %v, pollerCount %d", share, pollerCount)
+			require.NoError(t, checkWaitUnderRandomThrottling(t, pollerCount, share, time.Minute), "share %v, pollerCount %d", share, pollerCount)
 		}
 	}
+}
+
+// An instance with few reads underestimates its baseline. The longest wait of 250 runs was 58 s.
+func TestUnderestimatedBaselineDoesNotProlongTheBacklog(t *testing.T) {
+	for range 5 {
+		require.NoError(t, checkWaitUnderRandomThrottling(t, 0, 0.4, 70*time.Second))
+	}
+}
+
+func TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, checkWaitUnderRandomThrottling(t, 2, 0.45, time.Minute), "a request waited for")
 }
 
 // The model is a fifth of 500 instances on the initial quota of a bucket.

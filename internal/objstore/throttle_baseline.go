@@ -39,7 +39,7 @@ func (b *throttleBaseline) getShare() float64 {
 	return b.minShare * float64(max(b.intervalCount-baselineDelayCount, 0)) / baselineRampCount
 }
 
-// isHigh reports whether the share has stayed above activationThrottleShare throughout a backlog of baselineDelayCount intervals or more.
+// isHigh reports whether the share has stayed above targetThrottleShare throughout a backlog of baselineDelayCount intervals or more.
 func (b *throttleBaseline) isHigh() bool {
-	return b.intervalCount >= baselineDelayCount && b.minShare > activationThrottleShare
+	return b.intervalCount >= baselineDelayCount && b.minShare > targetThrottleShare
 }

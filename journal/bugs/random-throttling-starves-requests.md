@@ -1,4 +1,4 @@
-# Random throttling beside event streams delayed requests for minutes
+# Random throttling beside event streams delayed requests for minutes (partly open)
 
 **Found by** an independent model test of store faults. The store throttled a quarter of the reads at random. Beside 20 event streams, 139-163 of 520 ref listings waited over 60 s.
 
@@ -32,11 +32,14 @@ Longest wait in seconds, for 0 to 4 pollers and 1 to 10 pushes a second; two or 
 
 **A regression of that fix.** At a share of 50%, the baseline raised the reads before the detector had seen three periods. The backlog then drained slowly, until a read queued by chance, and 4 of 250 runs of
 `TestRandomThrottlingOfAnyShareStopsDelayingAdmissions` failed. Lowering the baseline gradually after such a read, instead of resetting it, did not help (13 of 1,000). Counting every period with a baseline above 33% as futile did,
-but a sevenfold overload then fell to 68% of its goodput. Now only such a period without a deferral counts. The lowest goodput of 400 runs is 9.9 (limit 8), and the longest wait at 50% is 59 s.
+but a sevenfold overload then fell to 68% of its goodput. Now only such a period without a deferral counts. The lowest goodput of 400 runs is 9.9 (limit 8).
+
+**A second regression,** found by a model that read the change. Two runs per cell had been too few: at 40% without streams, 25 of 30 runs waited over a minute, up to 101 s. With few reads the minimum was 30%,
+so the rule above did not apply, and the excess of 10% slowed the drain. The rule now applies above 25%. Of 300 runs at 30-50%, 4 then waited over a minute, all at 45% and at most 64 s. That remains open.
 
 **Cost.** While the backlog of a long real overload drains, more reads are throttled, and an instance with a lower baseline than the others defers new requests. After overloads of three times the quota for 30 to 120 s, the p99 of the following minute
 exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its median rose from 0.8 to 1.0 s. After seven times the quota for 50 s, it did in 10 of 14 runs (49 s), against 4 of 14 (33 s).
-Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 59 s.
+Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 64 s. In 250 runs of a threefold overload of 10 instances, the lowest goodput was 82% of the quota; in 28 runs before, 96%.
 
-**Test.** `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
-`TestOverloadOfAVeryLargeFleetKeepsGoodput` is an expected failure for the opposite mistake: a real overload that looks futile.
+**Test.** `TestUnderestimatedBaselineDoesNotProlongTheBacklog`, `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
+`TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute` is an expected failure. So is `TestOverloadOfAVeryLargeFleetKeepsGoodput`, for the opposite mistake: a real overload that looks futile.
