@@ -7,7 +7,10 @@
 **Cause.** The pin is in a live log, and the next slot holds the hash of its slot.
 
 **Fix.** `namespace erase-logs` appends one reset to each such source, with an equal slot without the actor as the substitute. It then deletes the pin's announcement and the tail,
-and overwrites the stored slot with a placeholder. That is the state that `repair` leaves, so release 0.4.0 reads it. A repetition completes any of those steps.
+and overwrites the stored slot with that substitute. That is the state that `repair` leaves of an overwritten slot, so release 0.4.0 reads it. A repetition completes any of those steps.
+
+**Regression.** The first version overwrote the slot with a placeholder. An independent model test showed that a running rclone copy could get it without the reset, and `recover` then discarded every later push.
+The replacement now states the hash of the original, so the log is whole without the reset too: `TestCopyWithAReplacedPinButWithoutItsResetLosesNothing`. That does not hold for release 0.4.0, or before a slot of format 1.
 
 **Limit.** If an earlier `repair` has rebuilt the pin's slot, that reset has the actor too. The command still reports such a source.
 
@@ -15,4 +18,3 @@ and overwrites the stored slot with a placeholder. That is the state that `repai
 (for 0.4.0 also through an instance of it), left no actor, failed no push, and passed `verify` and an incremental backup.
 
 **Cost.** The source's consumers get one `reset` event, its pushes in flight are uploaded again, and its later resets repeat each substitute. The command lists all slots of the source.
-A backup or copy that is reading that log at that moment may report it as damaged once.

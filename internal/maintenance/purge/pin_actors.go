@@ -75,7 +75,7 @@ func (p *Purger) classifyRelatedSlots(ctx context.Context, repo lineage.SyncedRe
 				return nil, false, err
 			}
 			stored, err := repostate.DecodeRecord(frame, slot)
-			hasActor = err != nil || !stored.IsPlaceholder
+			hasActor = err != nil || slices.ContainsFunc(stored.Decisions, repair.HasPinActor)
 		}
 		if hasActor {
 			pinSlots = append(pinSlots, slot)

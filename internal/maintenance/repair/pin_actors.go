@@ -12,8 +12,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// Releases up to 0.4.0 stored the actor of a fork in its source's log. The next slot has the hash of that slot, so
-// only a Reset can supersede it. See journal/bugs/erasure-keeps-actor-of-old-pin.md.
+// Releases up to 0.4.0 stored the actor of a fork in its source's log. The next slot has the hash of that slot, and those
+// releases ignore Record.OriginalHash, so a Reset supersedes it. See journal/bugs/erasure-keeps-actor-of-old-pin.md.
 
 // HasPinActor reports whether decision is on a pin that names its actor.
 func HasPinActor(decision repostate.Decision) bool {
@@ -21,7 +21,7 @@ func HasPinActor(decision repostate.Decision) bool {
 }
 
 // RemovePinActors supersedes each of slots that has a pin with an actor by an equal one without it, and then overwrites the stored slot
-// with a placeholder. Instances may keep running, and it can be repeated after a crash. logs must not have read the log of name.
+// with that. Instances may keep running, and it can be repeated after a crash. logs must not have read the log of name.
 func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, slots []uint64) error {
 	log := logs.Open(name)
 	stored, err := readInventory(ctx, store, log, name)
@@ -31,7 +31,7 @@ func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Cl
 		return fmt.Errorf("%w: slots %v of %s are missing; run: packlog repair %[3]s", repostate.ErrDamaged, stored.missingSlots, name)
 	}
 	plan := &Plan{store: store, name: name, stored: stored, copies: map[uint64][]byte{}}
-	var placeholders []repostate.Record
+	var replacements []repostate.Substitute
 	isPinUpload := map[repostate.UploadID]bool{}
 	for _, slot := range slots {
 		record, err := log.History.ReadRecord(ctx, slot)
@@ -40,10 +40,10 @@ func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Cl
 		}
 		// The Reset that supersedes a slot would keep the actor.
 		if slices.ContainsFunc(record.Decisions, HasPinActor) && !stored.lastReset.SupersedesSlot(slot) {
-			plan.Records, plan.copies[slot] = append(plan.Records, record), encodeWithoutPinActors(record)
+			plan.Records, plan.copies[slot] = append(plan.Records, record), EncodeWithoutPinActors(record)
 		}
-		if plan.copies[slot] != nil || stored.lastReset.SupersedesSlot(slot) {
-			placeholders = append(placeholders, repostate.Record{Slot: slot, IsPlaceholder: true, LastResetSlot: record.LastResetSlot})
+		if plan.copies[slot] != nil || !record.OriginalHash.IsZero() {
+			replacements = append(replacements, repostate.Substitute{Slot: slot, Frame: EncodeWithoutPinActors(record)})
 			for _, decision := range record.Decisions {
 				isPinUpload[decision.ID] = decision.Operation.AddPin != nil
 			}
@@ -60,8 +60,8 @@ func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Cl
 	if err := plan.deleteCopiesOfPins(ctx, isPinUpload); err != nil {
 		return err
 	}
-	for _, placeholder := range placeholders {
-		if err := store.Put(ctx, keys.GetSlotKey(name, placeholder.Slot), objstore.NewBody(placeholder.Encode())); err != nil {
+	for _, replacement := range replacements {
+		if err := store.Put(ctx, keys.GetSlotKey(name, replacement.Slot), objstore.NewBody(replacement.Frame)); err != nil {
 			return err
 		}
 	}
@@ -82,9 +82,10 @@ func (p *Plan) deleteCopiesOfPins(ctx context.Context, isPinUpload map[repostate
 	return p.store.Delete(ctx, storeKeys...)
 }
 
-func encodeWithoutPinActors(record *repostate.Record) []byte {
+// EncodeWithoutPinActors returns the frame with which RemovePinActors overwrites the slot of record.
+func EncodeWithoutPinActors(record *repostate.Record) []byte {
 	redacted := *record
-	redacted.Decisions = slices.Clone(record.Decisions)
+	redacted.Decisions, redacted.OriginalHash = slices.Clone(record.Decisions), record.GetPosition().Hash
 	for index, decision := range record.Decisions {
 		if HasPinActor(decision) {
 			redacted.Decisions[index].Operation = new(*decision.Operation)

@@ -73,7 +73,7 @@ func DecodeRecord(data []byte, slot uint64) (*Record, error) {
 			return nil, err
 		}
 	}
-	record.hash = hashSlot(data)
+	record.hash = cmp.Or(record.OriginalHash, hashSlot(data))
 	return record, nil
 }
 

@@ -54,6 +54,9 @@ type Record struct {
 	LatestTime Timestamp `cbor:"20,keyasint,omitempty"`
 	// SlotRanges, in a Substitute, holds the accepted pushes that the lost history may have had in another slot.
 	SlotRanges []SlotRange `cbor:"21,keyasint,omitempty"`
+	// OriginalHash, unless zero, is the hash of the slot that this record has overwritten without the actors of its pins.
+	// It takes the place of the record's own, so the next slot still follows it.
+	OriginalHash SlotHash `cbor:"22,keyasint,omitzero"`
 
 	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
 	LegacyVersion byte `cbor:"-"`

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/offboard"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -109,4 +110,29 @@ func TestRemovalOfPinActorsCanBeRepeatedAfterACrash(t *testing.T) {
 			assert.Equal(t, 2, maintenancetest.RequireIntact(t, store, templateName).RefCount)
 		})
 	}
+}
+
+func TestCopyWithAReplacedPinButWithoutItsResetLosesNothing(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		forkTemplateAsEarlierRelease(server)
+		require.Empty(t, purgeNamespace(t, server, false))
+		pushBranch(server, templateName, "later")
+		copied := objstore.NewMemory()
+		copyKeys := func(storeKeys []string) {
+			for _, key := range storeKeys {
+				content, err := store.Get(t.Context(), key, objstore.Range{})
+				require.NoError(t, err)
+				require.NoError(t, copied.Put(t.Context(), key, objstore.NewBody(content)))
+			}
+		}
+		slotKeys := maintenancetest.ListKeys(t, store, keys.GetSlotsPrefix(templateName))
+		copyKeys(maintenancetest.ListKeys(t, store, ""))
+		require.Empty(t, runOnAllNames(t, newPurger(maintenancetest.StartInstance(t, store)), offboard.Purger.EraseLogs))
+		copyKeys(slotKeys)
+
+		maintenancetest.RequireRecover(t, copied, recovery.Options{})
+
+		maintenancetest.RequireIntact(t, copied, templateName)
+		assert.True(t, maintenancetest.StartInstance(t, copied).HasObject(templateName, maintenancetest.NewCommit("later").ID))
+	})
 }

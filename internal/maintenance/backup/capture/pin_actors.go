@@ -9,10 +9,10 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// An erasure supersedes a slot with the actor of a pin by a reset, and then overwrites it with a placeholder.
-// No marker follows that overwrite, so a snapshot that has the reset has the placeholder too.
+// An erasure supersedes a slot with the actor of a pin by a reset, and then overwrites it without that actor.
+// No marker follows that overwrite, so a snapshot that has the reset has the replacement too.
 
-// redactSlot returns the placeholder for data if reset supersedes that slot and it has the actor of a pin, and otherwise nil.
+// redactSlot returns the replacement for data if reset supersedes that slot and it has the actor of a pin, and otherwise nil.
 func redactSlot(data []byte, slot uint64, reset repostate.ResetSummary) []byte {
 	if !reset.SupersedesSlot(slot) {
 		return nil
@@ -21,7 +21,7 @@ func redactSlot(data []byte, slot uint64, reset repostate.ResetSummary) []byte {
 	if err != nil || !slices.ContainsFunc(record.Decisions, repair.HasPinActor) {
 		return nil
 	}
-	return (&repostate.Record{Slot: slot, IsPlaceholder: true, LastResetSlot: record.LastResetSlot}).Encode()
+	return repair.EncodeWithoutPinActors(record)
 }
 
 // discardPinActors starts again before the first slot if the manifest has a slot that redactSlot replaces.
