@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
@@ -134,4 +136,17 @@ func TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues(t *testing.T)
 			time.Sleep(maintenance.DefaultRetention + time.Hour)
 		}
 	})
+}
+
+func TestTwoSlowClocksDoNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		const trueOffset = month // The system clock, and the store's at the deletion, are that far behind.
+		c.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
+		c.startInstanceWithClockSamples(trueOffset).RequireCollect(project, defaultPolicy)
+		if len(c.Sync(project).Pins) == 0 {
+			violation = errors.New("the repository cannot be restored directly after its deletion")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "cannot be restored")
 }

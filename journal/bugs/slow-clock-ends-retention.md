@@ -20,7 +20,7 @@ The creation of a renamed, restored or forked repository protects its inherited 
 at the same reads per pruning: `TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues`.
 
 **Limit.** If the writer has never seen a right clock (its host and the store are both behind, and it is a command or finds no earlier sweep), the slot and its upload equal those of a change
-at that earlier time, which must expire.
+at that earlier time, which must expire. `TestTwoSlowClocksDoNotEndTheRetentionOfAnIdleRepository` is expected to fail.
 
 **Test.** `TestSlowClockDoesNotEndTheRetentionOfARefValue`, `...OfADeletedRepository`, `...OfAnIdleRepository`, and `TestSystemClockThatIsFarAheadDoesNotProlongTheRetention`.
 
