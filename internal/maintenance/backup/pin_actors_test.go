@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance/backup/capture"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -41,7 +42,8 @@ func TestSnapshotLacksTheActorThatAnErasureHasRemovedFromAPin(t *testing.T) {
 					defer logs.Close()
 					require.NoError(t, repair.RemovePinActors(t.Context(), store, logs, project, []uint64{pinSlot}))
 
-					f.createSnapshot()
+					_, err := f.tryCreate(f.source, func(options *capture.Options) { options.Source.Endpoint = "https://alias" })
+					require.NoError(t, err)
 					hasActor := func(slot []byte) bool { return bytes.Contains(slot, []byte(actor)) }
 					require.False(t, slices.ContainsFunc(readSlots(t, f.restoreSnapshot(0), project), hasActor))
 					f.requireCurrentSnapshot()
