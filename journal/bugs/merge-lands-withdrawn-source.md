@@ -13,10 +13,13 @@
 - **Second fix:** A fork has another log, so no precondition covered it, and a withdrawal there during the last attempt was missed. Each attempt now stores a notice in the repository of every such source,
   and then reads its ref. A push that may discard commits, and the deletion of a repository, list those notices after their commit. For a withdrawn commit they append an empty batch of merges
   to the target's log before they answer. Every release rejects an earlier batch for that, and the next attempt sees the withdrawal. No clock is involved.
+- **Third fix:** An independent model test withdrew the source after a rename of the fork. An attempt now follows renames, and a withdrawal also lists the notices of the previous name, in one more listing
+  (`TestSourceThatItsForkWithdrawsUnderANewNameIsNotMerged`).
 - **Wrong guess:** That only a write to the log of every possible target could close it.
 - **Rejected too:** A reservation in the fork's log, which saves the listing. It expires by a clock, a repository has only 64, and each merge would write two slots to a repository that its caller may only read.
 - **Still open:** The withdrawal is acknowledged, because it has been committed, also if its instance cannot write to the target's log within 10 s. Waiting would let one repository's fault block pushes to another.
   `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged` is expected to fail. The same holds if release 0.4.0 serves either request, or collection has deleted the notice of an attempt that is older than the grace period.
+  A fork that was renamed twice during the call, and a ref that expires, stop only the next attempt; no fix for those was built.
 - **Test:** `TestReplacedSourceIsNotMergedAfterItsReplacement`, `TestDeletedSourceIsNotMerged`, `TestSourceThatItsForkWithdrawsIsNotMerged`,
   `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`, `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged`,
   `TestNoSourceLandsAfterItsForkHasWithdrawnIt`, `TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt`, `TestNoticeOfAKilledAttemptIsCollected`.

@@ -12,7 +12,7 @@ import (
 )
 
 // FenceWithdrawnSources keeps the running merges of other repositories from landing what updates, or a deletion of repo, has removed.
-// state follows that write. A failure is only logged, because the write has been committed.
+// state follows the updates, or precedes the deletion. A failure is only logged, because the write has been committed.
 func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
 	if s.options.FenceWithdrawnSources == nil {
 		return

@@ -25,40 +25,68 @@ func (t *target) checkDependencies(ctx context.Context, write *commit.Write, req
 	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict))
 }
 
-// checkRewrites fails if a slot that the client cannot have observed has deleted or rewritten the ref of one of sources. Those
-// were resolved on r.state, and so would have commits that the client did not mean. write is that of the request in r.
+// checkRewrites fails if a slot that the client cannot have observed has deleted or rewritten the ref of one of sources, or has made its name
+// select another ref. They were resolved on r.state, and so would have commits that the client did not mean. write is that of the request in r.
 func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Write, sources []*repostate.MergeSource) (repostate.Verdict, error) {
 	r.refs = map[string]repostate.Ref{}
 	for _, source := range sources {
-		r.refs[source.Ref] = repostate.Ref{}
+		for _, name := range listCandidateRefs(r.state, source.Label) {
+			r.refs[name] = repostate.Ref{}
+		}
 	}
-	delete(r.refs, "")
 	if err := r.readRefs(ctx); err != nil {
 		return repostate.Verdict{}, err
 	}
+	search := rewriteSearch{sourceRepository: r, isShadowing: map[string]bool{}}
 	var lastSlot uint64
-	for _, ref := range r.refs {
-		lastSlot = max(lastSlot, ref.Slot)
+	for _, source := range sources {
+		candidates := listCandidateRefs(r.state, source.Label)
+		if source.Ref == "" {
+			continue
+		}
+		lastSlot = max(lastSlot, r.refs[source.Ref].Slot)
+		if source.Ref != candidates[0] || lastSlot > write.GetObservedSlot() { // The state does not date the deletion of another candidate.
+			lastSlot = r.state.Slot
+		}
+		if trimRevision(source.Label) == "" {
+			search.usesHead, lastSlot = true, max(lastSlot, r.state.ConfiguredSlot)
+		}
+		if slices.ContainsFunc(candidates, func(name string) bool { return name != source.Ref && !r.refs[name].ID.IsZero() }) {
+			search.isShadowing[source.Ref] = true
+		}
 	}
-	var rewrittenRef string
+	var changedRef string
 	verdict, err := write.CheckLaterRecords(ctx, lastSlot, func(record *repostate.Record) (_ bool, err error) {
-		rewrittenRef, err = r.findRewrittenRef(ctx, record)
-		return rewrittenRef != "", err
+		changedRef, err = search.findChangedRef(ctx, record)
+		return changedRef != "", err
 	})
-	if !verdict.IsAccepted() && rewrittenRef != "" {
-		verdict.Message = fmt.Sprintf("source %s was deleted or rewritten after the observed slot", rewrittenRef)
+	if !verdict.IsAccepted() && changedRef != "" {
+		verdict.Message = fmt.Sprintf("source %s was deleted, rewritten or replaced after the observed slot", changedRef)
 	}
 	return verdict, err
 }
 
-// findRewrittenRef returns one of r.refs that record deletes or updates by other than a fast-forward, or "".
-func (r *sourceRepository) findRewrittenRef(ctx context.Context, record *repostate.Record) (string, error) {
+// rewriteSearch finds the slots that give a source other commits. Its refs are all that the name of a source can select.
+type rewriteSearch struct {
+	*sourceRepository
+	// isShadowing holds the selected refs whose name also matches another existing ref.
+	isShadowing map[string]bool
+	usesHead    bool
+}
+
+// findChangedRef returns one of s.refs that record deletes, updates by other than a fast-forward or creates in front of another, or "".
+func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Record) (string, error) {
 	for _, decision := range record.Decisions {
-		push := decision.Operation.Push
-		for index := 0; push != nil && decision.Verdict.IsAccepted() && index < len(push.Updates); index++ {
+		if !decision.Verdict.IsAccepted() {
+			continue
+		}
+		if configure := decision.Operation.GetConfigure(); s.usesHead && configure != nil && configure.Head != "" {
+			return "HEAD", nil
+		}
+		for index, push := 0, decision.Operation.Push; push != nil && index < len(push.Updates); index++ {
 			update := &push.Updates[index]
-			if _, isSource := r.refs[update.Name]; isSource {
-				if isKept, err := r.keepsCommit(ctx, update, update.Old); err != nil || !isKept {
+			if _, isCandidate := s.refs[update.Name]; isCandidate {
+				if isKept, err := s.keepsCommit(ctx, update, update.Old); err != nil || !isKept || update.Old.IsZero() && s.isShadowing[update.Name] {
 					return update.Name, err
 				}
 			}

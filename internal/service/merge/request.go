@@ -133,12 +133,28 @@ func resolveCommits(ctx context.Context, repo *repository.Repository, state *rep
 	return group.Wait()
 }
 
-// findSourceRef returns the full name of the ref that revision names, or "".
-func findSourceRef(ctx context.Context, repo *repository.Repository, state *repostate.State, revision string) (string, error) {
-	if _, err := state.Format.ParseID(revision); err == nil || revision == "HEAD" || revision == "@" {
-		return "", nil
+// trimRevision returns the name in revision without its suffixes, which is "" for the default branch.
+func trimRevision(revision string) (name string) {
+	if name = revision[:strings.IndexAny(revision+"~", "~^")]; name == "HEAD" || name == "@" {
+		return ""
 	}
-	for _, name := range browse.ListRefNames(revision) {
+	return name
+}
+
+// listCandidateRefs returns the refs from which revision may start in state, in the order of their precedence.
+func listCandidateRefs(state *repostate.State, revision string) []string {
+	name := trimRevision(revision)
+	if name == "" {
+		return []string{state.Head}
+	} else if _, err := state.Format.ParseID(name); err == nil {
+		return nil
+	}
+	return browse.ListRefNames(name)
+}
+
+// findSourceRef returns the full name of the ref from which revision starts, or "".
+func findSourceRef(ctx context.Context, repo *repository.Repository, state *repostate.State, revision string) (string, error) {
+	for _, name := range listCandidateRefs(state, revision) {
 		if ref, err := repo.Log.Refs.GetRef(ctx, state, name); err != nil || !ref.ID.IsZero() {
 			return name, err
 		}

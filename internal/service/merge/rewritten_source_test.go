@@ -102,3 +102,45 @@ func TestPausedCallMergesOnlyASourceThatWasRewrittenBeforeItsArrival(t *testing.
 		}
 	}
 }
+
+func TestIndirectSourceThatChangedAfterTheStatedSlotIsNotMerged(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	rewrite := func(t *testing.T, instance *maintenancetest.Instance) {
+		sourceChanges["rewritten"].applyChange(t, instance, testRepository)
+	}
+	for revision, change := range map[string]func(*testing.T, *maintenancetest.Instance){
+		"0^{commit}": rewrite, "0~0": rewrite, "HEAD": rewrite,
+		"@": func(_ *testing.T, instance *maintenancetest.Instance) {
+			configureRepository(instance, repostate.Configure{Head: "refs/heads/amended"})
+		},
+		"1": func(t *testing.T, instance *maintenancetest.Instance) {
+			updateRef(t, instance, repostate.RefUpdate{Name: "refs/tags/1", New: readBranch(t, instance, "amended").ID})
+			instance.Push(testRepository, "1", readBranch(t, instance, "1"), maintenancetest.Commit{})
+		},
+		"v1": func(t *testing.T, instance *maintenancetest.Instance) {
+			instance.Push(testRepository, "v1", maintenancetest.Commit{}, readBranch(t, instance, "amended"))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, newStore(t))
+			configureRepository(instance, repostate.Configure{Head: "refs/heads/0"})
+			updateRef(t, instance, repostate.RefUpdate{Name: "refs/tags/v1", New: readBranch(t, instance, "0").ID})
+			request := newRequest(instance, repostate.BySquash, revision)
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			change(t, instance)
+			_, err := sendRequest(t.Context(), instance, request)
+			assert.Equal(t, repostate.Stale, getVerdictCode(err), revision)
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			requireResults(t, instance, request)
+		})
+	}
+}
+
+func TestBranchOfAnIndirectSourceIsNotDeleted(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		assert.False(t, requireResults(t, instance, newDeletingRequest(instance, "0^{commit}"))[0].IsSourceDeleted)
+		assert.NotZero(t, readBranch(t, instance, "0"))
+	})
+}

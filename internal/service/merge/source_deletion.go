@@ -11,9 +11,9 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// isLocalBranch reports whether source is a branch of the target's repository.
+// isLocalBranch reports whether source names a branch of the target's repository, without a suffix and not as HEAD.
 func isLocalBranch(source repostate.MergeSource) bool {
-	return strings.HasPrefix(source.Ref, "refs/heads/")
+	return strings.HasPrefix(source.Ref, "refs/heads/") && trimRevision(source.Label) == source.Label
 }
 
 func authorizeDeletions(sources []repostate.MergeSource, authorize func(refName string) error) error {

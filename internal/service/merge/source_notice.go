@@ -68,12 +68,17 @@ func (t *target) deleteNotices(ctx context.Context, noticeKeys []string, attempt
 	}
 }
 
-// FenceWithdrawnSources follows a committed write to repo, whose result is state. It makes the logs of other repositories
-// reject the running attempts to merge a commit that updates has removed from its ref, or any commit if repo is deleted.
+// FenceWithdrawnSources follows a committed write to repo, whose result is state. It makes the logs of other repositories reject the running
+// attempts to merge a commit that updates has removed from its ref. Without updates, the write has deleted the repository of state.
 func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	withdrawnKeys, err := s.listWithdrawnNotices(ctx, &sourceRepository{Repository: repo, state: state}, updates)
+	source := &sourceRepository{Repository: repo, state: state}
+	withdrawnKeys, err := s.listWithdrawnNotices(ctx, repo.Name, source, updates)
+	if state.RenamedFrom != "" { // A request names its sources as on its arrival.
+		formerKeys, formerErr := s.listWithdrawnNotices(ctx, state.RenamedFrom, source, updates)
+		withdrawnKeys, err = append(withdrawnKeys, formerKeys...), errors.Join(err, formerErr)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for _, key := range withdrawnKeys {
@@ -82,9 +87,11 @@ func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Re
 	return errors.Join(err, group.Wait())
 }
 
-// listWithdrawnNotices returns one notice of each attempt that has a withdrawn source.
-func (s *Service) listWithdrawnNotices(ctx context.Context, repo *sourceRepository, updates []repostate.RefUpdate) (withdrawnKeys []string, _ error) {
-	prefix, isListedByNonce := keys.GetDerivedKey(repo.Name, keys.MergeSourceNotice, ""), map[string]bool{}
+// listWithdrawnNotices returns one notice under name of each attempt that has a withdrawn source.
+func (s *Service) listWithdrawnNotices(
+	ctx context.Context, name reponame.Name, repo *sourceRepository, updates []repostate.RefUpdate,
+) (withdrawnKeys []string, _ error) {
+	prefix, isListedByNonce := keys.GetDerivedKey(name, keys.MergeSourceNotice, ""), map[string]bool{}
 	var updatesByHash map[string]*repostate.RefUpdate
 	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
@@ -100,7 +107,7 @@ func (s *Service) listWithdrawnNotices(ctx context.Context, repo *sourceReposito
 		if len(fields) != 3 || isListedByNonce[fields[2]] {
 			continue
 		}
-		isKept := repo.state.Exists()
+		isKept := len(updates) > 0
 		if update := updatesByHash[fields[0]]; update != nil {
 			id, _ := repo.state.Format.ParseID(fields[1])
 			isKept, _ = repo.keepsCommit(ctx, update, id) // After an error, the next attempt compares the commits.

@@ -141,3 +141,21 @@ func TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged(t *testing.
 	}
 	knownbug.ExpectFailure(t, violation, "^the deleted source was merged")
 }
+
+func TestSourceThatItsForkWithdrawsUnderANewNameIsNotMerged(t *testing.T) {
+	const renamedFork = "acme/renamed"
+	for _, deletesFork := range []bool{false, true} {
+		err := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+			_, err := instance.Node.Admin.Rename(t.Context(), "admin", testFork, renamedFork)
+			require.NoError(t, err)
+			if deletesFork {
+				_, err = instance.Node.Admin.Delete(t.Context(), "admin", renamedFork)
+			} else {
+				updates := []repostate.RefUpdate{{Name: "refs/heads/0", Old: readBranch(t, instance, "0").ID}}
+				_, err = instance.Node.Ingester.Push(t.Context(), instance.Open(renamedFork), ingest.Request{Updates: updates})
+			}
+			require.NoError(t, err)
+		})
+		assert.Equal(t, repostate.NotFound, getVerdictCode(err), "deletesFork %t", deletesFork)
+	}
+}

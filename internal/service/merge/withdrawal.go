@@ -64,7 +64,7 @@ func readSourceRefs(ctx context.Context, history *refHistory, requests []*repost
 
 func (r *sourceRepository) readRefs(ctx context.Context) (err error) {
 	if r.state == nil {
-		if r.state, err = r.Log.ReadState(ctx, repolog.Fresh); err != nil {
+		if err = r.readCurrentState(ctx); err != nil {
 			return err
 		}
 	}
@@ -73,6 +73,18 @@ func (r *sourceRepository) readRefs(ctx context.Context) (err error) {
 			r.refs[name], _ = refs.Get(name)
 		}
 	})
+}
+
+// readCurrentState follows the renames of r. Its state stays that of a redirect only if no name holds the repository.
+func (r *sourceRepository) readCurrentState(ctx context.Context) (err error) {
+	if r.state, err = r.Log.ReadState(ctx, repolog.Fresh); err != nil || r.state.RenameTarget == "" {
+		return err
+	}
+	successor, err := r.FindSuccessor(ctx, r.state)
+	if err == nil && successor.Repository != nil {
+		r.Repository, r.state = successor.Repository, successor.State
+	}
+	return err
 }
 
 // checkWithdrawal refuses source if, after the request was sent, it was deleted, rewritten or merged by another request.
@@ -87,7 +99,6 @@ func (s *sourceRefs) checkWithdrawal(ctx context.Context, request *repostate.Mer
 	switch {
 	case s.history.mergeSlotByCommit[source.Commit] > request.ObservedSlot:
 		return newRefusal(repostate.Stale, "merged by another call"), nil
-	case repo.state.Status == repostate.Redirected: // A rename withdraws nothing.
 	case !repo.state.Exists() || refName != "" && ref.ID.IsZero():
 		return newRefusal(repostate.NotFound, "deleted"), nil
 	case refName == "" || cmp.Or(ref.Peeled, ref.ID) == source.Commit:

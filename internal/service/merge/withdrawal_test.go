@@ -83,12 +83,13 @@ func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
 	for _, method := range []repostate.MergeMethod{repostate.ByMergeCommit, repostate.ByFastForward} {
 		buildRequest := func(instance *maintenancetest.Instance) merge.Request { return newRequest(instance, method, "0") }
 		runPausedCalls(t, newStore, buildRequest, func(t *testing.T, call pausedCall) {
+			wasStored := len(maintenancetest.ListKeys(t, call.other.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
 			request := newRequest(call.other, repostate.BySquash, "0")
 			request.Old = readMain(call.other).ID
 			_, _ = sendRequest(t.Context(), call.other, request) // It is stale if the paused call comes first.
 			if results, err := call.resume(); err == nil {
 				assert.NotEqual(t, repostate.UpToDate, results[0].Status)
-			} else if !errors.Is(err, commit.ErrUnorderedChange) { // The squash preceded the call's first state.
+			} else if wasStored || !errors.Is(err, commit.ErrUnorderedChange) { // The squash may precede the first state of an unstored request.
 				assert.Equal(t, repostate.Stale, getVerdictCode(err), err)
 			}
 		})

@@ -118,7 +118,7 @@ func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) 
 		}
 		state = result.State
 	}
-	s.ingester.FenceWithdrawnSources(ctx, repo.Repository, state, nil)
+	s.ingester.FenceWithdrawnSources(ctx, repo.Repository, repo.state, nil)
 	// During a pause, collection may have deleted the announcement that leads sweeps to
 	// the repository. A failure here does not undo the deletion, so it is not reported.
 	_ = s.store.Put(ctx, keys.GetDueKey(time.Now().Add(time.Minute), name, s.openRepository(name).Log.Runtime.DrawNonce()), objstore.NewBody(nil))
