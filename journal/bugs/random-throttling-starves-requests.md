@@ -40,6 +40,7 @@ so the rule above did not apply, and the excess of 10% slowed the drain. The rul
 **Cost.** While the backlog of a long real overload drains, more reads are throttled, and an instance with a lower baseline than the others defers new requests. After overloads of three times the quota for 30 to 120 s, the p99 of the following minute
 exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its median rose from 0.8 to 1.0 s. After seven times the quota for 50 s, it did in 10 of 14 runs (49 s), against 4 of 14 (33 s).
 Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 64 s. In 250 runs of a threefold overload of 10 instances, the lowest goodput was 82% of the quota; in 28 runs before, 96%.
+In one traced dip, an instance mistook its limit for futile, and the share, already at 50%, reached the 60% at which reads queue.
 
 **Test.** `TestUnderestimatedBaselineDoesNotProlongTheBacklog`, `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
 `TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute` is an expected failure. So is `TestOverloadOfAVeryLargeFleetKeepsGoodput`, for the opposite mistake: a real overload that looks futile.
