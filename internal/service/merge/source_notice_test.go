@@ -134,6 +134,33 @@ func TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged(t *testing.
 		replaceForkBranch(t, maintenancetest.StartInstance(t, cutOff), source, maintenancetest.Commit{})
 		assert.Less(t, time.Since(startedAt), 15*time.Second)
 	})
+	expectWithdrawnSourceToLand(t, violation)
+}
+
+// See journal/bugs/merge-lands-withdrawn-source.md.
+func TestSourceThatExpiresDuringTheUploadIsNotMerged(t *testing.T) {
+	expectWithdrawnSourceToLand(t, runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+		rule := repostate.RefRule{Pattern: "refs/heads/0", ExpireAfterSeconds: 60}
+		instance.Submit(testFork, repostate.Operation{Configure: &repostate.Configure{RefRules: []repostate.RefRule{rule}}})
+		time.Sleep(5 * time.Minute)
+		refCount := instance.Sync(testFork).Refs.Len()
+		instance.RequireCollect(testFork, maintenance.Policy{Grace: time.Hour, Retention: time.Hour})
+		require.Equal(t, refCount-1, instance.Sync(testFork).Refs.Len())
+	}))
+}
+
+// See journal/bugs/merge-lands-withdrawn-source.md.
+func TestSourceWhoseForkIsDeletedAfterTwoRenamesIsNotMerged(t *testing.T) {
+	expectWithdrawnSourceToLand(t, runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+		_, firstErr := instance.Node.Admin.Rename(t.Context(), "admin", testFork, "acme/second")
+		_, secondErr := instance.Node.Admin.Rename(t.Context(), "admin", "acme/second", "acme/third")
+		_, err := instance.Node.Admin.Delete(t.Context(), "admin", "acme/third")
+		require.NoError(t, errors.Join(firstErr, secondErr, err))
+	}))
+}
+
+// expectWithdrawnSourceToLand takes the error of a merge call that should get NotFound.
+func expectWithdrawnSourceToLand(t *testing.T, violation error) {
 	if violation == nil {
 		violation = errors.New("the deleted source was merged")
 	} else if getVerdictCode(violation) == repostate.NotFound {
