@@ -199,6 +199,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A purge leaves the content of a Git LFS file (partly open)](purge-keeps-lfs-object.md)
 - [After `recover`, a purge took a later repository of a name for the source](purge-mistakes-source-of-linked-repository.md)
 - [Snapshots had outdated purge records](snapshot-misses-purge-records.md)
+- [The log of another namespace's fork keeps the ref names of an erased tenant (open)](purged-fork-keeps-erased-ref-names.md)
 
 ## A copy of the bucket was no snapshot
 
