@@ -1,4 +1,4 @@
-# `recover` deleted the old packs of a repository whose whole log was missing (partly open)
+# `recover` deleted the old packs of a repository whose whole log was missing
 
 **Found by** an independent model test of the operator's tools, by reading.
 
@@ -10,8 +10,12 @@
 
 **Failed attempt.** Dating every upload too. A copy that had been served for weeks then reported damage for the orphaned upload of a fork that it had never had, and an existing test failed.
 
-**What remains.** A copying tool gives every key a new modification time, and neither a pack nor its key holds one. Such a copy then has the same keys as one that listed `log/` just before a repository was created and repacked, which is lag and must be recovered.
+**Copies.** A copying tool gives every key a new modification time, and neither a pack nor its key holds one, so the first fix still deleted such packs.
+Now a pack that proves a slot of a name without any is deleted only with evidence that it is recent: an upload that may be its input or announcement, which collection deletes after the grace period, or an original modification time.
+Times count as original only if no log's first slot was stored over a minute after the time that it states. That evidence outlasts a run of `recover`, unlike `location/origin`. Each deleted pack of such a name is printed.
 
-**Cost.** None.
+**Limit.** An old repository that has only uploads, or only the pack of its first push, has the same keys as a copy during that push, which must be recovered. Those are deleted, and printed as `possibly_lost` or by key.
 
-**Tests.** `TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept`. `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes` is expected to fail.
+**Cost.** No request. A copy that lacks the log and the uploads of a new repository, but has its repack, gets exit code 5 until the operator deletes the printed prefix.
+
+**Tests.** `TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept`, `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes`, `TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered`.

@@ -47,5 +47,10 @@ func (d *draft) planGarbage(isProtected map[string]bool) (err error) {
 		return err
 	}
 	d.report.addAction("delete %d keys that no slot refers to", len(d.garbageKeys))
+	for _, key := range d.garbageKeys {
+		if _, isPack := keys.ParsePackKey(key); isPack && len(d.slots) == 0 {
+			d.report.addAction("delete %s (%d bytes), since the copy has no log of this name", key, d.content[key].Size)
+		}
+	}
 	return d.fencePast(d.state.Slot)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -36,6 +37,8 @@ type listing struct {
 	name reponame.Name
 	// slots is ascending, and may have gaps.
 	slots []uint64
+	// firstSlotModifiedAt is the modification time of the key of slot 1.
+	firstSlotModifiedAt time.Time
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
@@ -79,7 +82,9 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	isFixedKey := info.Key == keys.GetLatestKey(l.name) || slices.Contains(keys.ListHintKeys(l.name), info.Key)
 	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
 	case isSlot:
-		l.slots = append(l.slots, slot)
+		if l.slots = append(l.slots, slot); slot == 1 {
+			l.firstSlotModifiedAt = info.ModifiedAt
+		}
 	case isDerived || isFixedKey || parseDerivedSlot(info.Key) > 0:
 		l.derivedKeys = append(l.derivedKeys, info.Key)
 	case keys.IsContentKey(info.Key):

@@ -1,16 +1,16 @@
 package recovery_test
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -38,21 +38,54 @@ func TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept(t *testing.T) {
 	}
 }
 
+func (f *fixture) renewModificationTimes(t *testing.T, prefix string) {
+	for _, key := range maintenancetest.ListKeys(t, f.store, prefix) {
+		f.replaceContent(key, slices.Clone)
+	}
+}
+
 func TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes(t *testing.T) {
-	var violation error
 	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
 		f.pushBranch(web, "main")
 		f.pushBranch(web, "topic")
 		f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
-		time.Sleep(month)
+		f.pushBranch(web, "later")
 		f.pushBranch(other, "main")
-		for _, key := range maintenancetest.ListKeys(t, f.store, keys.PacksRoot) {
-			f.replaceContent(key, slices.Clone)
-		}
+		time.Sleep(month)
 		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
-		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, keys.PacksRoot)) == 0 {
-			violation = errors.New("the old packs were deleted")
+		f.renewModificationTimes(t, "")
+		packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
+		require.NotEmpty(t, packKeys)
+		for _, branch := range []string{"first", "second"} { // In the second run, the newest slot is later than the modification times.
+			damagedNames, _ := f.recoverBucket()
+			require.Equal(t, []reponame.Name{web}, damagedNames)
+			require.Subset(t, maintenancetest.ListKeys(t, f.store, keys.PacksRoot), packKeys)
+			time.Sleep(time.Hour)
+			f.pushBranch(other, branch)
 		}
+		f.deleteKeys(keys.GetPrefix(keys.PacksRoot, web))
+		damagedNames, _ := f.recoverBucket()
+		require.Empty(t, damagedNames)
 	})
-	knownbug.ExpectFailure(t, violation, "old packs were deleted")
+}
+
+func TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered(t *testing.T) {
+	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
+		f.pushBranch(other, "main")
+		time.Sleep(month)
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		f.RequireCollect(web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention, Exhaustive: true})
+		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
+		f.renewModificationTimes(t, "")
+		packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
+		require.NotEmpty(t, packKeys)
+
+		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+
+		require.Len(t, reports, 1)
+		require.Empty(t, reports[0].Damage)
+		require.Contains(t, strings.Join(reports[0].Actions, "\n"), packKeys[0])
+		require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.PacksRoot))
+	})
 }

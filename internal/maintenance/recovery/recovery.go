@@ -61,6 +61,8 @@ type planner struct {
 	// slotTimes holds the time of the newest slot of each name, and newestSlotTime approximates the time of the copy.
 	slotTimes      map[reponame.Name]time.Time
 	newestSlotTime time.Time
+	// hasNewModificationTimes means that some key was stored long after its content was written.
+	hasNewModificationTimes bool
 }
 
 // Run recovers the whole bucket, and returns the count of its names. After a crash, a second call finishes the work.
@@ -113,6 +115,7 @@ func (p *planner) draftNames(ctx context.Context, names []reponame.Name) error {
 		if p.slotTimes[name] = slotTime; slotTime.After(p.newestSlotTime) {
 			p.newestSlotTime = slotTime
 		}
+		p.hasNewModificationTimes = p.hasNewModificationTimes || scanned.hasNewModificationTime()
 		if !scanned.isSettled() {
 			p.drafts[name] = scanned
 		}
