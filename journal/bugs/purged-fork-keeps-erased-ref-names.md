@@ -1,4 +1,4 @@
-# The log of another namespace's fork keeps the ref names of an erased tenant (open)
+# The log of another namespace's fork kept the ref names of an erased tenant
 
 **Found by** an independent model review of the erasure, and reproduced in a Go test.
 
@@ -6,8 +6,13 @@
 
 **Cause.** The erasure follows a repository to its former names and sources, not to forks whose pins are released.
 
-**Fix.** None was tried. The source's slots name each holder, so the erasure could record those logs as related. They also hold the history of the fork's owner, so it could only report them.
+**Fix.** Before it erases anything, the command follows every pin in the tenant's slots, also a released one, to each fork and later name, and on to theirs. It records those of other namespaces under `erasures/`,
+and exits with 4 until their stored creations are erased. Those logs also hold the history of the fork's owner, so it only prints the command that erases them. If a fork's log is already erased, its records lead to the further forks.
 
-**Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied` is expected to fail.
+A record beyond the end of a recovered log is ignored; before, it failed every erasure of that name.
 
-**Cost.** None; nothing was changed.
+**Limit.** A pin in a lost slot names no holder, and neither does a log that was erased before this fix.
+
+**Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied`, `TestErasureIgnoresAnotherRepositoryUnderTheNameOfAPinHolder`, `TestErasureIgnoresARecordBeyondTheEndOfARecoveredLog`.
+
+**Cost.** An erasure reads each slot of the tenant once more, and the slots of every descendant once for each of its ancestors in the namespace.

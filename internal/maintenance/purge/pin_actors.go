@@ -54,11 +54,11 @@ func (p *Purger) removePinActorsFromLog(ctx context.Context, name reponame.Name,
 }
 
 // classifyRelatedSlots returns those of slots that still have the actor of a pin, in the history or in their stored
-// bytes, and reports whether another one begins the history of a repository. It ignores erased slots.
+// bytes, and reports whether another one begins the history of a repository. It ignores erased slots, and those that a recovered log lacks.
 func (p *Purger) classifyRelatedSlots(ctx context.Context, repo lineage.SyncedRepository, slots []uint64) (pinSlots []uint64, hasCreation bool, _ error) {
 	isPin := func(decision repostate.Decision) bool { return decision.Operation.AddPin != nil }
 	for _, slot := range slots {
-		if repo.State.LastReset.ErasesSlot(slot) {
+		if repo.State.LastReset.ErasesSlot(slot) || slot > repo.State.Slot {
 			continue
 		}
 		record, err := repo.Log.History.ReadRecord(ctx, slot)

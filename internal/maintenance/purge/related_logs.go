@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
@@ -29,6 +30,9 @@ func isInSameNamespace(left, right reponame.Name) bool {
 func (p *Purger) RecordRelatedLogs(ctx context.Context, name reponame.Name) error {
 	scope, err := p.loadPurgeScope(ctx, name)
 	if err != nil {
+		return err
+	}
+	if err := p.recordForkLogs(ctx, name, scope); err != nil {
 		return err
 	}
 	for _, purged := range scope {
@@ -116,21 +120,30 @@ func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error
 			remainingLogs = append(remainingLogs, log)
 		}
 	}
-	if len(remainingLogs) > 0 {
-		return fmt.Errorf("its own log is erased, but %w: %v; erase that namespace too, or accept it by deleting the keys under %s",
-			ErrRelatedLogRemains, remainingLogs, keys.GetPrefix(keys.RelatedLogsRoot, name))
+	forkLogs, err := p.listUnerasedForkLogs(ctx, name)
+	if err != nil {
+		return err
 	}
-	return nil
+	if remainingLogs = slices.Compact(slices.Sorted(slices.Values(append(remainingLogs, forkLogs...)))); len(remainingLogs) == 0 {
+		return nil
+	}
+	var commands []string
+	for _, log := range remainingLogs {
+		commands = append(commands, "'packlog namespace erase-logs "+path.Dir(string(log))+" --yes'")
+	}
+	return fmt.Errorf("its own log is erased, but %w: %v; delete and purge any repository that has such a name, and run %s, "+
+		"which erases the log of every purged name there; or accept it by deleting the keys under %s",
+		ErrRelatedLogRemains, remainingLogs, strings.Join(slices.Compact(commands), " and "), keys.GetPrefix(keys.RelatedLogsRoot, name))
 }
 
-// listRecordedSlots returns the sorted slots of each log that the records under prefix name.
+// listRecordedSlots returns the sorted slots of each log that the records under prefix name, except those of forks.
 func (p *Purger) listRecordedSlots(ctx context.Context, prefix string) (map[reponame.Name][]uint64, error) {
 	slotsByLog := make(map[reponame.Name][]uint64)
 	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
 			return nil, err
 		}
-		if related, ok := keys.ParseRelatedSlotKey(info.Key); ok {
+		if related, ok := keys.ParseRelatedSlotKey(info.Key); ok && !related.IsFork {
 			slotsByLog[related.Log] = append(slotsByLog[related.Log], related.Slot)
 		}
 	}

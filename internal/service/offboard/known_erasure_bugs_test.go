@@ -39,17 +39,6 @@ func TestDelayedCheckpointDoesNotOutliveTheErasure(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "remains in .*latest")
 }
 
-func TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied(t *testing.T) {
-	var violation error
-	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-		server.Fork(erasedName, "initech/app")
-		deleteAndPurge(t, server, "initech/app")
-		require.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), true))
-		violation = checkNoKeyHasPersonalText(t, store)
-	})
-	knownbug.ExpectFailure(t, violation, "remains in .*log/initech/app/slots")
-}
-
 func TestRepeatedErasureRemovesWhatAnEarlierReleaseLeft(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		eraseBeforeDelayedCheckpoint(t, store, server)

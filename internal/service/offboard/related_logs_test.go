@@ -113,7 +113,10 @@ func TestErasureNamesTheForkThatKeepsALog(t *testing.T) {
 		}
 
 		deleteAndPurge(t, server, "initech/app")
-		require.Empty(t, runOnAllNames(t, newPurger(maintenancetest.StartInstance(t, store)), offboard.Purger.EraseLogs))
+		require.Len(t, eraseNamespace(t, store, "globex"), 2, "the log of the fork has the copied refs")
+		requireErased(t, store)
+		require.Empty(t, eraseNamespace(t, store, "initech"))
+		require.Empty(t, eraseNamespace(t, store, "globex"))
 		requireErased(t, store)
 	})
 }
@@ -205,6 +208,8 @@ func TestErasureKeepsTheLogAndPacksOfALinkedRepository(t *testing.T) {
 				maintenancetest.RequireIntact(t, store, "acme/web")
 
 				deleteAndPurge(t, server, "acme/web")
+				assert.Len(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), true), 1, "the log of acme/web has the copied refs")
+				assert.Empty(t, eraseNamespace(t, store, "acme"))
 				assert.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), true))
 				requireErased(t, store)
 			})
