@@ -784,7 +784,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Leads on `repair`, purges and collection that needed no change](leads-maintenance-commands.md)
 - [A merge compared its source with another ref than it had resolved](merge-compares-other-ref-than-it-resolved.md)
 - [A writer that had loaded a checkpoint rejected a merge whose source was only fast-forwarded](merge-rejected-after-checkpoint.md)
-- [Webhooks and the feed reported a slot that was then overwritten (partly open)](overwritten-slot-reaches-consumers.md)
+- [Webhooks and the feed reported a slot that was then overwritten](overwritten-slot-reaches-consumers.md)
 - [One snapshot from a host with a wrong clock made `prune` remove the others](prune-trusts-host-clock.md)
 - [A push failed with an internal error while a pruning was under way](push-fails-on-condemned-object-of-later-state.md)
 - [A push was rejected as stale although a repair had applied it](push-rejected-after-repair-applied-it.md)

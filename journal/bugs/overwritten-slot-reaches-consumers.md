@@ -1,4 +1,4 @@
-# Webhooks and the feed reported a slot that was then overwritten (partly open)
+# Webhooks and the feed reported a slot that was then overwritten
 
 **Found by** an independent model test of the core, with read errors injected into a real MinIO.
 
@@ -8,9 +8,8 @@
 
 **Fix.** A webhook and a page of the feed wait until their last slot has been read back or has a successor. They share that read with the verdicts.
 So does a Git LFS upload, batch or verification, which an existing registration would otherwise confirm.
+Ref listings and API reads wait too. I first left them out, because the next read corrects them. But a retried push that sees its own overwritten update reports "Everything up-to-date".
 
-**Test.** `TestOverwrittenSlotReachesNoConsumer` and `TestRegistrationInASlotThatIsThenOverwrittenConfirmsNoUpload`.
+**Test.** `TestOverwrittenSlotReachesNoConsumer`, `TestReadOfRefsShowsNoSlotThatIsThenOverwritten` and `TestRegistrationInASlotThatIsThenOverwrittenConfirmsNoUpload`.
 
-**Cost.** With the profiles that may overwrite, an event, or an upload to a busy repository, is 3 round trips and 100 ms later, and an instance with consumers reads the newest slot once more. Nothing on other stores.
-
-**Still open.** A fetch or API read in that time can show the refs of the first write. It corrects itself with the next read, unlike a feed. `TestReadOfRefsShowsNoSlotThatIsThenOverwritten` is expected to fail.
+**Cost.** With the profiles that may overwrite, an event, and any read or upload of a busy repository, is up to 3 round trips and 100 ms later, and an instance with readers reads the newest slot once more. Nothing on other stores.

@@ -7,8 +7,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// AwaitFinalSlot returns nil once no racing write can replace the applied slot with stamp. An event must wait for that,
-// since its consumer never reads the same position again. It sends no request for a slot that has been read back.
+// AwaitFinalSlot returns nil once no racing write can replace the applied slot with stamp. Every answer that shows
+// the slot waits for that. It sends no request for a slot that has been read back.
 func (c *VerdictChecks) AwaitFinalSlot(ctx context.Context, slot uint64, stamp repostate.Stamp) error {
 	evidence := c.evidence.getWindow()[0]
 	if slot == 0 || evidence != nil && evidence.slot > slot { // The writer of the successor has read it back.

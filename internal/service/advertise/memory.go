@@ -54,6 +54,9 @@ func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, 
 	memory := responseMemory{working: *reservation}
 	*reservation = admission.Reservation{}
 	listing, err := c.loadListing(ctx, repo, state, plan, &memory)
+	if err == nil {
+		err = repo.Log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp)
+	}
 	if err != nil {
 		memory.release()
 		return nil, err

@@ -25,6 +25,7 @@ func (c *call) loadState() (*repostate.State, error) {
 	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
 	if err == nil && (c.request.Method == http.MethodGet || c.request.Method == http.MethodHead) {
 		c.reportSlot(state.Slot)
+		err = c.repo.Log.Verdicts.AwaitFinalSlot(c.ctx, state.Slot, state.Stamp)
 	}
 	return state, err
 }

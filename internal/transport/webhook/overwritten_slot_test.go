@@ -2,26 +2,28 @@ package webhook_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/transport/api"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
-const storeLatency = 200 * time.Millisecond
+const storeLatency, overwrittenRef = 200 * time.Millisecond, "refs/heads/overwritten"
 
 // startInstancesOnMinIO returns two instances whose store answers after storeLatency.
 func (f *fixture) startInstancesOnMinIO() (writer, reader *maintenancetest.Instance) {
@@ -48,10 +50,11 @@ func (f *fixture) overwriteSecondSlot(writer, reader *maintenancetest.Instance) 
 			require.NoError(f.t, f.store.Delete(f.t.Context(), written))
 		}
 	}
+	id := maintenancetest.NewCommit("branch1").ID
 	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
 	f.t.Cleanup(cancel)
 	go func() {
-		_, _ = writer.Open(project).Log.Submit(ctx, repostate.Operation{ValidatedAt: 1, Delete: &repostate.Delete{}}, nil)
+		_, _ = writer.Open(project).Log.Submit(ctx, repostate.Operation{ValidatedAt: 1, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: overwrittenRef, New: id}, {Name: overwrittenRef + "2", New: id}}}}, nil)
 	}()
 	for !slices.Contains(maintenancetest.ListKeys(f.t, f.store, keys.GetSlotsPrefix(project)), key) {
 		time.Sleep(time.Millisecond)
@@ -65,18 +68,18 @@ func (f *fixture) overwriteSecondSlot(writer, reader *maintenancetest.Instance) 
 }
 
 func TestOverwrittenSlotReachesNoConsumer(t *testing.T) {
-	for name, listKinds := range map[string]func(*fixture, *maintenancetest.Instance, *repostate.State) []string{
+	for name, listRefs := range map[string]func(*fixture, *maintenancetest.Instance, *repostate.State) []string{
 		"prompt delivery": func(*fixture, *maintenancetest.Instance, *repostate.State) []string { return nil },
 		"sweep": func(f *fixture, server *maintenancetest.Instance, state *repostate.State) []string {
 			_, _ = server.Node.Webhooks.CatchUp(f.t.Context(), server.Open(project), state.Slot)
 			return nil
 		},
-		"feed": func(f *fixture, server *maintenancetest.Instance, state *repostate.State) (kinds []string) {
+		"feed": func(f *fixture, server *maintenancetest.Instance, state *repostate.State) (refs []string) {
 			page, _ := logevent.ReadPage(f.t.Context(), server.Open(project).Log, logevent.GetEndOfSlot(1), state, 10)
 			for _, event := range page.Events {
-				kinds = append(kinds, event.Kind)
+				refs = append(refs, event.Updates[0].Ref)
 			}
-			return kinds
+			return refs
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,33 +87,41 @@ func TestOverwrittenSlotReachesNoConsumer(t *testing.T) {
 				writer, reader := f.startInstancesOnMinIO()
 				f.overwriteSecondSlot(writer, reader)
 				state := reader.Sync(project)
-				require.Equal(t, repostate.Deleted, state.Status)
-				kinds := listKinds(f, reader, state)
+				require.Equal(t, 3, state.Refs.Len())
+				refs := listRefs(f, reader, state)
 				time.Sleep(20 * time.Second)
 				f.runSweeps(f.startServer(), 1)
-				for _, received := range f.deliveries {
-					for _, event := range received.Events {
-						kinds = append(kinds, event.Kind)
-					}
-				}
-				assert.NotContains(t, kinds, "delete")
-				assert.Contains(t, f.listDeliveredSlots(), uint64(2))
+				assert.NotContains(t, refs, overwrittenRef)
+				assert.Contains(t, f.listDeliveredSlots(), uint64(2)) // The receiver fails the test if it gets two messages for that slot.
 			})
 		})
 	}
 }
 
 func TestReadOfRefsShowsNoSlotThatIsThenOverwritten(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, store: objstore.NewMemory(), messageIDs: map[uint64]string{}}
-		f.setStatus(http.StatusNoContent)
-		writer, reader := f.startInstancesOnMinIO()
-		f.overwriteSecondSlot(writer, reader)
-		if reader.Sync(project).Status == repostate.Deleted {
-			violation = errors.New("a read shows a change that is never applied")
-		}
-		time.Sleep(20 * time.Second)
-	})
-	knownbug.ExpectFailure(t, violation, "never applied")
+	for name, readRefs := range map[string]func(context.Context, *maintenancetest.Instance) string{
+		"advertisement": func(ctx context.Context, server *maintenancetest.Instance) string {
+			var output strings.Builder
+			if response, err := server.Node.ReceivePack.Advertise(ctx, server.Open(project), advertise.Client{}, nil); err == nil {
+				_, _ = response.WriteTo(&output)
+			}
+			return output.String()
+		},
+		"API": func(ctx context.Context, server *maintenancetest.Instance) string {
+			response := httptest.NewRecorder()
+			api.NewHandler(api.Options{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: server.Node.Repositories}).
+				ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, api.BasePath+"/repositories/"+project+"/refs", nil))
+			return response.Body.String()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				writer, reader := f.startInstancesOnMinIO()
+				f.overwriteSecondSlot(writer, reader)
+				assert.NotContains(t, readRefs(t.Context(), reader), overwrittenRef)
+				time.Sleep(20 * time.Second)
+				assert.Contains(t, readRefs(t.Context(), reader), "refs/heads/branch2")
+			})
+		})
+	}
 }
