@@ -154,7 +154,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [promise-check-0.4.0](promise-check-0.4.0.md) | 21 promises against the records of three recorders (model-labelled) | No lost write or wrong answer; one stall, and refusals of valid writes after pauses |
 | [newcomer-check](newcomer-check.md) | The guide, a deployment and a recovery, from the README alone (model-labelled) | No wrong answer; seven gaps in the manual |
 | [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |
-| [replaced-checks](replaced-checks.md) | Second reading of the checks replaced since 0.4.0 (model-labelled) | Two were loosened, and are restored |
+| [replaced-checks](replaced-checks.md) | Second reading of the checks replaced since 0.4.0 (model-labelled) | Four were loosened, and are restored |
+| [weakened-promises](weakened-promises.md) | The promises that 0.4.0 weakened, and the manual's contradictions (model-labelled) | One hid a bug |
 | [store-defects-status](store-defects-status.md) | What each defect of a store can still lose (model-labelled) | Fixes, failed attempts and proofs |
 | [backup-leads](backup-leads.md) | Leads on backups and recovery, and the manual's steps on MinIO | Findings and fixes |
 | [leads-on-verdicts](leads-on-verdicts.md) | Leads on verdicts and merges, and the matrix of keyed writes | Three bugs |

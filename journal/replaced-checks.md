@@ -43,3 +43,58 @@ The others are as strict as before, or follow a deliberate fix. Latencies of `co
 
 Another model, which wrote none of them, read the changes to existing tests from `fd26b5fe` to `5b1ec78b`. It ran none, and found no check that was loosened to hide a failure.
 Two expectations, both of tests that are newer than 0.4.0, became weaker with a fix: a large body on a reused connection has no time of sending, and content in Shift JIS or CP1252 is refused instead of converted.
+
+## Changes from `9243c39b` to `07b9d9fb`
+
+This reading is model-labelled: a model that wrote none of the changes read every change to an existing test, limit or checker, and two earlier ones.
+It ran the former limits of `commitload` against the new code, and five other tests with added output, workloads or mutations, on a loaded machine.
+It ran neither the simulation nor the chaos run, and did not check that each new test fails without its fix.
+
+One limit is much wider than the cost that it follows, and two tests were loosened without need. Two bugs that were still open had lost their expected failures, and have them again.
+The other changes are as strict as before, or follow a deliberate fix. Latencies of `commitload` are in round trips.
+
+| Check | Change | Verdict | What would make it as strict |
+|---|---|---|---|
+| `commitload`, "clones saturate the instances" | Commit p99 from 8 to 32.5 on `generic` | Follows the checks for lost writes, whose cost is recorded, but is **wide**. Its one seed gave 9.7 in four runs, so a threefold slowdown would pass. Other seeds reach 21, and pools of six gave 14.2 to 19.0. `aws` keeps the limit of 8. | A limit near 13 for this seed, which its author declined: the figure varied under load. |
+| `commitload`, five other limits that the new code exceeds | Reads of uploads 0.01 to 0.75, cost 33 to 33.6, and p99 5 to 7.1, 22 to 32.5 and 31 to 44.4 | Follow the checks for lost writes, whose cost is recorded. CI's seeds give 0.59, 33.4, 5.4, 25.8 and 31.5-32.3. Workloads and seeds are unchanged. | Nothing. `aws` keeps all five former limits. |
+| `commitload`, eight limits that the new code still meets | Raised by 0.3% to 29% | Follow that fix and the rule of 4 standard deviations: CI's seeds are within 5% of each former limit, and pooled runs do not replay. | Nothing. `aws` keeps the former limits of the two whose p99 rose most. |
+| `TestMergeIsNotUpToDateAfterAConcurrentSquash` | It also accepts the refusal of a late write. | **Loosened** at every pause, although the fix needs it only before the call's first state. It is now accepted only for a request that was not stored, and `up_to_date` is still forbidden. | Done |
+| `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute` | An expected failure became an assertion, for shares of 15% to 25%. | As strict for those shares, but **the bug remained** at 35-45% without streams, in 8 of 18 runs, and had lost its known issue. That is fixed, and the remainder is an expected failure again. | Done |
+| `TestPausedPurgeDoesNotApplyToALaterRepository` | A purge may succeed if the secret is gone and has no holder. | Follows a fix. Both pauses that leave the secret still give the error, and the later repository must be intact at all six. | Nothing |
+| `TestRemedyForADeletedHolderDoesNotPruneALaterRepository` (earlier) | A later repository of the fork's name, which shares one file, is no longer a holder. | The former expectation was wrong: that repository is no fork, and the printed remedy destroyed its data. The list is still exact, and the branch must still survive. The fix itself then missed real forks in recovered copies, which this test does not cover. | Nothing |
+| Chaos: a purged fetch (`9243c39b`) | Its control listing is repeated on every instance until one answers. | As strict. A commit that is still a tip is a violation, and so is no answer within 45 s. The run that prompted it remains unexplained: nothing recorded whether its commit was a tip. | Nothing |
+| Chaos and simulation: refusals of late writes, and `stale` across a repair | See the next table. | Stricter | |
+| `TestRepairReportsALostUploadThatNothingRefersTo` | An expected failure became an assertion: the slot is unproven, instead of the plan being ambiguous. Two cases are added. | Follows a fix. The push is still omitted, but no longer with exit code 0. | Nothing |
+| `TestSourceWhoseLaterCommitIsAmendedDuringEveryUploadIsMerged` | Concurrent updates twice a second replace one inside each upload. | As strict, with the same bound of 10 uploads. The former hook would wait for the reservation of its own call. | Nothing |
+| `TestPushYieldsForLessThanTheTimeoutOfHAProxy`, `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged` | Expected failures became assertions. They write through the server's ingester. | As strict. Each remainder has a new expected failure. | Nothing |
+| `TestRequestFromBeforeARollbackIsNotMergedAfterIt`, `TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer` | The rollback must survive at every pause. A copy must get the first answer. | Stricter | Nothing |
+| `TestCopyWithAShortStallDoesNotUndoARollback`, `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`, `TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` | Expected failures became assertions. | Stricter. Each remainder has a new expected failure. | Nothing |
+| `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated` | Its store hides ETags. | Follows a fix: with ETags the log survives, which another test asserts under the same 15 s. | Nothing |
+| `TestSlowClockDoesNotEndTheRetentionOfAnIdleRepository` | An assertion, with one wrong clock at a time | Follows a fix, and the former workload passes. The remainder, with two wrong clocks, had no test, and now has an expected failure. | Done |
+| `TestHAProxyEndsAFetchOnlyIfItsInstanceIsPaused` | An assertion. The paused mock is silent instead of resetting its checks. | The former mock was wrong: a paused process resets nothing. The other instances must keep their fetches. | Nothing |
+| `TestHAProxyHidesFailedAttemptsFromTheClient`, `scaleConnectionLimits` | No check timeout of 550 ms; one more scaled limit | As strict: the mocks fail their checks by status. | Nothing |
+| Five tests that count the GETs of a sync or push | One more read of the last slot | Follow a fix. Round trips and the limits on probes are unchanged. | Nothing |
+| `TestRequestsOfMaintenance`, `TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps` | The former expectations hold on `aws`. `generic` gets 20% more GETs, and adopts only stored content. | Follow that fix | Nothing |
+| `TestConversations`, and the comparison of fetches with git (unlisted) | No `shallow-info` without a depth | Follows a fix for dulwich. Git's section must be empty to be ignored. | Nothing |
+| `applyWithGit` (unlisted) | It applies a series commit by commit. | Follows a fix. A new test compares with the tree of the last commit. | Nothing |
+| `TestErasureReportsARelatedLogUntilThatIsErased` | The case of an old pin moved to a test that requires the actor to be gone. | Stricter | Nothing |
+| `TestConcurrentLogsAgreeWhileTablesAreReplaced`, `TestSlowCombinerIsReplacedInTimeOnEverySeed` | The first is seeded, and the second replays. | The same distributions, seeds and limit. The first no longer draws new seeds in each run. | Nothing |
+| Chained incidents of backups, mutations with two patches of one file, and the other expected failures that became assertions (partly unlisted) | No allowance for a lost Git LFS object; every patch applies; more cases | Stricter | Nothing |
+| `TestOverwrittenSlotReachesNoConsumer` (unlisted) | The overwritten slot has a push instead of a deletion, and the deliveries are no longer inspected. | **Loosened.** Without the read-back before a prompt delivery, one case fails instead of all three. Neither version detects the lack of the read-back in a sweep. | Done: the receiver asserts that no body names the overwritten ref. |
+| `TestErasureNamesTheForkThatKeepsALog`, `TestErasureKeepsTheLogAndPacksOfALinkedRepository` | The erasure must report the log of a purged fork until that is erased too. | Follow a fix, with exact counts | Nothing |
+| `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes`, `TestReadOfRefsShowsNoSlotThatIsThenOverwritten` | Expected failures became assertions. The first dates the other repository's push a month earlier and renews every time. The second reads through the advertisement and the API. | Follow fixes. The first covers a copy that renews every key, not one that renews only packs. | Nothing |
+
+### Checks that were loosened between 0.3.0 and 0.4.0
+
+| Check | Now |
+|---|---|
+| The race of two pushes on an overwriting MinIO | Restored: `TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable` runs 160 seeded races. |
+| Simulation: `stale` across a repair | Restored, and the server is fixed. |
+| Chaos: "could undo a change" | The former check was wrong: a late copy must be refused to keep a rollback. A push now needs a conflicting write as well as a fault. Lifecycle calls still need only a fault, so for them it is **neither** restored nor replaced by one as strict. |
+| Simulation: refusal of a late lifecycle call, and of `restore-ref` | The former checks were wrong: the store's times have whole seconds, so a change just before the arrival cannot be told from one after it. The refusal now needs a change of the call's own names, at most 4 s old. The same bound for pushes failed in 1 of 3,000 seeds and was not kept, so a push can be refused for an older change than the manual states. |
+| Simulation: `no-condemned-input` | Restored, by its author's measurement: without the check that restates the rule, 2 of 5,000 seeds lose objects. |
+| `mixed` fetches only the current `main` | **Neither.** The former checker changed the workload, but no sample of earlier values is fetched in its place. Each value must still be an ancestor, so its objects are fetched. |
+| A stubbed restart rule | Restored: the tests of `repolog` run the real rule. |
+| Rolling upgrades and mixed fleets | Restored for releases of the same format. The ordered rclone copy is no longer promised. |
+| `gc` on an unrecovered copy | Restored in the last test too. |
+| Steps of the store's clock in the simulation | **Neither.** Only unit tests cover them. |

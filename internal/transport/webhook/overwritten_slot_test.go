@@ -92,7 +92,7 @@ func TestOverwrittenSlotReachesNoConsumer(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				f.runSweeps(f.startServer(), 1)
 				assert.NotContains(t, refs, overwrittenRef)
-				assert.Contains(t, f.listDeliveredSlots(), uint64(2)) // The receiver fails the test if it gets two messages for that slot.
+				assert.Contains(t, f.listDeliveredSlots(), uint64(2)) // The receiver fails the test if a message names overwrittenRef.
 			})
 		})
 	}

@@ -80,6 +80,7 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 		verifier, _ := standardwebhooks.NewWebhook(secret)
 		assert.NoError(f.t, verifier.Verify(body, request.Header))
 	}
+	assert.NotContains(f.t, string(body), overwrittenRef)
 	var received delivery
 	assert.NoError(f.t, json.Unmarshal(body, &received))
 	status := f.recordAttempt(received, request.Header.Get("Webhook-Id"))
