@@ -46,7 +46,7 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 		return withExitCode(exitcode.Usage, errors.New("--concurrency must be positive"))
 	}
 	c.isReadOnly = true
-	bucket, err := c.openNode(ctx, node.Options{Objects: odb.CacheOptions{MemoryBytes: scanCacheSize}}, nil)
+	bucket, err := c.openNode(ctx, node.Options{Objects: odb.CacheOptions{MemoryBytes: scanCacheSize, DetectsCorruption: true}}, nil)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (c *verifyCommand) stopCollectionOfSources(ctx context.Context, output *con
 }
 
 func (c *verifyCommand) getOptions(bucket *node.Node) verify.Options {
-	return verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects, Quick: c.Quick}
+	return verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects, Quick: c.Quick, DetectsCorruption: true}
 }
 
 func (c *verifyCommand) printReport(output *console, report verify.Report) error {

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
@@ -57,4 +60,22 @@ func failReadsOfKey(store objstore.Store, key string) objstore.Store {
 		}
 		return response, err
 	}))
+}
+
+func TestVerifyReportsAPackWhoseReadsTheStoreFailsAsDamaged(t *testing.T) {
+	for _, isLive := range []bool{true, false} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+			if c.forkRepository(project, fork); !isLive {
+				c.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
+			}
+			checker := maintenancetest.StartInstanceWithOptions(t, failReadsOfKey(c.store, corruptKey), node.Options{Objects: odb.CacheOptions{DetectsCorruption: true}}).Node
+
+			report, err := verify.Check(t.Context(), project, verify.Options{Store: checker.Store, Logs: checker.Logs, Objects: checker.Objects, DetectsCorruption: true})
+
+			require.NoError(t, err)
+			require.Len(t, report.Problems, 1)
+			assert.Equal(t, corruptKey, report.Problems[0].Subject)
+		})
+	}
 }

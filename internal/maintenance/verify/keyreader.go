@@ -24,9 +24,12 @@ type keyReader struct {
 	storeErr  error
 }
 
-func newKeyReader(ctx context.Context, store objstore.Store, key string) *keyReader {
+func (c *checker) newKeyReader(ctx context.Context, key string) *keyReader {
 	return &keyReader{key: key, hasher: sha256.New(), readRange: func(byteRange objstore.Range) ([]byte, error) {
-		return store.Get(ctx, key, byteRange)
+		if c.DetectsCorruption {
+			return objstore.CorruptionCheck{Store: c.Store}.Get(ctx, key, byteRange)
+		}
+		return c.Store.Get(ctx, key, byteRange)
 	}}
 }
 

@@ -49,7 +49,7 @@ func (c *checker) checkRetainedPacks(ctx context.Context) error {
 	group.SetLimit(maxConcurrentPacks)
 	for _, retained := range c.state.Retained {
 		if !retained.Pack.IsLFSPrefix() {
-			group.Go(func() error { return c.checkContentHash(newKeyReader(ctx, c.Store, retained.Pack.Key)) })
+			group.Go(func() error { return c.checkContentHash(c.newKeyReader(ctx, retained.Pack.Key)) })
 		}
 	}
 	return group.Wait()

@@ -17,7 +17,7 @@ import (
 // checkLivePack indexes the pack again, compares the result with storedDigest,
 // and adds the references of its objects to graph.
 func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, storedDigest uint64, graph *objectGraph) error {
-	reader := newKeyReader(ctx, c.Store, stored.Key)
+	reader := c.newKeyReader(ctx, stored.Key)
 	visit := func(parsed pack.ParsedObject) error {
 		return graph.addReferences(c.state.Format, parsed, func(id object.ID, expectedType object.Type) {
 			c.addProblem("closure", parsed.ID.String(), "%s in %s refers to %s %s, which is in no live pack", parsed.Type, stored.Key, expectedType, id)
@@ -47,6 +47,8 @@ func (c *checker) checkContentHash(reader *keyReader) error {
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
 		c.addProblem("pack", reader.key, "missing")
+	case c.DetectsCorruption && errors.Is(err, objstore.ErrCorrupt):
+		c.addProblem("pack", reader.key, "%v", err)
 	case err != nil:
 		return err
 	case !strings.Contains(reader.key, hex.EncodeToString(reader.hasher.Sum(nil))):

@@ -34,6 +34,8 @@ type Options struct {
 	SpoolDirectory string
 	// Quick checks only that each pack is stored, and reads none.
 	Quick bool
+	// DetectsCorruption reports a key as damaged if the store fails its reads while it serves others. Set it in Objects too.
+	DetectsCorruption bool
 	// OnProgress, if set, receives a one-line description of each step before it starts.
 	OnProgress func(message string)
 }
