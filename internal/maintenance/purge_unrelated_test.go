@@ -123,3 +123,22 @@ func TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated(t *testing.T) {
 		assert.Contains(t, c.purge(renamed), string(fork))
 	})
 }
+
+func TestPurgeFindsTheForkOfARepositoryWhoseCreationACopyLacks(t *testing.T) {
+	for _, isDeletionCopied := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("earlier"))
+			lastSlot := c.Sync(renamed).Slot
+			if c.Submit(renamed, repostate.Operation{Delete: &repostate.Delete{}}); isDeletionCopied {
+				lastSlot = c.Sync(renamed).Slot
+			}
+			c.Push(project, "topic", noCommit, topicCommit)
+			c.forkRepository(project, renamed)
+			c.forkRepository(renamed, fork)
+			c.restoreCopy(map[reponame.Name]uint64{renamed: lastSlot})
+			c.Push(project, "topic", topicCommit, noCommit)
+
+			assert.Contains(t, c.purge(project), string(fork))
+		})
+	}
+}

@@ -11,8 +11,11 @@
 **Regression.** An independent model test of this fix found that `recover` dates a rename that it repeats with the current time, so the fork went to an earlier repository of that name, and the purge ignored it.
 Such a creation now never counts as younger, and an ancestor that only timestamps indicate leaves the root unknown: `TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated`.
 
+A further test found the same result if the copy lacks the creation of an intermediate fork, and an older repository had that name. So the root is now unknown whenever the source's name has a link for the holder:
+`TestPurgeFindsTheForkOfARepositoryWhoseCreationACopyLacks`.
+
 **Limit.** That compares the times of two slots, since existing links store nothing else. Only a fork or rename within the clock skew of its source's creation can be misjudged.
 
 **Test.** `TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused`, `TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName`.
 
-**Cost.** One listing, only if the supposed source is younger than its holder.
+**Cost.** One listing for each ancestor. A purge may name an unrelated repository that shares a name with a linked one and stores the same object.

@@ -17,7 +17,7 @@ type LogSegment struct {
 	// Incarnation is one of that repository, and Incarnations holds those of every repository of the name.
 	Incarnation  repository.Incarnation
 	Incarnations repository.Incarnations
-	// IsInferred means that only timestamps indicate that Incarnation is the ancestor.
+	// IsInferred means that the log has lost the pin, so Incarnation may not be the ancestor.
 	IsInferred bool
 }
 
@@ -52,11 +52,9 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 		if segment.Incarnations, err = repo.NameHistory.LoadRepositoryIDs(ctx, repo.State); err != nil {
 			return nil, nil, err
 		}
-		if segment.Incarnation, err = findPinnedIncarnation(ctx, env, segment.Incarnations, incarnation); err != nil {
+		if segment.Incarnation, segment.IsInferred, err = findPinnedIncarnation(ctx, env, segment.Incarnations, incarnation); err != nil {
 			return nil, nil, err
 		}
-		numbered, _ := segment.Incarnations.FindBySequence(incarnation.Source.PinID)
-		segment.IsInferred = numbered.RepositoryID != segment.Incarnation.RepositoryID
 		if incarnation.IsRenameTarget && len(sources) == 0 {
 			formerNames = append(formerNames, segment)
 		} else {
@@ -67,19 +65,25 @@ func LoadAncestry(ctx context.Context, env *job.Environment, incarnation reposit
 	return formerNames, sources, nil
 }
 
-// findPinnedIncarnation returns the one of incarnations from which holder descends, or the zero value. A log that has lost
-// the pin uses its ID again, so if it owns a link, a repository that is younger than holder is not the source.
-func findPinnedIncarnation(ctx context.Context, env *job.Environment, incarnations repository.Incarnations, holder repository.Incarnation) (repository.Incarnation, error) {
+// findPinnedIncarnation returns the one of incarnations from which holder descends, or the zero value. A log that has lost the pin uses
+// its ID again, so if it owns a link, a repository that is younger than holder is not the source, and an older one is only inferred.
+func findPinnedIncarnation(
+	ctx context.Context, env *job.Environment, incarnations repository.Incarnations, holder repository.Incarnation,
+) (pinned repository.Incarnation, isInferred bool, _ error) {
 	isYounger := func(incarnation repository.Incarnation) bool {
 		return !incarnation.IsRecreated && incarnation.CreatedAt > holder.CreatedAt
 	}
-	pinned, _ := incarnations.FindBySequence(holder.Source.PinID)
-	if !isYounger(pinned) {
-		return pinned, nil
+	pinned, _ = incarnations.FindBySequence(holder.Source.PinID)
+	for info, err := range objstore.ListAll(ctx, env.Store, objstore.ListQuery{Prefix: keys.LinksRoot + string(holder.Source.Name) + "~"}) {
+		if err != nil {
+			return pinned, false, err
+		} else if isYounger(pinned) {
+			pinned, _ = slices.DeleteFunc(slices.Clone(incarnations), isYounger).FindBySequence(holder.Source.PinID)
+			return pinned, true, nil
+		}
+		if link, _ := keys.ParseAnyLinkKey(info.Key); link.AddedAt == holder.RepositoryID {
+			return pinned, true, nil
+		}
 	}
-	for _, err := range objstore.ListAll(ctx, env.Store, objstore.ListQuery{Prefix: keys.LinksRoot + string(holder.Source.Name) + "~", MaxKeys: 1}) {
-		pinned, _ = slices.DeleteFunc(slices.Clone(incarnations), isYounger).FindBySequence(holder.Source.PinID)
-		return pinned, err
-	}
-	return pinned, nil
+	return pinned, false, nil
 }
