@@ -108,6 +108,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 			return plan, err
 		}
 		// A stated object, unlike an empty file that a purged repository merely contains, is reported in every repository.
+		rootCount := len(plan.roots)
 		if isSelected && (len(request.ObjectIDs) == 0 || request.ObjectsOf != "") {
 			plan.roots = append(plan.roots, purged.root)
 		}
@@ -125,6 +126,9 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		}
 		if err != nil {
 			return plan, err
+		}
+		if purged.isDeleted && !plan.hasEarlierObjects && len(request.ObjectIDs)+len(unreachableIDs)+len(otherIDs) == 0 {
+			plan.roots = plan.roots[:rootCount] // None of the objects comes from it, so its relatives are not holders.
 		}
 		plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
 	}
