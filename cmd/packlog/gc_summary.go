@@ -19,9 +19,10 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders, UnverifiedRelatives, IsFinal and objectFlags are set only by a purge.
+	// Holders, UnverifiedRelatives, KeptLargeObjects, IsFinal and objectFlags are set only by a purge.
 	Holders             []maintenance.Holder `json:"holders,omitempty"`
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
+	KeptLargeObjects    []string             `json:"kept_lfs_objects,omitempty"`
 	IsFinal             *bool                `json:"final,omitempty"`
 	objectFlags         string
 }
@@ -52,6 +53,10 @@ func (s *gcSummary) formatText() string {
 		fmt.Fprintf(&text, "Dry run of %d repositories: nothing changed. A real run would delete %s.\n", len(s.Reports), formatUsage(deleted))
 	} else {
 		fmt.Fprintf(&text, "Collected %d repositories: deleted %s, aborted %d multipart uploads.\n", len(s.Reports), formatUsage(deleted), s.AbortedUploadCount)
+	}
+	if count := len(s.KeptLargeObjects); count > 0 {
+		fmt.Fprintf(&text, "Not removed: %d Git LFS objects that no ref reaches can still be downloaded, such as %s. --json lists them.\n"+
+			"  To remove them, replace the repository by a copy; see \"Removing a Git LFS object\" in docs/purge.md.\n", count, s.KeptLargeObjects[0])
 	}
 	if s.IsFinal != nil && !*s.IsFinal && len(s.Holders) == 0 {
 		text.WriteString(provisionalPurgeNotice)

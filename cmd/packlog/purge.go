@@ -64,6 +64,7 @@ func (c *collectorFlags) runPurge(ctx context.Context, output *console, name rep
 	return c.runCollector(ctx, output, name, summary, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
 		result, err := maintainer.RunPurge(ctx, name, request, observer)
 		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
+		summary.KeptLargeObjects = result.KeptLargeObjects
 		return result.AbortedUploadCount, err
 	})
 }

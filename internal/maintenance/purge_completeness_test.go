@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -80,5 +81,26 @@ func TestPurgeOfAPointerReportsItsLargeObject(t *testing.T) {
 		require.Empty(t, c.purge(project))
 		require.NoError(t, purgeBlob(lfspointer.ListSpellings(oid, 4)[0]))
 		assert.Empty(t, c.listKeys(keys.LFSRoot))
+	})
+}
+
+func TestPurgeOfAllUnreachableObjectsReportsALargeObjectThatNoRefReaches(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		oid := path.Base(addLargeObject(c, project))
+		pointerCommit := maintenancetest.NewCommit(lfspointer.ListSpellings(oid, 4)[0])
+		listKeptObjects := func() []string {
+			result, err := c.RunPurge(t.Context(), project, purge.Request{}, maintenance.Observer{})
+			require.NoError(t, err)
+			return result.KeptLargeObjects
+		}
+		c.Push(project, "pointer", noCommit, pointerCommit)
+		assert.Empty(t, listKeptObjects())
+
+		c.Push(project, "pointer", pointerCommit, noCommit)
+		assert.Equal(t, []string{oid}, listKeptObjects())
+		assert.Equal(t, []string{oid}, listKeptObjects(), "after the pointer is gone")
+
+		deleteRepository(c, project)
+		assert.Empty(t, listKeptObjects())
 	})
 }

@@ -12,6 +12,9 @@ The store has no conditional delete, and release 0.4.0 writes that key, so a saf
 
 **Fix of the report.** `purge --object` exits with 4, and names the object, if an ID is its pointer or its hash. It derives the pointers from the registered objects, so a repetition says the same.
 
-**Test.** `TestPurgeOfAPointerReportsItsLargeObject`. `TestPurgeRemovesALargeObjectThatNoRefReaches` is expected to fail.
+`purge --all-unreachable` prints the registered objects whose pointers no ref reaches. Its exit code stays, because any force push leaves such objects, and every later purge of that repository would fail.
+A pointer in an unusual spelling counts as unreachable. The manual's way to remove one, a copy of the repository, was run with git-lfs: no key had the content afterwards.
 
-**Cost.** Four hashes of about 130 bytes for each Git LFS object of the repository.
+**Test.** `TestPurgeOfAPointerReportsItsLargeObject`, `TestPurgeOfAllUnreachableObjectsReportsALargeObjectThatNoRefReaches`. `TestPurgeRemovesALargeObjectThatNoRefReaches` is expected to fail.
+
+**Cost.** Four hashes of about 130 bytes for each Git LFS object of the repository, and for `--all-unreachable` one more walk of a repository that has any.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // ErrLargeObjectRemains reports a purged pointer whose content stays in the bucket. See journal/bugs/purge-keeps-lfs-object.md.
@@ -24,14 +27,43 @@ func (p *Purger) checkLargeObjects(ctx context.Context, name reponame.Name, ids 
 	}
 	for largeObject := range current.State.LargeObjects.All() {
 		hash, err := object.SHA256.ParseID(largeObject.OID)
-		isStated := err == nil && ids.Contains(hash)
-		for _, pointer := range lfspointer.ListSpellings(largeObject.OID, largeObject.Size) {
-			isStated = isStated || ids.Contains(current.State.Format.HashObject(object.TypeBlob, []byte(pointer)))
-		}
-		if isStated {
+		if err == nil && ids.Contains(hash) || slices.ContainsFunc(listPointerIDs(current.State.Format, largeObject), ids.Contains) {
 			return fmt.Errorf("the git objects are gone, but %s still serves the file's content as %s: %w; "+
 				"it is removed only when that repository and its forks are deleted and purged", current.Name, largeObject.OID, ErrLargeObjectRemains)
 		}
 	}
 	return nil
+}
+
+// listUnreachableLargeObjects returns the sorted hashes of the Git LFS objects of the last repository of name whose usual pointers no ref reaches.
+func (p *Purger) listUnreachableLargeObjects(ctx context.Context, name reponame.Name) ([]string, error) {
+	return job.RetrySuperseded(func() (hashes []string, _ error) {
+		current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
+		if err != nil || current.Repository == nil {
+			return nil, err
+		}
+		var pointerIDs []object.ID
+		for largeObject := range current.State.LargeObjects.All() {
+			pointerIDs = append(pointerIDs, listPointerIDs(current.State.Format, largeObject)...)
+		}
+		unreachableIDs, err := inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(pointerIDs))
+		if err != nil {
+			return nil, err
+		}
+		isReachable := func(id object.ID) bool { return !unreachableIDs.Contains(id) }
+		for largeObject := range current.State.LargeObjects.All() {
+			if !slices.ContainsFunc(listPointerIDs(current.State.Format, largeObject), isReachable) {
+				hashes = append(hashes, largeObject.OID)
+			}
+		}
+		slices.Sort(hashes)
+		return hashes, nil
+	})
+}
+
+func listPointerIDs(format object.Format, largeObject repostate.LargeObject) (ids []object.ID) {
+	for _, pointer := range lfspointer.ListSpellings(largeObject.OID, largeObject.Size) {
+		ids = append(ids, format.HashObject(object.TypeBlob, []byte(pointer)))
+	}
+	return ids
 }

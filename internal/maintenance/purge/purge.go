@@ -55,6 +55,9 @@ type Result struct {
 	Holders []Holder
 	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs, or those of a lost pack.
 	UnverifiedRelatives []reponame.Name
+	// KeptLargeObjects holds the hashes of the Git LFS objects that stay although no ref reaches their pointers.
+	// Only RunPurge of every unreachable object sets it.
+	KeptLargeObjects []string
 	// IsFinal means that the objects are gone, and that no delayed upload can store them again.
 	IsFinal bool
 }
@@ -113,6 +116,9 @@ func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Reque
 		}
 	}
 	result, err := p.PurgeStore(ctx, name, request, observer)
+	if err == nil && !request.KeepsOtherObjects {
+		result.KeptLargeObjects, err = p.listUnreachableLargeObjects(ctx, name)
+	}
 	if err != nil || len(result.Holders) > 0 {
 		return result, err
 	} else if !result.IsFinal {
