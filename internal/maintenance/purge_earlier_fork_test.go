@@ -52,7 +52,7 @@ func TestPurgeIgnoresTheSourceOfAnEarlierForkAfterThePurgeOfItsDeletion(t *testi
 
 func TestPurgeIgnoresTheSourceOfAnEarlierForkThatHasObjectsOfItsOwn(t *testing.T) {
 	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "own", noCommit, maintenancetest.NewCommit("own"))
 		deleteRepository(c, fork)

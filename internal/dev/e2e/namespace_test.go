@@ -51,6 +51,8 @@ func TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged(t *testing.T) {
 		}
 	}
 
+	requireFailure(t, operator.TryPacklog("namespace", "erase-logs", "globex", "--yes"), "because of 1 of 6 names") // The log of the fork has the copied refs.
+	operator.RunPacklog("namespace", "erase-logs", "initech", "--yes")
 	require.Contains(t, operator.RunPacklog("namespace", "erase-logs", "globex", "--yes"), "Not final")
 	for _, key := range maintenancetest.ListKeys(t, store, "") {
 		if strings.Contains(key, "/globex/") {
