@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,6 +51,14 @@ func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Cl
 		}
 	}
 	if len(plan.Records) > 0 {
+		// The Reset deletes the checkpoints, which may be all that hides a damaged slot from a restore.
+		for _, err := range log.History.ReadRecords(ctx, 1, stored.head) {
+			if errors.Is(err, repostate.ErrDamaged) {
+				return fmt.Errorf("%w; run: packlog repair %s", err, name)
+			} else if err != nil {
+				return err
+			}
+		}
 		if plan.state, err = log.History.LoadStateAt(ctx, stored.head); err != nil {
 			return err
 		}

@@ -136,3 +136,20 @@ func TestCopyWithAReplacedPinButWithoutItsResetLosesNothing(t *testing.T) {
 		assert.True(t, maintenancetest.StartInstance(t, copied).HasObject(templateName, maintenancetest.NewCommit("later").ID))
 	})
 }
+
+func TestErasureKeepsADeletedSourceWithAnOldDamagedSlotRestorable(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		forkTemplateAsEarlierRelease(server)
+		server.RequireCollect(templateName, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+		require.NoError(t, store.Put(t.Context(), keys.GetSlotKey(templateName, 2), objstore.NewBody([]byte("damaged"))))
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", templateName)
+		require.NoError(t, err)
+
+		remainders := purgeNamespace(t, maintenancetest.StartInstance(t, store), true)
+
+		_, err = maintenancetest.StartInstance(t, store).Node.Admin.Restore(t.Context(), "admin", templateName, repoadmin.RestoreOptions{})
+		require.NoError(t, err)
+		require.NotEmpty(t, remainders)
+		assert.Contains(t, remainders[0].Error, "its own log is erased")
+	})
+}
