@@ -14,8 +14,10 @@
 Now a pack that proves a slot of a name without any is deleted only with evidence that it is recent: an upload that may be its input or announcement, which collection deletes after the grace period, or an original modification time.
 Times count as original only if no log's first slot was stored over a minute after the time that it states. That evidence outlasts a run of `recover`, unlike `location/origin`. Each deleted pack of such a name is printed.
 
+**Regression.** An independent model test found that the first message advised deleting the whole prefix, which can hold a fork's packs. It now lists only the keys that no other name protects: `TestRemedyForAMissingLogKeepsThePacksOfAFork`.
+
 **Limit.** An old repository that has only uploads, or only the pack of its first push, has the same keys as a copy during that push, which must be recovered. Those are deleted, and printed as `possibly_lost` or by key.
 
-**Cost.** No request. A copy that lacks the log and the uploads of a new repository, but has its repack, gets exit code 5 until the operator deletes the printed prefix.
+**Cost.** No request. A copy that lacks the log and the uploads of a new repository, but has its repack, gets exit code 5 until the operator deletes the printed keys.
 
 **Tests.** `TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept`, `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes`, `TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered`.

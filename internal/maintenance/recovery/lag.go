@@ -37,13 +37,9 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 		}
 		defects = append(defects, d.listPacksOfMissingSlots(isProtected)...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
-			err = p.markOldDefect(ctx, d, defects[index])
-		} else if key := p.findUndatedPack(d, isProtected); key != "" {
-			err = p.markDamaged(ctx, d, fmt.Sprintf("its whole log is missing, and the age of %s is unknown; copy %s, or delete the keys under %s to discard the repository",
-				key, keys.GetPrefix(keys.LogRoot, d.name), keys.GetPrefix(keys.PacksRoot, d.name)))
-		}
-		if err != nil {
-			return err
+			if err := p.markOldDefect(ctx, d, defects[index]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -87,5 +88,32 @@ func TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered(
 		require.Empty(t, reports[0].Damage)
 		require.Contains(t, strings.Join(reports[0].Actions, "\n"), packKeys[0])
 		require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.PacksRoot))
+	})
+}
+
+func TestRemedyForAMissingLogKeepsThePacksOfAFork(t *testing.T) {
+	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
+		policy := maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true}
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		f.RequireCollect(web, policy)
+		f.Fork(web, other)
+		f.pushBranch(web, "later")
+		f.RequireCollect(web, policy)
+		time.Sleep(month)
+		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
+		f.renewModificationTimes(t, "")
+
+		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{DryRun: true})
+		damage := reports[slices.IndexFunc(reports, func(report recovery.Report) bool { return report.Repository == web })].Damage
+		printedKeys := regexp.MustCompile(keys.PacksRoot+`\S+`).FindAllString(damage, -1)
+		require.NotEmpty(t, printedKeys)
+		for _, key := range printedKeys {
+			f.deleteKeys(key)
+		}
+
+		damagedNames, _ := f.recoverBucket()
+		require.Empty(t, damagedNames)
+		require.Equal(t, 2, maintenancetest.RequireIntact(t, f.store, other).RefCount)
 	})
 }

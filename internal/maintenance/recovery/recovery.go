@@ -74,7 +74,7 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 	defer p.logs.Close()
 
 	steps := []func(context.Context) error{
-		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.recreateRenameTargets,
+		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.recreateRenameTargets,
 		p.releasePins, p.linkUnpinnedHolders, p.planGarbage, p.reportPlan,
 	}
 	if !options.DryRun {

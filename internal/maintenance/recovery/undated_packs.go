@@ -1,8 +1,11 @@
 package recovery
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -16,19 +19,36 @@ func (d *draft) hasNewModificationTime() bool {
 	return !d.head.firstSlotTime.IsZero() && d.firstSlotModifiedAt.Sub(d.head.firstSlotTime) > maxSlotWriteDelay
 }
 
-// findUndatedPack returns the key of a pack that proves a slot of a name without any, if nothing shows that it is recent. Otherwise it returns "".
-func (p *planner) findUndatedPack(d *draft, isProtected map[string]bool) string {
+// keepUndatedPacks marks as damaged each name that has no slot, but packs of unknown age. Its message names no key that a fork needs.
+func (p *planner) keepUndatedPacks(ctx context.Context) error {
+	isProtected := p.listProtectedKeys()
+	for _, d := range p.listUndamagedDrafts() {
+		packKeys := p.listUndatedPacks(d, isProtected)
+		if len(packKeys) == 0 {
+			continue
+		}
+		damage := fmt.Sprintf("its whole log is missing, and its packs may be old; copy %s, or discard the repository by deleting only these keys, which no fork needs: %s",
+			keys.GetPrefix(keys.LogRoot, d.name), strings.Join(packKeys, " "))
+		if err := p.markDamaged(ctx, d, damage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUndatedPacks returns the sorted keys of the unprotected packs that prove a slot of a name without any, unless something shows that they are recent.
+func (p *planner) listUndatedPacks(d *draft, isProtected map[string]bool) (packKeys []string) {
 	if len(d.slots) > 0 {
-		return ""
+		return nil
 	}
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
 		base, isPack := keys.ParsePackKey(key)
 		isDated := !p.hasNewModificationTimes && d.content[key].ModifiedAt.Before(p.newestSlotTime)
 		if isPack && base > 0 && !isProtected[key] && !isDated && !d.hasUploadOfPack(base) {
-			return key
+			packKeys = append(packKeys, key)
 		}
 	}
-	return ""
+	return packKeys
 }
 
 // hasUploadOfPack reports whether l has an upload that may be an input or the announcement of a pack with base.
