@@ -30,6 +30,11 @@ var ErrHasDescendants = errors.New("it leads to the forks")
 // EraseLog removes the actors, ref names, push options and object IDs from the log of a purged repository.
 // It deletes no slot, so no paused instance can create one again. It can be repeated after a crash.
 func (p *Purger) EraseLog(ctx context.Context, name reponame.Name) error {
+	_, err := job.RetrySuperseded(func() (struct{}, error) { return struct{}{}, p.tryEraseLog(ctx, name) })
+	return err
+}
+
+func (p *Purger) tryEraseLog(ctx context.Context, name reponame.Name) error {
 	repo, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return err

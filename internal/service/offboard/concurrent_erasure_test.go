@@ -11,8 +11,10 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/offboard"
 )
 
 // The sync of the push applies the erasure, so its Log is the one that has cached the earlier slots.
@@ -105,6 +107,35 @@ func TestPushCanPauseAcrossAnErasureAtEveryRequest(t *testing.T) {
 				requireOneBranch(t, store)
 				requireNoPersonalText(t, store)
 			})
+		})
+	}
+}
+
+func TestErasureThatAnotherOneOvertakesSucceeds(t *testing.T) {
+	for requestCount, isFinished := 0, false; !isFinished; requestCount++ {
+		runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+			require.Empty(t, purgeNamespace(t, server, false))
+			eraser, done := maintenancetest.StartInstance(t, store), make(chan struct{})
+			pause := eraser.PauseAfterRequests(requestCount)
+			var remainders []*offboard.Remainder
+			var err error
+			go func() {
+				defer close(done)
+				remainders, err = newPurger(eraser).EraseLogs(t.Context(), []reponame.Name{erasedName})
+			}()
+			select {
+			case <-pause.Reached:
+				require.Empty(t, eraseNamespace(t, store, "globex"))
+				pause.Resume()
+			case <-done:
+				isFinished = true
+			}
+			<-done
+			require.NoError(t, err)
+			for _, remainder := range remainders {
+				t.Errorf("after %d requests: %s", requestCount, remainder.Error)
+			}
+			requireErased(t, store)
 		})
 	}
 }

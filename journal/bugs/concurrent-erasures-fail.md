@@ -1,0 +1,13 @@
+# One of two concurrent erasures exited with 1
+
+**Found by** an independent model test of the operator's commands.
+
+**Symptom.** Two `namespace erase-logs` at once often ended with `superseded; run it again`.
+
+**Cause.** Both append an erasure to the same log, and the one that lost that slot gave up.
+
+**Fix.** It reads the log again, checks that it is still erasable, and repeats the erasure.
+
+**Test.** `TestErasureThatAnotherOneOvertakesSucceeds` pauses one erasure at each of its requests.
+
+**Cost.** None without a race.
