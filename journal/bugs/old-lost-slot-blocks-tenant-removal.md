@@ -10,6 +10,10 @@
 
 **Limit.** If the name has been used again, the lost slot precedes a creation, and purges of that name still exit with 1. Collection removes the deleted repository after its retention period.
 
+**Failed attempt.** For that case, the scan skipped one lost slot, and computed the later sequence numbers backward from the current state. The purge in the expected-failure test then succeeded.
+But a push that creates a repository looks like any other, so a lost slot that held a deletion merged two repositories: a name with three had two, and the purge did not report that a fork kept the Git LFS objects of the second.
+With the slot, it did. That wrong answer is worse than the refusal, so the change was undone.
+
 **Test.** `TestOldLostSlotDoesNotBlockTheRemovalOfATenant`, `TestOldLostSlotDoesNotKeepADeletedRepository`. `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` is expected to fail.
 
 **Cost.** For such a log, each search reads the slots again.
