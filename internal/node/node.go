@@ -147,6 +147,9 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 
 func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *maintenance.Maintainer {
 	options.Store, options.Clock, options.OpenRepository, options.Logger = objstore.ConfirmListings(n.Store), n.Clock, n.Repositories.Open, cmp.Or(options.Logger, logger)
+	options.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
+		n.Ingester.FenceWithdrawnSources(ctx, repo, state, updates)
+	}
 	return maintenance.New(options)
 }
 

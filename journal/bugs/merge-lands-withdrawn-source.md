@@ -15,12 +15,14 @@
   to the target's log before they answer. Every release rejects an earlier batch for that, and the next attempt sees the withdrawal. No clock is involved.
 - **Third fix:** An independent model test withdrew the source after a rename of the fork. An attempt now follows renames, and a withdrawal also lists the notices of the previous name, in one more listing
   (`TestSourceThatItsForkWithdrawsUnderANewNameIsNotMerged`).
+- **Fourth fix:** A second rename, and the expiry of the ref, still fenced nothing. Now whatever takes a ref from a name runs the same step: also collection after it deletes expired refs, and
+  a rename between its freeze and the creation of its target, so that whoever finishes an interrupted rename runs it too. An attempt that finds its fork renamed stores its notices under the current name, and reads again
+  (`TestSourceThatExpiresDuringTheUploadIsNotMerged`, `TestSourceWhoseForkIsDeletedAfterTwoRenamesIsNotMerged`, `TestAttemptAfterTwoRenamesOfItsForkMergesOnlyAKeptSource`).
+  It costs each rename and each batch of expired refs one listing, or two after an earlier rename. A rename costs the running merges from that fork one attempt, and each later attempt one more PUT and read.
 - **Wrong guess:** That only a write to the log of every possible target could close it.
 - **Rejected too:** A reservation in the fork's log, which saves the listing. It expires by a clock, a repository has only 64, and each merge would write two slots to a repository that its caller may only read.
 - **Still open:** The withdrawal is acknowledged, because it has been committed, also if its instance cannot write to the target's log within 10 s. Waiting would let one repository's fault block pushes to another.
   `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged` is expected to fail. The same holds if release 0.4.0 serves either request, or collection has deleted the notice of an attempt that is older than the grace period.
-  A fork that was renamed twice during the call, and a ref that expires, stop only the next attempt; no fix for those was built.
-  `TestSourceWhoseForkIsDeletedAfterTwoRenamesIsNotMerged` and `TestSourceThatExpiresDuringTheUploadIsNotMerged` are expected to fail.
 - **Test:** `TestReplacedSourceIsNotMergedAfterItsReplacement`, `TestDeletedSourceIsNotMerged`, `TestSourceThatItsForkWithdrawsIsNotMerged`,
   `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`, `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged`,
   `TestNoSourceLandsAfterItsForkHasWithdrawnIt`, `TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt`, `TestNoticeOfAKilledAttemptIsCollected`.

@@ -37,6 +37,9 @@ func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.Sta
 		if job.IgnoreSuperseded(err) != nil {
 			return err
 		}
+		if err == nil && !c.Policy.DryRun && c.FenceWithdrawnSources != nil {
+			c.FenceWithdrawnSources(ctx, c.Repository, state, batch)
+		}
 	}
 	return nil
 }

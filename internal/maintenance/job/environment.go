@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // DefaultMemoryLimit is the default of Options.MemoryLimit.
@@ -40,6 +41,8 @@ type Options struct {
 	CollectionConcurrency int
 	// Deliverer, if not nil, must have delivered every event of a repository before collection removes its last mark.
 	Deliverer Deliverer
+	// FenceWithdrawnSources, if not nil, follows each deletion of expired refs. It stops the running merges of those refs.
+	FenceWithdrawnSources func(context.Context, *repository.Repository, *repostate.State, []repostate.RefUpdate)
 	// Clock decides which periods have passed. Nil selects the system clock.
 	Clock  *objstore.Clock
 	Logger *slog.Logger

@@ -11,8 +11,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// FenceWithdrawnSources keeps the running merges of other repositories from landing what updates, or a deletion of repo, has removed.
-// state follows the updates, or precedes the deletion. A failure is only logged, because the write has been committed.
+// FenceWithdrawnSources keeps the running merges of other repositories from landing what updates, or a deletion or rename of repo, has removed.
+// state follows the updates or the rename's freeze, or precedes the deletion. A failure is only logged, because the write has been committed.
 func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
 	if s.options.FenceWithdrawnSources == nil {
 		return

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -41,12 +42,39 @@ func newNonce() string {
 	return fmt.Sprintf("%x", nonce)
 }
 
-// storeNotices announces one attempt to merge requests, and returns the keys. The target's state must precede it.
-func (t *target) storeNotices(ctx context.Context, requests []*repostate.MergeRequest) (noticeKeys []string, _ error) {
+// announceSources reads the sources of requests after it has stored their notices under the current name of each repository.
+// It returns the keys of the notices, also after an error. The target's state must precede it.
+func (t *target) announceSources(
+	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
+) (sources *sourceRefs, noticeKeys []string, _ error) {
+	currentNames := map[reponame.Name]reponame.Name{}
+	for isRenamed := true; isRenamed; {
+		storedKeys, err := t.storeNotices(ctx, requests, currentNames)
+		if noticeKeys = append(noticeKeys, storedKeys...); err != nil {
+			return nil, noticeKeys, err
+		}
+		if sources, err = readSourceRefs(ctx, history, requests); err != nil {
+			return nil, noticeKeys, err
+		}
+		isRenamed = false
+		for name, repo := range sources.repositories {
+			if repo.Name != cmp.Or(currentNames[name], name) {
+				currentNames[name], isRenamed = repo.Name, true
+			}
+		}
+	}
+	return sources, noticeKeys, nil
+}
+
+// storeNotices announces one attempt to merge requests, and returns the keys. currentNames maps the names of renamed repositories.
+func (t *target) storeNotices(
+	ctx context.Context, requests []*repostate.MergeRequest, currentNames map[reponame.Name]reponame.Name,
+) (noticeKeys []string, _ error) {
 	nonce := newNonce()
 	for _, request := range requests {
 		for _, source := range request.Sources {
 			if name, refName := t.locateSource(source); name != t.repo.Name {
+				name = cmp.Or(currentNames[name], name)
 				noticeKeys = append(noticeKeys, keys.GetDerivedKey(name, keys.MergeSourceNotice, fmt.Sprintf("%s-%s-%s", hashRefName(refName), source.Commit, nonce)))
 			}
 		}
@@ -69,13 +97,13 @@ func (t *target) deleteNotices(ctx context.Context, noticeKeys []string, attempt
 }
 
 // FenceWithdrawnSources follows a committed write to repo, whose result is state. It makes the logs of other repositories reject the running
-// attempts to merge a commit that updates has removed from its ref. Without updates, the write has deleted the repository of state.
+// attempts to merge a commit that updates has removed from its ref. Without updates, the write has deleted the repository of state, or frozen it for a rename.
 func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	source := &sourceRepository{Repository: repo, state: state}
 	withdrawnKeys, err := s.listWithdrawnNotices(ctx, repo.Name, source, updates)
-	if state.RenamedFrom != "" { // A request names its sources as on its arrival.
+	if state.RenamedFrom != "" { // An attempt that began during the rename has its notice there.
 		formerKeys, formerErr := s.listWithdrawnNotices(ctx, state.RenamedFrom, source, updates)
 		withdrawnKeys, err = append(withdrawnKeys, formerKeys...), errors.Join(err, formerErr)
 	}

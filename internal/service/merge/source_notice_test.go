@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
@@ -137,26 +138,58 @@ func TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged(t *testing.
 	expectWithdrawnSourceToLand(t, violation)
 }
 
-// See journal/bugs/merge-lands-withdrawn-source.md.
 func TestSourceThatExpiresDuringTheUploadIsNotMerged(t *testing.T) {
-	expectWithdrawnSourceToLand(t, runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+	err := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
 		rule := repostate.RefRule{Pattern: "refs/heads/0", ExpireAfterSeconds: 60}
 		instance.Submit(testFork, repostate.Operation{Configure: &repostate.Configure{RefRules: []repostate.RefRule{rule}}})
 		time.Sleep(5 * time.Minute)
 		refCount := instance.Sync(testFork).Refs.Len()
 		instance.RequireCollect(testFork, maintenance.Policy{Grace: time.Hour, Retention: time.Hour})
 		require.Equal(t, refCount-1, instance.Sync(testFork).Refs.Len())
-	}))
+	})
+	assert.Equal(t, repostate.NotFound, getVerdictCode(err))
 }
 
-// See journal/bugs/merge-lands-withdrawn-source.md.
+// renameRepeatedly renames name renameCount times, and returns the last name.
+func renameRepeatedly(t *testing.T, instance *maintenancetest.Instance, name reponame.Name, renameCount int) reponame.Name {
+	for range renameCount {
+		_, err := instance.Node.Admin.Rename(t.Context(), "admin", name, name+"x")
+		require.NoError(t, err)
+		name += "x"
+	}
+	return name
+}
+
 func TestSourceWhoseForkIsDeletedAfterTwoRenamesIsNotMerged(t *testing.T) {
-	expectWithdrawnSourceToLand(t, runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
-		_, firstErr := instance.Node.Admin.Rename(t.Context(), "admin", testFork, "acme/second")
-		_, secondErr := instance.Node.Admin.Rename(t.Context(), "admin", "acme/second", "acme/third")
-		_, err := instance.Node.Admin.Delete(t.Context(), "admin", "acme/third")
-		require.NoError(t, errors.Join(firstErr, secondErr, err))
-	}))
+	err := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+		_, err := instance.Node.Admin.Delete(t.Context(), "admin", renameRepeatedly(t, instance, testFork, 2))
+		require.NoError(t, err)
+	})
+	assert.Equal(t, repostate.NotFound, getVerdictCode(err))
+}
+
+// The renames fence the first attempt, so the second starts under a name that is two renames old.
+func TestAttemptAfterTwoRenamesOfItsForkMergesOnlyAKeptSource(t *testing.T) {
+	newStore := exportForkedHistory(t)
+	for deletesFork, expected := range map[bool]repostate.VerdictCode{false: repostate.Accepted, true: repostate.NotFound} {
+		synctest.Test(t, func(t *testing.T) {
+			store, name, uploadCount := newStore(t), reponame.Name(testFork), 0
+			other := maintenancetest.StartInstance(t, store)
+			instance := startInstanceWithHook(t, store, isPackUpload, func() {
+				if uploadCount++; uploadCount == 1 {
+					name = renameRepeatedly(t, other, name, 2)
+				} else if uploadCount == 2 && deletesFork {
+					_, err := other.Node.Admin.Delete(t.Context(), "admin", name)
+					assert.NoError(t, err)
+				}
+			})
+			_, err := sendRequest(t.Context(), instance, newForkRequest(instance))
+			assert.Equal(t, deletesFork, err != nil, "error %v", err)
+			assert.Equal(t, expected, getVerdictCode(err))
+			assert.Empty(t, listNotices(t, store))
+			assert.Empty(t, maintenancetest.ListKeys(t, store, keys.GetDerivedKey(name, keys.MergeSourceNotice, "")))
+		})
+	}
 }
 
 // expectWithdrawnSourceToLand takes the error of a merge call that should get NotFound.

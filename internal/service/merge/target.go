@@ -122,12 +122,8 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolo
 func (t *target) commitRequests(
 	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectReservations func([]repostate.Reservation) []repostate.Reservation,
 ) (_ []repostate.MergeOutcome, slot uint64, err error) {
-	noticeKeys, err := t.storeNotices(ctx, requests)
+	sources, noticeKeys, err := t.announceSources(ctx, history, requests)
 	defer func() { t.deleteNotices(ctx, noticeKeys, err) }()
-	if err != nil {
-		return nil, 0, err
-	}
-	sources, err := readSourceRefs(ctx, history, requests)
 	if err != nil {
 		return nil, 0, err
 	}

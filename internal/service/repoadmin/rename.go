@@ -11,11 +11,13 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // rename is one call of Service.Rename.
 type rename struct {
 	repositoryPair
+	ingester *ingest.Service
 	// requestID is that of the Freeze or JoinRename, and of the redirect.
 	requestID repostate.RequestID
 	// isRecorded means that the source's log binds requestID to one freeze, whose outcome every copy gets.
@@ -34,7 +36,7 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	r := &rename{repositoryPair: repositoryPair{actor: actor}, requestID: s.request.ID}
+	r := &rename{repositoryPair: repositoryPair{actor: actor}, ingester: s.ingester, requestID: s.request.ID}
 	// In this order, the target's state includes every step that the source's state implies.
 	if r.source, err = s.observeRepository(ctx, source); err != nil {
 		return nil, err
@@ -189,6 +191,7 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 			return nil, err
 		}
 	}
+	r.ingester.FenceWithdrawnSources(ctx, r.source.Repository, r.frozen, nil) // The next attempt of each merge follows the rename.
 	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, r.source.commitOperation, func(pinned *repostate.State) repostate.Settings {
 		return getRenamedSettings(pinned, repository.GetRename(r.source.Name, r.frozen))
 	})

@@ -11,7 +11,7 @@ import (
 // FinishRename ends an interrupted rename in the name of the actor who started it. If the source is still frozen, it
 // is redirected or unfrozen.
 func (s *Service) FinishRename(ctx context.Context, interrupted repository.Rename) (err error) {
-	r := &rename{}
+	r := &rename{ingester: s.ingester}
 	if r.source, err = s.observeRepository(ctx, interrupted.Source); err != nil {
 		return err
 	}
