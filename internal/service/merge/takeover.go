@@ -30,6 +30,7 @@ func (s *Service) MergeForHolder(
 		if err != nil || !slices.ContainsFunc(requests, isHolder) || !builder.tryAcquire(call) {
 			return call.history.isDecided(repostate.MergeRequestHeader{ID: reservation.Holder, ObservedSlot: target.state.Slot}), err
 		}
+		target.actor = requests[slices.IndexFunc(requests, isHolder)].Actor // A batch that merges nothing has no other actor.
 		outcomes, _, err := target.commitRequests(ctx, call.history, requests, ignoreReservations)
 		if err == nil {
 			call.queue.deleteRequests(ctx, requests[:len(outcomes)]...)
