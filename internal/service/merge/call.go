@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -90,7 +91,7 @@ func (c *queuedCall) run(ctx context.Context) (_ slotOutcome, err error) {
 			c.queue.deleteRequests(ctx, c.own)
 		}
 		if c.isCopy && outcome.Refusal.IsAccepted() && c.history.isObsolete(c.own.MergeRequestHeader) {
-			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
+			return outcome, commit.ErrChangedAgain
 		}
 		return outcome, repoadmin.CheckVerdict(c.target.repo.Name, outcome.Refusal)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -53,6 +54,7 @@ func TestCopyIsNotMergedAfterRollbackAndPurge(t *testing.T) {
 
 		_, err := sendKeyedRequest(t, instance)
 		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		assert.ErrorIs(t, err, commit.ErrChangedAgain)
 		assert.Equal(t, base, readMain(instance))
 
 		time.Sleep(maintenance.DefaultGrace)
