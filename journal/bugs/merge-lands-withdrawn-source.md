@@ -23,6 +23,11 @@
 - **Rejected too:** A reservation in the fork's log, which saves the listing. It expires by a clock, a repository has only 64, and each merge would write two slots to a repository that its caller may only read.
 - **Still open:** The withdrawal is acknowledged, because it has been committed, also if its instance cannot write to the target's log within 10 s. Waiting would let one repository's fault block pushes to another.
   `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged` is expected to fail. The same holds if release 0.4.0 serves either request, or collection has deleted the notice of an attempt that is older than the grace period.
+  A withdrawal whose instance dies between its slot and the fence gets no answer, but is visible, and stops only the next attempt; a copy with its idempotency key runs the fence.
+  `TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged` is expected to fail.
+- **Failed attempt:** A second fence before the withdrawal's commit. That test still landed the source, because an attempt that starts between that fence and the slot reads the ref unchanged.
+- **Kept:** While the target is unavailable, the notice of a killed attempt delays every forced update that lacks its commit by 10 s, until collection deletes it. Skipping a notice whose commit the old value
+  already lacked would acknowledge a deletion while the fence of the previous update is still missing.
 - **Test:** `TestReplacedSourceIsNotMergedAfterItsReplacement`, `TestDeletedSourceIsNotMerged`, `TestSourceThatItsForkWithdrawsIsNotMerged`,
   `TestSourceThatGetsAnotherCommitIsMerged`, `TestConcurrentSquashOfADeletedSourceIsUpToDate`, `TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged`,
   `TestNoSourceLandsAfterItsForkHasWithdrawnIt`, `TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt`, `TestNoticeOfAKilledAttemptIsCollected`.

@@ -219,3 +219,36 @@ func TestSourceThatItsForkWithdrawsUnderANewNameIsNotMerged(t *testing.T) {
 		assert.Equal(t, repostate.NotFound, getVerdictCode(err), "deletesFork %t", deletesFork)
 	}
 }
+
+// The merge starts between the arrival of the withdrawal and its slot. See journal/bugs/merge-lands-withdrawn-source.md.
+func TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged(t *testing.T) {
+	newStore := exportForkedHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		reader := maintenancetest.StartInstance(t, store)
+		merging, withdrawing := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		request := ingest.Request{Updates: []repostate.RefUpdate{{Name: "refs/heads/0", Old: readBranch(t, merging, "0").ID}}}
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		beforeCommit := withdrawing.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindPut })
+		go func() { _, _ = withdrawing.Node.Ingester.Push(ctx, withdrawing.Open(testFork), request) }()
+		<-beforeCommit.Reached
+		beforeUpload, result := merging.PauseBefore(isPackUpload), make(chan error, 1)
+		go func() {
+			_, err := sendRequest(t.Context(), merging, newForkRequest(merging))
+			result <- err
+		}()
+		<-beforeUpload.Reached
+		beforeFence := withdrawing.PauseBefore(func(request objstore.Request) bool {
+			return strings.Contains(request.Key, string(keys.MergeSourceNotice))
+		})
+		refCount := reader.Sync(testFork).Refs.Len()
+		beforeCommit.Resume()
+		<-beforeFence.Reached
+		defer beforeFence.Resume()
+		kill()
+		require.Equal(t, refCount-1, reader.Sync(testFork).Refs.Len())
+		beforeUpload.Resume()
+		expectWithdrawnSourceToLand(t, <-result)
+	})
+}
