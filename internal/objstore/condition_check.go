@@ -91,7 +91,9 @@ func (c *conditionChecker) runCheck(check *conditionCheck) {
 		err = c.checkSharedKey()
 	}
 	if errors.Is(err, ErrTransient) { // A fault of that one key must not stop every writer.
-		err = checkRaces(context.Background(), c.racedStore, 1)
+		var keys []string
+		keys, err = raceNewKeys(context.Background(), c.racedStore, 1)
+		go func() { _ = c.racedStore.Delete(context.Background(), keys...) }() // After a failure, a later Probe deletes them.
 	}
 	if errors.Is(err, ErrUnsuitable) {
 		c.onOverwrite()

@@ -155,6 +155,7 @@ func TestConditionCheckDependsOnTheProfile(t *testing.T) {
 func TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable(t *testing.T) {
 	for failure, expected := range map[error]error{errors.New("access denied"): nil, objstore.ErrTransient: objstore.ErrUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(2 * time.Minute) // The background deletion of a raced key must end.
 			store := new(objstore.Guard).Wrap(objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 				if request.Key != "slot" {
 					return objstore.Response{}, failure
@@ -185,4 +186,22 @@ func TestUnreadableKeyOfTheConditionCheckFailsNoWriteAndNoProbe(t *testing.T) {
 			assert.ErrorIs(t, store.Create(ctx, "second", nil), expected)
 		})
 	}
+}
+
+func TestConditionCheckDoesNotWaitForTheDeletionOfItsRacedKey(t *testing.T) {
+	runWithGuard(t, func(t *testing.T, bucket *reconfigurableBucket, recorder *storetest.Recorder, store objstore.Store) {
+		startedAt := time.Now()
+		bucket.Store = objstore.Intercept(recorder, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Key == "probe/put-if-absent" || request.Kind == objstore.KindDelete && time.Since(startedAt) < 10*time.Second {
+				return objstore.Response{}, objstore.ErrServerFailure
+			}
+			return send(ctx)
+		})
+		require.NoError(t, store.Create(objstore.WithConditionCheck(t.Context()), "slot", nil))
+		assert.Less(t, time.Since(startedAt), time.Second)
+		time.Sleep(2 * time.Minute)
+		page, err := recorder.List(t.Context(), objstore.ListQuery{Prefix: "probe/"})
+		require.NoError(t, err)
+		assert.Empty(t, page.Objects)
+	})
 }

@@ -99,6 +99,12 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 
 // checkRaces races the writes of raceCount new keys, and deletes them.
 func checkRaces(ctx context.Context, store Store, raceCount int) error {
+	keys, err := raceNewKeys(ctx, store, raceCount)
+	return errors.Join(err, store.Delete(ctx, keys...))
+}
+
+// raceNewKeys returns the keys that the caller must delete, also with an error.
+func raceNewKeys(ctx context.Context, store Store, raceCount int) ([]string, error) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRaces)
 	prefix, keys := NewProbeKeyPrefix(), make([]string, raceCount)
@@ -109,7 +115,7 @@ func checkRaces(ctx context.Context, store Store, raceCount int) error {
 			return err
 		})
 	}
-	return errors.Join(group.Wait(), store.Delete(ctx, keys...))
+	return keys, group.Wait()
 }
 
 // raceCreates returns the data of the Create that succeeded. That is nil if the
