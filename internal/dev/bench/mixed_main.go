@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,6 +21,8 @@ import (
 const (
 	retainedMergeCount = 4096
 	maxFinishedCount   = 16
+	// sampledValueCount bounds the earlier values of the default branch that are fetched after the run.
+	sampledValueCount = 32
 )
 
 // mainTraffic merges branches into the default branch of the busiest repository, and checks that branch out.
@@ -253,8 +256,29 @@ func (t *mainTraffic) checkOutDirectory(ctx context.Context, random *rand.Rand, 
 	return trees, err
 }
 
-// verify requires every merge in the history of the default branch, and samples its last checkout.
+// verify requires every merge in the history of the default branch, and samples its last checkout and its earlier values.
 func (t *mainTraffic) verify(ctx context.Context, run *report.Run) {
 	results := &recorder{run: run, histograms: map[string][]report.Histogram{}}
 	run.AddFailure(t.measureCheckout(ctx, results, arrival{random: t.harness.newRandom(checkoutStream)}))
+	t.mutex.Lock()
+	commits := slices.Clone(t.commits)
+	t.mutex.Unlock()
+	sampleCount := min(sampledValueCount, len(commits))
+	for index := range sampleCount {
+		run.AddFailure(t.checkEarlierValue(ctx, results, commits[index*len(commits)/sampleCount]))
+	}
+}
+
+// checkEarlierValue fetches commit by its ID, with depth 1 and no blobs.
+func (t *mainTraffic) checkEarlierValue(ctx context.Context, results *recorder, commit mainCommit) error {
+	var trees gitclient.FetchResult
+	err := t.retryOperation(ctx, results, func(ctx context.Context) (err error) {
+		options := gitclient.FetchOptions{Depth: 1, Filter: sparseClone.filter, Output: io.Discard}
+		trees, err = t.busiest.client.Fetch(ctx, t.busiest.name, gitclient.FetchRequest{Wants: []object.ID{commit.ID}, FetchOptions: options})
+		return err
+	})
+	if err = cmp.Or(err, checkShallowCommits(trees, commit.ID), checkObjectCount(trees.ObjectCount, commit.SnapshotCounts.Blobless)); err != nil {
+		return fmt.Errorf("fetch of %s, the default branch after %d merges: %w", commit.ID, commit.position, err)
+	}
+	return nil
 }
