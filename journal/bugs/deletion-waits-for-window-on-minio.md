@@ -10,7 +10,10 @@ In the model, whose uploads take 0.65 s, a deletion takes at most 4.5 s instead 
 
 **Failed attempts.** A first window of 3 slots took 5.4 s, and one of 2 slots 5.1 s.
 
-**Not changed.** A push that was stored before the committing process started still waits for its window of 16 slots, about 6 s. That process must win the role while the push is undecided, although its start-up probe takes longer than a commit.
+**Not changed.** A push that was stored before the committing process started still waits for its window of 16 slots, because [it may be from a backup](restore-commits-dependent-push.md).
+That process must win the role while the push is undecided, although its start-up probe takes longer than a commit, so the reply to the upload must be slow.
+With a reply after 1.5 s and 50 ms per request, the model gives 11 s on `minio`, against 3 s if the process started before the upload; on `aws` and `generic`, 3.5-4 s against 1.7 s.
+The author cannot know of that start, and a short first window for every push would cost a second upload in each burst. `TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds` is an expected failure.
 
 **Test.** `TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds`.
 

@@ -1,6 +1,8 @@
 package repolog
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -12,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,6 +27,8 @@ type burstScenario struct {
 	profile                           objstore.Profile
 	instanceCount, clientsPerInstance int
 	pushInterval, uploadDuration      time.Duration
+	// startDelay, unless 0, is the time from the submission to the start of the busy processes. replyDelay follows the storing of an upload.
+	startDelay, replyDelay time.Duration
 }
 
 func newBurstScenario(profile objstore.Profile) burstScenario {
@@ -33,7 +39,13 @@ func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operati
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		store := objstore.WithProfile(memory, s.profile)
-		author, _ := openRecordedLog(t, addLatency(store, func(request objstore.Request) time.Duration {
+		slowReplyStore := objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if strings.HasPrefix(request.Key, keys.UploadsRoot) && request.Kind == objstore.KindPut {
+				defer time.Sleep(s.replyDelay)
+			}
+			return send(ctx)
+		})
+		author, _ := openRecordedLog(t, addLatency(slowReplyStore, func(request objstore.Request) time.Duration {
 			if strings.HasPrefix(request.Key, keys.UploadsRoot) && request.Kind == objstore.KindPut {
 				return s.uploadDuration
 			}
@@ -53,8 +65,14 @@ func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operati
 			assert.NoError(t, err)
 		})
 		busyLogs := make([]*Log, s.instanceCount)
+		var options Options
+		if s.startDelay > 0 {
+			startTime := time.Now().Add(s.startDelay)
+			options.GetStartTime = func() time.Time { return startTime }
+			time.Sleep(s.startDelay)
+		}
 		for index := range busyLogs {
-			busyLogs[index], _ = openRecordedLog(t, store)
+			busyLogs[index] = openLog(t, storetest.NewRecorder(store, testLatency), options)
 		}
 		startPushLoad(t, s.pushInterval, slices.Repeat(busyLogs, s.clientsPerInstance)...)
 		submission.Wait()
@@ -97,4 +115,15 @@ func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds(t *testing.T) {
+	scenario := newBurstScenario(objstore.MinIOProfile)
+	scenario.uploadDuration, scenario.startDelay, scenario.replyDelay = 0, time.Second, 1500*time.Millisecond
+	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
+	var violation error
+	if _, duration := scenario.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push}); duration >= 5*time.Second {
+		violation = fmt.Errorf("the push took %s, expected under 5 s", duration)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation, "the push took")
 }
