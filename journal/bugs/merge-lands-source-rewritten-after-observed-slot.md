@@ -7,6 +7,8 @@
   also in a fork, for the slots that the clocks place after its arrival, and then gets 503 or 504. A source that was only created or advanced is merged.
 - **Second fix:** An independent model test of that fix still landed `topic^{commit}`, `topic~1` and `HEAD`, which had no ref, and a short name that selected another ref after the slot. A source now has the ref from
   which its revision starts, and every ref that its name can select is examined. `delete_sources` still deletes only a branch that is named plainly. `TestIndirectSourceThatChangedAfterTheStatedSlotIsNotMerged` covers it.
+- **Third fix:** A further model test created a branch whose name was the abbreviated ID that the call named. Such a creation is now a conflict too, at the cost of one lookup for a ref whose name has only
+  hexadecimal digits (`TestNewBranchIsMergedUnlessItShadowsAnAbbreviatedID`).
 - **Rejected:** Refusing a late call for every rewrite of unproven order, as for a rewind of the target. Clients often rebase a branch just before they merge it.
 - **Test:** `TestSourceThatWasRewrittenAfterTheStatedSlotIsNotMerged`, `TestSourceThatWasCreatedAfterTheStatedSlotIsMerged`, `TestPausedCallMergesOnlyASourceThatWasRewrittenBeforeItsArrival`.
 - **Cost:** A call with a stated slot reads the later slots if one of its sources has changed, or is no branch. A late call lists the recent slots of each fork once. Other calls send no further request.

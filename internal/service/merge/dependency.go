@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -51,7 +53,11 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 		if trimRevision(source.Label) == "" {
 			search.usesHead, lastSlot = true, max(lastSlot, r.state.ConfiguredSlot)
 		}
-		if slices.ContainsFunc(candidates, func(name string) bool { return name != source.Ref && !r.refs[name].ID.IsZero() }) {
+		isAbbreviation, err := r.isAbbreviatedID(ctx, trimRevision(source.Label))
+		if err != nil {
+			return repostate.Verdict{}, err
+		}
+		if isAbbreviation || slices.ContainsFunc(candidates, func(name string) bool { return name != source.Ref && !r.refs[name].ID.IsZero() }) {
 			search.isShadowing[source.Ref] = true
 		}
 	}
@@ -66,10 +72,20 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 	return verdict, err
 }
 
+// isAbbreviatedID reports whether name would select an object if no ref had that name.
+func (r *sourceRepository) isAbbreviatedID(ctx context.Context, name string) (bool, error) {
+	digits := strings.ToLower(name)
+	if len(digits) < odb.MinAbbreviationLength || strings.Trim(digits, "0123456789abcdef") != "" {
+		return false, nil
+	}
+	ids, err := r.OpenObjects(r.state).ExpandAbbreviation(ctx, digits)
+	return len(ids) > 0, err
+}
+
 // rewriteSearch finds the slots that give a source other commits. Its refs are all that the name of a source can select.
 type rewriteSearch struct {
 	*sourceRepository
-	// isShadowing holds the selected refs whose name also matches another existing ref.
+	// isShadowing holds the selected refs whose name also matches another existing ref, or abbreviates an ID.
 	isShadowing map[string]bool
 	usesHead    bool
 }

@@ -144,3 +144,19 @@ func TestBranchOfAnIndirectSourceIsNotDeleted(t *testing.T) {
 		assert.NotZero(t, readBranch(t, instance, "0"))
 	})
 }
+
+func TestNewBranchIsMergedUnlessItShadowsAnAbbreviatedID(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		sendAfterCreation := func(name string) error {
+			request := newRequest(instance, repostate.BySquash, name)
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			instance.Push(testRepository, name, maintenancetest.Commit{}, readBranch(t, instance, "amended"))
+			_, err := sendRequest(t.Context(), instance, request)
+			return err
+		}
+		assert.Equal(t, repostate.Stale, getVerdictCode(sendAfterCreation(readBranch(t, instance, "0").ID.String()[:8])))
+		assert.NoError(t, sendAfterCreation("20270109"))
+	})
+}
