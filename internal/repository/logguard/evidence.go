@@ -73,11 +73,11 @@ func (t *evidenceTracker) getWindow() evidenceWindow {
 }
 
 // findLastSlotShownBefore returns the last applied slot if only requests before epoch have shown it, and otherwise nil.
-// That includes the slot of a checkpoint, which may be of a lost history. Only a listing publishes the slots of the tail.
+// That includes the slot of a checkpoint or of the tail, which may be of a lost history.
 func (t *evidenceTracker) findLastSlotShownBefore(epoch Epoch) *slotEvidence {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if last := t.window[0]; last != nil && last.epoch < epoch && (last.epoch > 0 || last.isFromCheckpoint && t.log.mayLoseSlots()) {
+	if last := t.window[0]; last != nil && last.epoch < epoch && (last.epoch > 0 || t.log.mayLoseSlots()) {
 		return last
 	}
 	return nil

@@ -157,3 +157,36 @@ func TestStalledSyncConfirmsItsLastSlotBeforeACheckpoint(t *testing.T) {
 		require.ErrorContains(t, err, "has lost slot 3")
 	})
 }
+
+func TestCheckpointDoesNotSkipALostSlotFromTheTailOfAnEarlierSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 7)
+		tailKey, tail := keys.GetTailKey(testRepository), readTrueTail(t, writer, 7)
+		time.Sleep(time.Second)
+		require.NoError(t, memory.Put(t.Context(), tailKey, objstore.NewBody(tail.Encode(testRepository))))
+		released := make(chan struct{})
+		releaseReply := sync.OnceFunc(func() { close(released) })
+		defer releaseReply()
+		cold := openLog(t, objstore.Intercept(storetest.NewRecorder(memory, testLatency), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			response, err := send(ctx)
+			if request.Key == tailKey && err == nil {
+				<-released
+			} else if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, keys.GetCheckpointsPrefix(testRepository)) {
+				releaseReply()
+				time.Sleep(time.Millisecond)
+			}
+			return response, err
+		}), Options{})
+		cold.Activity.ExpectPush()
+		cold.Reader.StartSync()
+		time.Sleep(2 * testLatency)
+		deleteNewestSlots(t, memory, 1)
+		require.NoError(t, memory.Delete(t.Context(), tailKey))
+		createBranches(t, openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: logwriter.Group}), 101, 130)
+		time.Sleep(time.Minute)
+		require.NoError(t, memory.Delete(t.Context(), tailKey, keys.GetLatestKey(testRepository)))
+
+		_, err := cold.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "has lost slot 7")
+	})
+}
