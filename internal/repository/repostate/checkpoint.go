@@ -161,11 +161,16 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 	reused := make([]*Pack, len(packs))
 	for index, pack := range packs {
 		reused[index] = pack
-		if known := knownByKey[pack.Key]; known != nil && known.Condemned == pack.Condemned && known.Slot == pack.Slot {
+		if known := knownByKey[pack.Key]; known != nil && known.hasEqualHistory(pack) {
 			reused[index] = known
 		}
 	}
 	return reused
+}
+
+// hasEqualHistory compares the fields that the log assigns. After a Reset, a pack may have other sequences in the same slot.
+func (p *Pack) hasEqualHistory(other *Pack) bool {
+	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt && p.Contents == other.Contents
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.
