@@ -29,13 +29,14 @@ const (
 	maxStoreFailureDelay      = 15 * time.Second
 )
 
-// maxUnorderedAge is how long before the arrival of a late push a change may still refuse it.
+// maxUnorderedAge is how long before the arrival of a late write a change may still refuse it.
 const maxUnorderedAge = 4 * time.Second
 
 var (
 	errAbandoned = errors.New("the client abandoned the attempt")
 
 	connectionFailurePattern = regexp.MustCompile(`EOF|connection refused|connection reset|broken pipe|closed (idle|network) connection`)
+	lateWritePattern         = regexp.MustCompile(lateWriteMessage + `|changed while the request was delayed`)
 	storeFailurePattern      = regexp.MustCompile(`unavailable|deadline exceeded|i/o timeout|outcome_unknown|outcome of this push is unknown|` + lateWriteMessage)
 )
 
@@ -77,17 +78,21 @@ func (t *Traffic) ListUnexplainedFailures() (failures []error) {
 	return failures
 }
 
-// hasRequiredConflict is false for a push that was refused as late, if no other write of its refs can have
-// applied between maxUnorderedAge before its call or the start of period, and its return.
+// hasRequiredConflict is false for a push or a lifecycle change that was refused as late, if no conflicting write
+// can have applied between maxUnorderedAge before its call or the start of period, and its return.
 func (t *Traffic) hasRequiredConflict(failed *historycheck.Operation, period *faultPeriod) bool {
-	if failed.Kind != historycheck.KindPush || !strings.Contains(failed.Error, lateWriteMessage) {
+	if !lateWritePattern.MatchString(failed.Error) {
 		return true
+	}
+	earliestChange := min(failed.Call, period.start) - maxUnorderedAge
+	if failed.Kind != historycheck.KindPush {
+		return !isLifecycleChange(failed) || hasLifecycleConflict(t.operations, failed, earliestChange)
 	}
 	sharesRef := func(update historycheck.Update) bool {
 		return slices.ContainsFunc(failed.Updates, func(own historycheck.Update) bool { return own.Ref == update.Ref })
 	}
 	return slices.ContainsFunc(t.operations, func(other *historycheck.Operation) bool {
-		isRecent := other.Outcome == historycheck.OutcomeOK && other.Return >= min(failed.Call, period.start)-maxUnorderedAge
+		isRecent := other.Outcome == historycheck.OutcomeOK && other.Return >= earliestChange
 		mayHaveApplied := other.Call <= failed.Return && (isRecent || other.Outcome == historycheck.OutcomeUnknown)
 		return other != failed && other.Repository == failed.Repository && mayHaveApplied && slices.ContainsFunc(other.Updates, sharesRef)
 	})
