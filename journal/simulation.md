@@ -157,5 +157,13 @@ The mutation `no-condemned-input` is caught by a check that restates its rule. W
 
 A refusal of a late lifecycle call or ref restoration now needs a change of its own names, at most 4 s before its arrival. The same bound for pushes failed in 1 of 3,000 seeds, and was not kept:
 an instance that had not read an old deletion refused a push because the name was then taken, although the code accepts such a push once the deletion is cached.
+That seed was not recorded, and the bound, restored with the rule for lifecycle calls, has not failed again in 18,000 seeds, so its cause is unknown. By reading, only a wrong estimate of the store's clock lets an old change refuse a write:
+an instance without a prompt sample, which the check exempts if it has none, or a step of that clock.
+
+With one step of the store's clock, 8 of 3,000 seeds refused a late write for an older change, and none undid a rollback. After a backward step, the slots before it seem to follow the arrival; after a forward one, the instance's sample is too early.
+The two cases cannot be told from a real later change by the store's times, so the bound grows by the step, and the manual says so.
+
+The same runs found [a skipped lost slot](bugs/checkpoint-skips-lost-slot-of-tail.md) and [outdated sequences of packs](bugs/checkpoint-keeps-pack-sequences-from-before-repair.md).
+Three seeds, such as 1,211,113, showed an outdated check: it allowed a refusal only after 1 s, but a Git LFS upload that stalled for 0.9 s was rightly refused for a deletion during that stall. The check now uses the documented 0.4 s.
 
 Every mutation is still detected. One seemed not to be: it has two patches of one file, and the overlay kept only the second. With both, seeds fail within the first hundred.

@@ -121,7 +121,7 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	if result.err = cmp.Or(result.err, server.ctx.Err()); result.err == nil {
 		startedAt, sequences := time.Now(), c.listKnownSequences(server)
 		result.err = serve(ctx, server)
-		isLate := time.Since(startedAt) >= time.Second || !c.precondition.PausedAt.IsZero()
+		isLate := time.Since(startedAt) >= commit.MinStallDuration || !c.precondition.PausedAt.IsZero()
 		// Ref updates replace this with the conflicts of their refs.
 		c.runLocked(func() {
 			result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences, c.repository, c.target)

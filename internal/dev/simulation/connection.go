@@ -71,6 +71,7 @@ func (c connection) List(ctx context.Context, query objstore.ListQuery) (objstor
 			}
 			page, err := c.simulation.bucket.List(context.WithoutCancel(ctx), query)
 			for index, info := range page.Objects {
+				info.ModifiedAt = c.simulation.storeClockStep.toStoreTime(info.ModifiedAt)
 				page.Objects[index].ModifiedAt = info.ModifiedAt.Add(-time.Duration(c.clockOffset.Load()))
 				if isSlotKey(info.Key) { // Late writes must allow for the whole seconds of S3.
 					page.Objects[index].ModifiedAt = info.ModifiedAt.Truncate(time.Second).Add(-c.initialClockOffset)

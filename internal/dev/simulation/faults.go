@@ -138,7 +138,9 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	if plan.isFailed {
 		return objstore.Response{}, errInjected
 	}
-	i.storeClock.AddSample(sentAt.Add(plan.requestDelay).Truncate(time.Second).Add(-i.initialClockOffset), sentAt)
+	var storeTime time.Time
+	i.simulation.runLocked(func() { storeTime = i.simulation.storeClockStep.toStoreTime(sentAt.Add(plan.requestDelay)) })
+	i.storeClock.AddSample(storeTime.Truncate(time.Second).Add(-i.initialClockOffset), sentAt)
 	answer := <-replies
 	return answer.response, answer.err
 }

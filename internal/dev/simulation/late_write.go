@@ -84,7 +84,7 @@ func (c *client) getCachedSequence(server *instance, name reponame.Name) uint64 
 	return server.Repositories.Open(name).Log.NewCursor().State.Sequence
 }
 
-// listKnownSequences is getCachedSequence for each name, but also counts the operations that precede the arrival by maxUnorderedAge.
+// listKnownSequences is getCachedSequence for each name, but also counts the operations that precede the arrival by maxUnorderedAge plus the step of the store's clock.
 func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
 	sequences, arrivedAt := map[reponame.Name]uint64{}, cmp.Or(c.precondition.PausedAt, time.Now())
 	for _, name := range repositoryNames {
@@ -93,8 +93,8 @@ func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
 			continue
 		}
 		c.runLocked(func() {
-			operations := c.model.logs[name].operations
-			earlierCount := sort.Search(len(operations), func(index int) bool { return arrivedAt.Sub(operations[index].acceptedAt) < maxUnorderedAge })
+			operations, maxAge := c.model.logs[name].operations, maxUnorderedAge+c.storeClockStep.offset.Abs()
+			earlierCount := sort.Search(len(operations), func(index int) bool { return arrivedAt.Sub(operations[index].acceptedAt) < maxAge })
 			sequences[name] = max(sequences[name], uint64(earlierCount))
 		})
 	}

@@ -29,7 +29,7 @@ func recordTrace(t *testing.T, seed uint64) []string {
 		runtime.GC()
 		preemptions := make(chan os.Signal, 1)
 		signal.Notify(preemptions, syscall.SIGURG)
-		trace := simulation.Run(t, seed, objstore.GenericProfile).Trace
+		trace := simulation.Run(t, seed, simulation.Options{Profile: objstore.GenericProfile}).Trace
 		signal.Stop(preemptions)
 		if len(preemptions) == 0 || attemptCount == maxAttemptCount {
 			return trace

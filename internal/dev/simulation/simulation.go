@@ -34,6 +34,13 @@ type Result struct {
 	Counts map[string]int
 }
 
+// Options holds what a seed does not select.
+type Options struct {
+	Profile objstore.Profile
+	// HasStoreClockStep adds one step of the store's clock to the workload.
+	HasStoreClockStep bool
+}
+
 // simulation is the run of one seed.
 type simulation struct {
 	seed     uint64
@@ -55,20 +62,24 @@ type simulation struct {
 	lastFaultEndAt time.Time
 	requestCount   int
 	operationCount int
+	storeClockStep storeClockStep
 }
 
-// Run simulates one seed on instances with profile. The same seed gives the same Result if goroutines
+// Run simulates one seed with options. The same seed gives the same Result if goroutines
 // run on one processor and are not preempted.
-func Run(t *testing.T, seed uint64, profile objstore.Profile) (result Result) {
+func Run(t *testing.T, seed uint64, options Options) (result Result) {
 	// The label puts the seed into the traceback of a panic or a deadlock.
 	pprof.Do(t.Context(), pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(context.Context) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			s := &simulation{seed: seed, profile: profile, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
+			s := &simulation{seed: seed, profile: options.Profile, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
 			s.scenario = newScenario(s.newRandom("scenario"))
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
+			if options.HasStoreClockStep {
+				s.storeClockStep = s.drawStoreClockStep()
+			}
 			s.runPhases(ctx)
 			result = s.recorder.getResult()
 		})
@@ -103,6 +114,7 @@ func (s *simulation) runWorkload(ctx context.Context) {
 		if index == s.scenario.operationCount/2 {
 			s.tasks.Go(func() { s.sendBurst(ctx) })
 		}
+		s.stepStoreClockIfDue(index)
 		if !ctxtime.Sleep(ctx, s.scenario.drawArrivalGap(random)) {
 			return
 		}

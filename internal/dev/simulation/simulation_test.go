@@ -40,11 +40,11 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func runSeed(t *testing.T, seed uint64, profile objstore.Profile) simulation.Result {
+func runSeed(t *testing.T, seed uint64, options simulation.Options) simulation.Result {
 	if seed%seedsPerGarbageCollection == 0 {
 		runtime.GC()
 	}
-	return simulation.Run(t, seed, profile)
+	return simulation.Run(t, seed, options)
 }
 
 // getSeedRange reads SIMULATION_SEEDS, which is "SEED" or "FIRST-LAST".
@@ -67,32 +67,33 @@ func TestSeeds(t *testing.T) {
 	if os.Getenv("SIMULATION_SEEDS") != "" {
 		profile, err := objstore.FindProfile(cmp.Or(os.Getenv("SIMULATION_PROFILE"), objstore.GenericProfile.Name))
 		require.NoError(t, err)
-		checkSeeds(t, firstSeed, lastSeed, profile)
+		checkSeeds(t, firstSeed, lastSeed, simulation.Options{Profile: profile, HasStoreClockStep: os.Getenv("SIMULATION_STORE_CLOCK_STEP") == "true"})
 		return
 	}
-	checkSeedsInProcesses(t, firstSeed, lastSeed, objstore.GenericProfile)
+	checkSeedsInProcesses(t, firstSeed, lastSeed, simulation.Options{Profile: objstore.GenericProfile})
 	for _, profile := range otherProfiles {
-		checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, profile)
+		checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: profile})
 	}
 }
 
-func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, profile objstore.Profile) {
+func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, options simulation.Options) {
 	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
-		t.Run(fmt.Sprint(profile.Name, "_from_", seed), func(t *testing.T) {
-			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed), profile) })
+		t.Run(fmt.Sprint(options.Profile.Name, "_from_", seed), func(t *testing.T) {
+			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed), options) })
 		})
 	}
 }
 
-func checkSeeds(t *testing.T, firstSeed, lastSeed uint64, profile objstore.Profile) {
+func checkSeeds(t *testing.T, firstSeed, lastSeed uint64, options simulation.Options) {
 	counts := map[string]int{}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
-		result := runSeed(t, seed, profile)
+		result := runSeed(t, seed, options)
 		if firstSeed == lastSeed || result.Violation != nil && replay.HasRandomScheduler {
 			t.Log("\n" + strings.Join(result.Trace, "\n"))
 		}
 		if result.Violation != nil {
-			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds", seed, result.Violation, profile.Name, seed)
+			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_STORE_CLOCK_STEP=%t SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds",
+				seed, result.Violation, options.Profile.Name, options.HasStoreClockStep, seed)
 			if os.Getenv("SIMULATION_KEEP_GOING") == "" {
 				return
 			}

@@ -364,3 +364,12 @@ func TestUploadedPushDoesNotReachARepositoryOfUnprovenOrder(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnorderedChange)
 	})
 }
+
+func TestLateWriteAppliesAfterAnOldRollbackDespiteABackwardStepOfTheStoreClock(t *testing.T) {
+	push := newPush(100, 1, 0, 1)
+	write := lateWrite{operation: push, earlier: operations{push, newPush(100, 1, 1, 0)}, earlierAge: 30 * time.Second, headDelay: stallDuration}
+	write.requireApplied(t)
+	write.storeClockStep = -time.Minute
+	_, err := write.commitWrite(t)
+	knownbug.ExpectFailure(t, err, ErrUnorderedChange.Error())
+}
