@@ -8,16 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
-	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
-	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// reuseNameOfFork creates an unrelated repository under the name fork, and discards there an object that project has on a branch.
-func reuseNameOfFork(c *cluster) {
+// reuseNameOfFork creates an unrelated repository under the name fork, and discards there an object that otherName has on a branch.
+func reuseNameOfFork(c *cluster, otherName reponame.Name) {
 	c.Push(fork, "main", noCommit, maintenancetest.NewCommit("unrelated"))
 	common := maintenancetest.NewCommit("common")
-	c.Push(project, "common", noCommit, common)
+	c.Push(otherName, "common", noCommit, common)
 	c.Push(fork, "common", noCommit, common)
 	c.Push(fork, "common", common, noCommit)
 }
@@ -29,35 +28,42 @@ func TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName(t *testing.T) {
 			if deleteRepository(c, fork); isPurged {
 				require.Empty(t, c.purge(fork))
 			}
-			reuseNameOfFork(c)
+			reuseNameOfFork(c, project)
 
 			assert.Empty(t, c.purge(fork))
 		})
 	}
 }
 
-func TestPurgeIgnoresTheSourceOfAnEarlierForkAfterThePurgeOfItsDeletion(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		c.forkRepository(project, fork)
-		c.Push(fork, "own", noCommit, maintenancetest.NewCommit("own"))
-		deleteRepository(c, fork)
-		request := purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(fork).DeletedSlot}}
-		reuseNameOfFork(c)
-		_, err := c.PurgeStore(t.Context(), fork, request, maintenance.Observer{})
-		require.NoError(t, err)
-
-		assert.Empty(t, c.purge(fork))
-	})
+// deleteForkWithOwnObjects leaves a restorable fork under the name fork, and a fork of that under the name renamed if hasDescendant.
+func deleteForkWithOwnObjects(c *cluster, hasDescendant bool) {
+	c.forkRepository(project, fork)
+	if c.Push(fork, "own", noCommit, maintenancetest.NewCommit("own")); hasDescendant {
+		c.forkRepository(fork, renamed)
+	}
+	deleteRepository(c, fork)
 }
 
-func TestPurgeIgnoresTheSourceOfAnEarlierForkThatHasObjectsOfItsOwn(t *testing.T) {
+func TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects(t *testing.T) {
+	for hasDescendant, expectedHolders := range map[bool][]string{false: nil, true: {string(renamed)}} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			deleteForkWithOwnObjects(c, hasDescendant)
+			reuseNameOfFork(c, project)
+
+			assert.ElementsMatch(t, expectedHolders, c.purge(fork))
+			assert.ElementsMatch(t, expectedHolders, c.purge(fork), "in the repetition")
+		})
+	}
+}
+
+func TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork(t *testing.T) {
 	var violation error
-	runOnCluster(t, func(_ *testing.T, c *cluster) {
-		c.forkRepository(project, fork)
-		c.Push(fork, "own", noCommit, maintenancetest.NewCommit("own"))
-		deleteRepository(c, fork)
-		reuseNameOfFork(c)
-		if holders := c.purge(fork); len(holders) > 0 {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		deleteForkWithOwnObjects(c, true)
+		c.forkRepository(project, "team/sibling")
+		reuseNameOfFork(c, "team/sibling")
+		require.Equal(t, []string{string(renamed)}, c.purge(fork))
+		if holders := c.purge(fork); len(holders) > 1 {
 			violation = fmt.Errorf("the purge names the holders %v", holders)
 		}
 	})

@@ -6,11 +6,11 @@
 
 **Cause.** The purge searches for all its objects in the relatives of every repository that the name has had.
 
-**Fix.** A deleted repository that contributes no object to the search contributes no relatives either.
+**Fix.** The purge remembers which repository each object came from, and reports only the relatives of that one. A first version only omitted the repositories without any object.
 
-**What remains.** If the earlier fork still has objects of its own, the purge searches for both sets in both groups of relatives. Separate sets need a root for each object in the record of an unfinished purge; that was not tried.
-Purging the earlier fork first, with `--deletion`, avoids it.
+**What remains.** The record of an unfinished purge does not state where its objects came from, so a repetition applies them to all relatives, except those objects that the earlier fork's source reaches.
+Another fork of that source with an equal object is then named. Storing the origins in the record was not tried.
 
-**Test.** `TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName`. `TestPurgeIgnoresTheSourceOfAnEarlierForkThatHasObjectsOfItsOwn` is expected to fail.
+**Test.** `TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName`, `TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects`. `TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork` is expected to fail.
 
-**Cost.** None.
+**Cost.** A second copy of the object IDs in memory, if the name has had several repositories.

@@ -33,8 +33,9 @@ type searchScope struct {
 	isPurgedPrefix map[string]bool
 	// currentName is that of the target's last repository, if that exists.
 	currentName reponame.Name
-	// roots is that of the plan. A pack with another root in packRoots makes no repository a holder.
+	// roots and idsByRoot are those of the plan. A pack with another root in packRoots makes no repository a holder.
 	roots     []repositoryRoot
+	idsByRoot map[repositoryRoot]inventory.ObjectIDs
 	packRoots packRoots
 }
 
@@ -111,8 +112,10 @@ func (m packMatches) newHolder(name reponame.Name, packs []*repostate.Pack, scop
 	var held []object.ID
 	for _, pack := range packs {
 		holder.HasLFSObjects = holder.HasLFSObjects || scope.isPurgedPrefix[pack.Key]
-		if !scope.isUnrelated(scope.packRoots[name][pack.Key]) {
-			held = append(held, m[pack.Key]...)
+		for _, id := range m[pack.Key] {
+			if !scope.isUnrelated(scope.packRoots[name][pack.Key], id) {
+				held = append(held, id)
+			}
 		}
 	}
 	if held = inventory.NewObjectIDs(slices.DeleteFunc(held, func(id object.ID) bool { return !scope.ids.Contains(id) })); len(held) > 0 {

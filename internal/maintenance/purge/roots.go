@@ -37,8 +37,11 @@ func findRoot(segment lineage.LogSegment, formerNames, sources []lineage.LogSegm
 	return repositoryRoot{root.Name, root.Incarnation.RepositoryID}
 }
 
-// isUnrelated reports whether root is known to differ from each of the roots of the scope.
-func (s searchScope) isUnrelated(root repositoryRoot) bool {
+// isUnrelated reports whether root is known to differ from that of each purged repository that has id.
+func (s searchScope) isUnrelated(root repositoryRoot, id object.ID) bool {
+	if ids, isKnown := s.idsByRoot[root]; isKnown && root != (repositoryRoot{}) {
+		return !ids.Contains(id) && !s.idsByRoot[repositoryRoot{}].Contains(id)
+	}
 	return root != repositoryRoot{} && len(s.roots) > 0 && !slices.Contains(s.roots, root) && !slices.Contains(s.roots, repositoryRoot{})
 }
 
@@ -82,8 +85,10 @@ func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRe
 func (m packMatches) listUnrelatedCopies(scope searchScope) (ids inventory.ObjectIDs) {
 	for _, rootsByKey := range scope.packRoots {
 		for key, root := range rootsByKey {
-			if scope.isUnrelated(root) {
-				ids = append(ids, m[key]...)
+			for _, id := range m[key] {
+				if scope.isUnrelated(root, id) {
+					ids = append(ids, id)
+				}
 			}
 		}
 	}

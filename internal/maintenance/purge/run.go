@@ -267,6 +267,7 @@ func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (sc
 		return scope, err
 	}
 	scope.isPurgedPrefix, scope.roots = maps.Clone(target.plan.isPurgedPrefix), target.plan.roots
+	scope.idsByRoot = target.plan.idsByRoot
 	if current.Repository != nil {
 		scope.currentName = current.Name
 		for _, prefix := range current.State.LFSPrefixes {

@@ -80,6 +80,8 @@ type purgePlan struct {
 	isPurgedPrefix map[string]bool
 	// roots holds those of the purged repositories, whose relatives alone can be holders. If it is empty, every repository can.
 	roots []repositoryRoot
+	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the unknown root apply to all.
+	idsByRoot map[repositoryRoot]inventory.ObjectIDs
 	// hasEarlierObjects means that ObjectIDs includes those of an unfinished purge, which may have had other roots.
 	hasEarlierObjects bool
 }
@@ -98,7 +100,9 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	}
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
 	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
-	plan.hasEarlierObjects = len(earlierIDs) > 0
+	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
+		plan.idsByRoot = map[repositoryRoot]inventory.ObjectIDs{}
+	}
 	for _, purged := range scope {
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
@@ -108,7 +112,6 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 			return plan, err
 		}
 		// A stated object, unlike an empty file that a purged repository merely contains, is reported in every repository.
-		rootCount := len(plan.roots)
 		if isSelected && (len(request.ObjectIDs) == 0 || request.ObjectsOf != "") {
 			plan.roots = append(plan.roots, purged.root)
 		}
@@ -127,10 +130,13 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if err != nil {
 			return plan, err
 		}
-		if purged.isDeleted && !plan.hasEarlierObjects && len(request.ObjectIDs)+len(unreachableIDs)+len(otherIDs) == 0 {
-			plan.roots = plan.roots[:rootCount] // None of the objects comes from it, so its relatives are not holders.
+		if plan.idsByRoot != nil {
+			plan.idsByRoot[purged.root] = inventory.NewObjectIDs(slices.Concat(plan.idsByRoot[purged.root], unreachableIDs, otherIDs))
 		}
 		plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
+	}
+	if unknown := (repositoryRoot{}); plan.idsByRoot != nil { // A record does not state the roots of its objects.
+		plan.idsByRoot[unknown] = inventory.NewObjectIDs(slices.Concat(plan.idsByRoot[unknown], earlierIDs))
 	}
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
