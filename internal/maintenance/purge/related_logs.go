@@ -131,8 +131,9 @@ func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error
 	for _, log := range remainingLogs {
 		commands = append(commands, "'packlog namespace erase-logs "+path.Dir(string(log))+" --yes'")
 	}
-	return fmt.Errorf("its own log is erased, but %w: %v; delete and purge any repository that has such a name, and run %s, "+
-		"which erases the log of every purged name there; or accept it by deleting the keys under %s",
+	return fmt.Errorf("its own log is erased, but %w: %v; run %s, "+
+		"which erases the log of every purged name there, and skips a name while any repository, also an unrelated one, has it; "+
+		"or accept it by deleting the keys under %s",
 		ErrRelatedLogRemains, remainingLogs, strings.Join(slices.Compact(commands), " and "), keys.GetPrefix(keys.RelatedLogsRoot, name))
 }
 
