@@ -29,9 +29,15 @@ type clockSample struct {
 	storeTime time.Time
 	// minStoreTime is a lower bound of the store's time at takenAt.
 	minStoreTime time.Time
+	// truncation is the part of a second that storeTime lacks, as far as earlier samples show it.
+	truncation time.Duration
 	// takenAt has a monotonic reading, so a step of the system clock does not move the estimate.
 	takenAt time.Time
 	sentAt  time.Time
+}
+
+func (s *clockSample) estimateStoreTime(instant time.Time) time.Time {
+	return s.storeTime.Add(s.truncation + instant.Sub(s.takenAt))
 }
 
 // AddSample records the storeTime in an answer to a request that was sent at sentAt.
@@ -41,6 +47,9 @@ func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 		// The previous sample shows how much of the request's duration has passed since storeTime, as in a pause of the process.
 		elapsed := c.GetMinStoreTime(sample.takenAt).Sub(storeTime)
 		sample.minStoreTime = storeTime.Add(max(0, min(elapsed, sample.takenAt.Sub(sentAt))))
+		if previous := c.sample.Load(); previous != nil {
+			sample.truncation = max(0, min(previous.estimateStoreTime(sample.takenAt).Sub(storeTime), time.Second))
+		}
 		c.firstSample.CompareAndSwap(nil, sample)
 		c.sample.Store(sample)
 		c.ObservePastTime(storeTime)
@@ -72,7 +81,7 @@ func (c *Clock) GetSkew() time.Duration {
 		return 0
 	}
 	now := time.Now()
-	skew := now.Round(0).Sub(sample.storeTime.Add(now.Sub(sample.takenAt)))
+	skew := now.Round(0).Sub(sample.estimateStoreTime(now))
 	if skew.Abs() <= MaxClockSkew {
 		return 0
 	}
