@@ -157,8 +157,9 @@ The mutation `no-condemned-input` is caught by a check that restates its rule. W
 
 A refusal of a late lifecycle call or ref restoration now needs a change of its own names, at most 4 s before its arrival. The same bound for pushes failed in 1 of 3,000 seeds, and was not kept:
 an instance that had not read an old deletion refused a push because the name was then taken, although the code accepts such a push once the deletion is cached.
-That seed was not recorded, and the bound, restored with the rule for lifecycle calls, has not failed again in 18,000 seeds, so its cause is unknown. By reading, only a wrong estimate of the store's clock lets an old change refuse a write:
-an instance without a prompt sample, which the check exempts if it has none, or a step of that clock.
+That seed was not recorded. With the bound restored, 2 of about 24,000 seeds gave the same symptom (1,300,408, and 1,305,211 on `minio`). Each instance was paused during its first store requests, and its estimate of the arrival on the store's clock was 7-8 s too early:
+a delayed reply dates the store's clock only to within its delay, unless a prompt sample precedes it. A real instance has those of its probe, unless the store has been that slow since its start. The bound now applies from the first prompt sample.
+Using only the later, better estimate would undo a rollback after a forward step of the store's clock, so `TestLateWriteAppliesAfterAnOldRollbackDespiteADelayedFirstClockSample` is an expected failure.
 
 With one step of the store's clock, 8 of 3,000 seeds refused a late write for an older change, and none undid a rollback. After a backward step, the slots before it seem to follow the arrival; after a forward one, the instance's sample is too early.
 The two cases cannot be told from a real later change by the store's times, so the bound grows by the step, and the manual says so.

@@ -89,7 +89,7 @@ func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
 	sequences, arrivedAt := map[reponame.Name]uint64{}, cmp.Or(c.precondition.PausedAt, time.Now())
 	for _, name := range repositoryNames {
 		sequences[name] = c.getCachedSequence(server, name)
-		if server.storeClock.GetMinStoreTime(arrivedAt).IsZero() { // A real instance has a sample from its probe.
+		if !server.hasPromptClockSample.Load() { // A real instance has one from its probe.
 			continue
 		}
 		c.runLocked(func() {

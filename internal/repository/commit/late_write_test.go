@@ -40,6 +40,8 @@ type lateWrite struct {
 	afterHead                              operations
 	writerSkew, readerSkew, storeClockStep time.Duration
 	lacksClockSample, statesSlot           bool
+	// firstSampleDelay is the age of the reply that gives the first sample of the store's clock.
+	firstSampleDelay time.Duration
 	// isPaused makes the write wait unread from before earlier until headDelay has passed.
 	isPaused bool
 	request  Request
@@ -67,7 +69,11 @@ func (s lateWrite) commitWrite(t *testing.T) (result repolog.Result, err error) 
 		pausedAt := time.Now()
 		requireCommits(t, writer, s.earlier...)
 		time.Sleep(s.earlierAge)
-		sampleClock(0)
+		if sentAt := time.Now().Add(-s.firstSampleDelay); s.firstSampleDelay > 0 {
+			clock.AddSample(sentAt.Truncate(time.Second), sentAt)
+		} else {
+			sampleClock(0)
+		}
 		var write *Write
 		if s.isPaused {
 			s.request.Precondition.PausedAt, s.request.Precondition.SentAt = pausedAt, time.Now()
@@ -370,6 +376,15 @@ func TestLateWriteAppliesAfterAnOldRollbackDespiteABackwardStepOfTheStoreClock(t
 	write := lateWrite{operation: push, earlier: operations{push, newPush(100, 1, 1, 0)}, earlierAge: 30 * time.Second, headDelay: stallDuration}
 	write.requireApplied(t)
 	write.storeClockStep = -time.Minute
+	_, err := write.commitWrite(t)
+	knownbug.ExpectFailure(t, err, ErrUnorderedChange.Error())
+}
+
+func TestLateWriteAppliesAfterAnOldRollbackDespiteADelayedFirstClockSample(t *testing.T) {
+	push := newPush(100, 1, 0, 1)
+	write := lateWrite{operation: push, earlier: operations{push, newPush(100, 1, 1, 0)}, earlierAge: 8 * time.Second, headDelay: stallDuration}
+	write.requireApplied(t)
+	write.firstSampleDelay = 9 * time.Second
 	_, err := write.commitWrite(t)
 	knownbug.ExpectFailure(t, err, ErrUnorderedChange.Error())
 }
