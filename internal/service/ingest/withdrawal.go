@@ -17,7 +17,7 @@ func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Re
 	if s.options.FenceWithdrawnSources == nil {
 		return
 	}
-	if err := s.options.FenceWithdrawnSources(ctx, repo, state, updates); err != nil {
+	if err := s.options.FenceWithdrawnSources(context.WithoutCancel(ctx), repo, state, updates); err != nil { // A repeated push would be up to date.
 		trace.AddAttributes(ctx, slog.String("merge_fence_error", err.Error()))
 	}
 }
@@ -28,7 +28,8 @@ func (s *Service) fenceDiscardedSources(ctx context.Context, repo *repository.Re
 		return
 	}
 	mayDiscard := func(update repostate.RefUpdate) bool { return update.MayDiscardObjects() }
-	if operation := result.GetOperation(); operation.Push != nil && operation.Merges == nil && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
+	// A merge discards nothing. A push with ChecksPeeledTags is stored with an empty batch of merges.
+	if operation := result.GetOperation(); operation.Push != nil && (operation.Merges == nil || operation.Push.ChecksPeeledTags) && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
 		s.FenceWithdrawnSources(ctx, repo, result.State, operation.Push.Updates)
 	}
 }
