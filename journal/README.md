@@ -169,7 +169,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Entry | Subject | Result |
 |---|---|---|
 | [benchmark-runs](benchmark-runs.md) | Versions 0.1.0, 0.2.0 and 0.4.0 on one machine, run by run | Push p99: 548, 374 and 387 ms |
-| [cost-of-fixes-after-0.4.0](cost-of-fixes-after-0.4.0.md) | The fixed code against 0.4.0 | Push p99 on MinIO: 0.7 to 1.2 s; otherwise no change |
+| [cost-of-fixes-after-0.4.0](cost-of-fixes-after-0.4.0.md) | The fixed code against 0.4.0 | Push p99 on MinIO: 0.7 to 1.3 s; on the embedded store: 0.39 to 0.46 s |
 | [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
 | [change-gains](change-gains.md) | Each change for speed against its parent | Which gains were real |
 | [mixed-workload](mixed-workload.md) | All traffic at once, checked with checksums in bounded memory | Four faults that no other workload showed |

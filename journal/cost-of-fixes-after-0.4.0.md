@@ -20,4 +20,25 @@
 Only MinIO's pushes are slower beyond the spread of the runs. The cause is that [each slot is read back](bugs/minio-combiner-builds-on-overwritten-slot.md) before the next is written.
 `abe20a6e` adds the stricter checks for stores that skip syncs.
 
+## The later fixes
+
+`9243c39b`, which has the fixes above, ran against two later commits in the same way. The host was shared during these runs: the virtual processors waited for up to 700 s per run,
+which explains the outliers of both sides. Only the last pair of `be180720` ran undisturbed, with waits of 1 and 11 s. No operation failed.
+
+| Commit | Workload | Figure, ms | `9243c39b` | Later |
+|---|---|---|---|---|
+| `43fe0594` | `burst-clones` | push p99 | 465, 5,900, 1,910 | 446, 1,100, 954 |
+| | `burst-clones --minio` | push p99 | 2,790, 2,210, 4,070 | 1,080, 4,470, 1,920 |
+| | `land` | merge p99 | 3,580, 2,200, 1,760 | 1,770, 3,520, 2,890 |
+| | `land --minio` | merge p99 | 4,920, 9,220, 2,950 | 9,700, 6,850, 7,230 |
+| `be180720` | `burst-clones` | push p99 | 1,180, 400, 366 | 459, 482, 435 |
+| | | push p50 | 744, 256, 254 | 276, 262, 253 |
+| | `burst-clones --minio` | push p99 | 3,710, 4,620, 1,060 | 1,440, 1,300, 1,240 |
+| | | push p50 | 2,680, 3,090, 762 | 1,130, 995, 952 |
+| | `land` | merge p99 | 3,620, 2,030, 1,920 | 2,180, 2,790, 2,320 |
+| | `land --minio` | merge p99 | 3,220, 4,210, 4,220 | 5,270, 5,140, 4,290 |
+
+The embedded store's p99 rose by about 70 ms. The likely cause is that it now runs [every check for lost writes](bugs/checks-for-lost-writes-had-exceptions.md).
+MinIO's median rose by about 200 ms, as expected from [the advertisement's wait for the read-back](bugs/overwritten-slot-reaches-consumers.md). Merges probably take 0.1 to 1 s longer; the runs overlap.
+
 The fixes were not measured one by one, and no workload covers backups, repairs, purges, imports or the API's reads. Each [entry](bugs/README.md) counts its own requests.

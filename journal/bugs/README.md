@@ -86,6 +86,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The copy of a merge call deleted a source that the first call had kept](merge-copy-deletes-kept-source.md)
 - [The copy of a merge call had another `deleted`](merge-copy-reports-other-deletion.md)
 - [The copy of a keyed revocation was applied again](keyed-revocation-applies-twice.md)
+- [The copy of a keyed merge blamed the store after a rewind](merge-copy-after-rewind-blames-store.md)
 
 ## A name was taken for the identity of a repository
 
@@ -199,7 +200,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A purge leaves the content of a Git LFS file (partly open)](purge-keeps-lfs-object.md)
 - [After `recover`, a purge took a later repository of a name for the source](purge-mistakes-source-of-linked-repository.md)
 - [Snapshots had outdated purge records](snapshot-misses-purge-records.md)
-- [The log of another namespace's fork keeps the ref names of an erased tenant (open)](purged-fork-keeps-erased-ref-names.md)
+- [The log of another namespace's fork kept the ref names of an erased tenant](purged-fork-keeps-erased-ref-names.md)
+- [One of two concurrent erasures exited with 1](concurrent-erasures-fail.md)
+- [A purge named the source of an earlier fork of its name as a holder (partly open)](purge-blames-source-of-earlier-fork.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -264,7 +267,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A repeated restore reported no problem for a repository of an earlier snapshot](repeated-restore-hides-outdated-repository.md)
 - [Snapshots kept the actor that an erasure had removed from a source's log](backup-keeps-erased-pin-actor.md)
 - [Every backup command exited with 5 after `recover`](backup-reports-unused-lfs-object.md)
-- [`recover` deleted the old packs of a repository whose whole log was missing (partly open)](recover-deletes-packs-of-missing-log.md)
+- [`recover` deleted the old packs of a repository whose whole log was missing](recover-deletes-packs-of-missing-log.md)
 - [A repeated restore mixed its slots with those of a new repository](repeated-restore-interleaves-logs.md)
 - [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
 
@@ -513,6 +516,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [One throttled repository stopped the read-ahead of all others](throttled-repository-stops-read-ahead.md)
 - [An unreadable log delayed webhooks until collection](unreadable-log-delays-webhooks.md)
 - [The timeouts of one tenant starved the webhooks of later repositories](webhook-backoff-starves-later-repository.md)
+- [While deletions failed, a short outage failed every push for a minute](condition-check-waits-for-deletion.md)
 
 ## Cost grew with something other than the job
 
@@ -796,6 +800,12 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A store that stopped enforcing put-if-absent lost pushes for 10 minutes (partly open)](store-stops-enforcing-conditions.md)
 - [A write rate failed a push of many Git LFS files](write-rate-fails-lfs-push.md)
 - [A write got 400 because its repository had been replaced](write-to-replaced-repository-is-invalid.md)
+- [After a repair, a warm instance kept the former sequences of packs](checkpoint-keeps-pack-sequences-from-before-repair.md)
+- [A checkpoint skipped a lost slot that had come from the tail](checkpoint-skips-lost-slot-of-tail.md)
+- [A corrected clock jumped by a second, and a stalled push was refused](corrected-clock-refuses-stalled-push.md)
+- [A merge that a waiting push finished had an event without an actor](takeover-event-lacks-actor.md)
+- [`verify` exited with 1 for a pack that is corrupt on MinIO](verify-fails-on-corrupt-pack.md)
+- [Two kinds of withdrawal fenced no merge](withdrawal-skips-fence.md)
 
 ## Leads that were examined
 
