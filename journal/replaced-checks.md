@@ -98,3 +98,26 @@ The other changes are as strict as before, or follow a deliberate fix. Latencies
 | Rolling upgrades and mixed fleets | Restored for releases of the same format. The ordered rclone copy is no longer promised. |
 | `gc` on an unrecovered copy | Restored in the last test too. |
 | Steps of the store's clock in the simulation | **Neither.** Only unit tests cover them. |
+
+## Changes from `07b9d9fb` to `fa4e1467`
+
+This reading is model-labelled: a model that wrote none of the changes read every change to an existing test or checker, and one earlier change.
+It replayed two failing seeds with the former conditions, ran CI's 280 seeds and the three seeds named below once with stricter ones, and measured the age of refused changes in a unit test.
+It ran neither the chaos run, `mixed` nor the end-to-end test, and did not check that each new test fails without its fix.
+
+Two conditions of the simulation are looser. One corrects a wrong check, the other excuses an open bug, and both are wider than their seeds need.
+Both concern only refusals of valid writes. No check for lost data or wrong answers is looser, and no seed or workload of CI's simulation changed.
+
+| Check | Change | Verdict | What would make it as strict |
+|---|---|---|---|
+| Simulation: the duration from which a write may be refused as late | 0.4 s instead of 1 s | The former check was wrong: the manual already stated 0.4 s, and in seed 1,211,113 the deletion is accepted 0.2 s into a stall of 0.9 s. The new one is **wider than the rule**: it accepts a change up to 4 s before the arrival, but a short stall may be refused only for a change stamped during it. | Done: under 1 s, the change must follow the arrival. |
+| Simulation: the 4 s bound on the age of that change | It starts at the first sample of the store's clock that is under 1 s old, instead of at any sample. | **Loosened** for lifecycle calls and `restore-ref`, to no bound until that sample. It follows no fix: it excuses an open bug, which has an expected failure, and the manual's promise was weakened with it. The two failing seeds (1,300,408, and 1,305,211 on `minio`) are refused pushes, which had no bound before. | Done: 4 s for the other calls, and 14 s for a push. |
+| The same bound, for pushes | Added | Stricter. The manual's new limit without a prompt reply, "up to 10 s", is **unchecked and too low**: a push was refused for a rollback 11 s old after a first reply of 9.9 s, and for one 30 s old after a reply of 11 s, which gives no sample. | The manual is corrected, and states no limit for that case. |
+| Simulation: a step of the store's clock | Added as an option, which widens the bound by the step | As strict without the option. CI does not set it. With it, the bound is wider by up to 40 days even before the step. | Widen it only for a change that precedes a past step, and run some seeds in CI. |
+| Chaos: refusal of a late lifecycle call | It needs a conflicting change as well as a fault. | Stricter, but only in part: after a client's first acknowledged rename, a fault alone suffices again. | Bound the age of a rename. |
+| `mixed` | It fetches up to 32 earlier values of `main` after the run. | Stricter. It samples them after the load, not under it. | Nothing |
+| `TestUsageFollowsForksAndRenamesUntilTheNamespaceIsPurged` (earlier) | The erasure must fail for 1 of 6 names until the fork's namespace is erased, and then succeed. | The former expectation was wrong: it required success while the fork's log kept the copied refs. All later assertions remain. | Nothing |
+| `TestSourceThatExpiresDuringTheUploadIsNotMerged`, `TestSourceWhoseForkIsDeletedAfterTwoRenamesIsNotMerged` | Expected failures became assertions. | Stricter, with the same workloads except for the new names. The remainder, a killed withdrawal, has a new expected failure. | Nothing |
+| `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable` | It waits 2 minutes of virtual time after its assertion. | As strict. It follows the deletion in the background, which a new test requires. | Nothing |
+| `TestCopyIsNotMergedAfterRollbackAndPurge`, the receiver of the webhook tests | One more assertion each | Stricter | Nothing |
+| The fixtures `lateWrite` and `burstScenario`, and the simulation's `Options` | New parameters | As strict: their zero values give the former behavior. | Nothing |

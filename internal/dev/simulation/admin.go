@@ -111,7 +111,7 @@ func (c *client) restoreRef(ctx context.Context) {
 	var restoration *repoadmin.RefRestoration
 	var cachedSequence uint64
 	request := c.sendRequest(ctx, fmt.Sprintf("restore %s to slot %d", name, slot), func(ctx context.Context, server *instance) (err error) {
-		cachedSequence = c.listKnownSequences(server)[c.repository]
+		cachedSequence = c.listKnownSequences(server, false)[c.repository]
 		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})

@@ -18,6 +18,9 @@ const minStallDuration = 3 * time.Second
 // maxUnorderedAge is how long before the arrival of a late write a change may still refuse it: the store's clock has whole seconds.
 const maxUnorderedAge = 4 * time.Second
 
+// maxClockSampleDelay is the age of the oldest reply that gives a sample of the store's clock. It widens the doubt of a push: see docs/known-issues.md.
+const maxClockSampleDelay = 10 * time.Second
+
 // lateWrite is a request that waits at a stalled instance, while other clients repeat and undo it.
 type lateWrite struct {
 	sentAt                 time.Time
@@ -85,19 +88,33 @@ func (c *client) getCachedSequence(server *instance, name reponame.Name) uint64 
 }
 
 // listKnownSequences is getCachedSequence for each name, but also counts the operations that precede the arrival by maxUnorderedAge plus the step of the store's clock.
-func (c *client) listKnownSequences(server *instance) map[reponame.Name]uint64 {
+func (c *client) listKnownSequences(server *instance, isPush bool) map[reponame.Name]uint64 {
 	sequences, arrivedAt := map[reponame.Name]uint64{}, cmp.Or(c.precondition.PausedAt, time.Now())
 	for _, name := range repositoryNames {
 		sequences[name] = c.getCachedSequence(server, name)
-		if !server.hasPromptClockSample.Load() { // A real instance has one from its probe.
+		if server.storeClock.GetMinStoreTime(arrivedAt).IsZero() { // A real instance has a sample from its probe.
 			continue
 		}
 		c.runLocked(func() {
 			operations, maxAge := c.model.logs[name].operations, maxUnorderedAge+c.storeClockStep.offset.Abs()
+			if isPush && !server.hasPromptClockSample.Load() {
+				maxAge += maxClockSampleDelay
+			}
 			earlierCount := sort.Search(len(operations), func(index int) bool { return arrivedAt.Sub(operations[index].acceptedAt) < maxAge })
 			sequences[name] = max(sequences[name], uint64(earlierCount))
 		})
 	}
+	return sequences
+}
+
+// listAcceptedSequences returns the current number of operations on each name.
+func (c *client) listAcceptedSequences() map[reponame.Name]uint64 {
+	sequences := map[reponame.Name]uint64{}
+	c.runLocked(func() {
+		for _, name := range repositoryNames {
+			sequences[name] = uint64(len(c.model.logs[name].operations))
+		}
+	})
 	return sequences
 }
 

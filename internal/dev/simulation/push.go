@@ -47,7 +47,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 			push.Pack = bytes.NewReader(data)
 		}
 		repo := server.Repositories.Open(c.repository)
-		cachedSequence = c.listKnownSequences(server)[c.repository]
+		cachedSequence = c.listKnownSequences(server, true)[c.repository]
 		result, err := server.Ingester.Push(ctx, repo, push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}
