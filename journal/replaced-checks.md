@@ -110,7 +110,7 @@ Both concern only refusals of valid writes. No check for lost data or wrong answ
 
 | Check | Change | Verdict | What would make it as strict |
 |---|---|---|---|
-| Simulation: the duration from which a write may be refused as late | 0.4 s instead of 1 s | The former check was wrong: the manual already stated 0.4 s, and in seed 1,211,113 the deletion is accepted 0.2 s into a stall of 0.9 s. The new one is **wider than the rule**: it accepts a change up to 4 s before the arrival, but a short stall may be refused only for a change stamped during it. | Done: under 1 s, the change must follow the arrival. |
+| Simulation: the duration from which a write may be refused as late | 0.4 s instead of 1 s | The former check was wrong: the manual already stated 0.4 s, and in seed 1,211,113 the deletion is accepted 0.2 s into a stall of 0.9 s. The new one is **wider than the rule**: it accepts a change up to 4 s before the arrival, but a short stall may be refused only for a change stamped during it. | Requiring a change after the arrival was tried, and failed 1 of 20,000 seeds (3,015,924 on `minio`): a stall of 0.9 s was refused for a change 0.15 s earlier. The manual says that this case relies on the writer's clock, so the condition was not kept. |
 | Simulation: the 4 s bound on the age of that change | It starts at the first sample of the store's clock that is under 1 s old, instead of at any sample. | **Loosened** for lifecycle calls and `restore-ref`, to no bound until that sample. It follows no fix: it excuses an open bug, which has an expected failure, and the manual's promise was weakened with it. The two failing seeds (1,300,408, and 1,305,211 on `minio`) are refused pushes, which had no bound before. | Done: 4 s for the other calls, and 14 s for a push. |
 | The same bound, for pushes | Added | Stricter. The manual's new limit without a prompt reply, "up to 10 s", is **unchecked and too low**: a push was refused for a rollback 11 s old after a first reply of 9.9 s, and for one 30 s old after a reply of 11 s, which gives no sample. | The manual is corrected, and states no limit for that case. |
 | Simulation: a step of the store's clock | Added as an option, which widens the bound by the step | As strict without the option. CI does not set it. With it, the bound is wider by up to 40 days even before the step. | Widen it only for a change that precedes a past step, and run some seeds in CI. |

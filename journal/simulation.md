@@ -168,3 +168,8 @@ The same runs found [a skipped lost slot](bugs/checkpoint-skips-lost-slot-of-tai
 Three seeds, such as 1,211,113, showed an outdated check: it allowed a refusal only after 1 s, but a Git LFS upload that stalled for 0.9 s was rightly refused for a deletion during that stall. The check now uses the documented 0.4 s.
 
 Every mutation is still detected. One seemed not to be: it has two patches of one file, and the overlay kept only the second. With both, seeds fail within the first hundred.
+
+## Seeds after the last change of the log
+
+Seeds 2,000,000 to 2,019,999 pass at `fa4e1467`: 7,000 on `generic`, 7,000 on `aws`, 5,000 on `minio` and 1,000 on `unknown`. Of the next 20,000, from 3,000,000, none lost data or gave a wrong answer.
+Seed 3,004,303 on `generic` refuses a push that took 4.5 s as a late write, without a conflict that the checker accepts. It was not traced, and counts among the known refusals of valid writes.

@@ -203,6 +203,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The log of another namespace's fork kept the ref names of an erased tenant](purged-fork-keeps-erased-ref-names.md)
 - [One of two concurrent erasures exited with 1](concurrent-erasures-fail.md)
 - [A purge named the source of an earlier fork of its name as a holder (partly open)](purge-blames-source-of-earlier-fork.md)
+- [A creation during an erasure got `already_exists` (open)](creation-during-erasure-reports-taken-name.md)
 
 ## A copy of the bucket was no snapshot
 

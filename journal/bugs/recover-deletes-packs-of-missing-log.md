@@ -21,3 +21,5 @@ Times count as original only if no log's first slot was stored over a minute aft
 **Cost.** No request. A copy that lacks the log and the uploads of a new repository, but has its repack, gets exit code 5 until the operator deletes the printed keys.
 
 **Tests.** `TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept`, `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes`, `TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered`.
+
+**A later correction.** The advice said that no fork needs the printed keys, although a fork's log may be missing too. An independent model test of the fix found that. It now says to copy the other logs and run `recover` again first.

@@ -119,12 +119,9 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 		result.err = server.waitWhilePaused(c.random)
 	}
 	if result.err = cmp.Or(result.err, server.ctx.Err()); result.err == nil {
-		startedAt, sequences, sequencesAtArrival := time.Now(), c.listKnownSequences(server, false), c.listAcceptedSequences()
+		startedAt, sequences := time.Now(), c.listKnownSequences(server, false)
 		result.err = serve(ctx, server)
 		isLate := time.Since(startedAt) >= commit.MinStallDuration || !c.precondition.PausedAt.IsZero()
-		if time.Since(startedAt) < time.Second && c.precondition.PausedAt.IsZero() { // Only a change during a short stall refuses it.
-			sequences = sequencesAtArrival
-		}
 		// Ref updates replace this with the conflicts of their refs.
 		c.runLocked(func() {
 			result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences, c.repository, c.target)

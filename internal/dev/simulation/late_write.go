@@ -107,17 +107,6 @@ func (c *client) listKnownSequences(server *instance, isPush bool) map[reponame.
 	return sequences
 }
 
-// listAcceptedSequences returns the current number of operations on each name.
-func (c *client) listAcceptedSequences() map[reponame.Name]uint64 {
-	sequences := map[reponame.Name]uint64{}
-	c.runLocked(func() {
-		for _, name := range repositoryNames {
-			sequences[name] = uint64(len(c.model.logs[name].operations))
-		}
-	})
-	return sequences
-}
-
 // hasLifecycleChangeAfter reports whether one of names or its settings changed after a result of listKnownSequences.
 func (m *model) hasLifecycleChangeAfter(sequences map[reponame.Name]uint64, names ...reponame.Name) bool {
 	for _, name := range repositoryNames {

@@ -19,7 +19,7 @@ func (d *draft) hasNewModificationTime() bool {
 	return !d.head.firstSlotTime.IsZero() && d.firstSlotModifiedAt.Sub(d.head.firstSlotTime) > maxSlotWriteDelay
 }
 
-// keepUndatedPacks marks as damaged each name that has no slot, but packs of unknown age. Its message names no key that a fork needs.
+// keepUndatedPacks marks as damaged each name that has no slot, but packs of unknown age. Its message names no key that a fork with a log needs.
 func (p *planner) keepUndatedPacks(ctx context.Context) error {
 	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
@@ -27,7 +27,8 @@ func (p *planner) keepUndatedPacks(ctx context.Context) error {
 		if len(packKeys) == 0 {
 			continue
 		}
-		damage := fmt.Sprintf("its whole log is missing, and its packs may be old; copy %s, or discard the repository by deleting only these keys, which no fork needs: %s",
+		damage := fmt.Sprintf("its whole log is missing, and its packs may be old; copy %s; to discard the repository instead, first copy every other missing log that you keep and run recover again, "+
+			"and then delete only the keys that it prints; no fork with a log needs these: %s",
 			keys.GetPrefix(keys.LogRoot, d.name), strings.Join(packKeys, " "))
 		if err := p.markDamaged(ctx, d, damage); err != nil {
 			return err
