@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,7 +232,9 @@ func TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged(t *testing.T) {
 		ctx, kill := context.WithCancel(t.Context())
 		defer kill()
 		beforeCommit := withdrawing.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindPut })
-		go func() { _, _ = withdrawing.Node.Ingester.Push(ctx, withdrawing.Open(testFork), request) }()
+		var withdrawal sync.WaitGroup
+		defer withdrawal.Wait() // Its fence outlives ctx.
+		withdrawal.Go(func() { _, _ = withdrawing.Node.Ingester.Push(ctx, withdrawing.Open(testFork), request) })
 		<-beforeCommit.Reached
 		beforeUpload, result := merging.PauseBefore(isPackUpload), make(chan error, 1)
 		go func() {
