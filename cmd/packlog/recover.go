@@ -17,9 +17,10 @@ type recoverCommand struct {
 	storeFlags
 	outputFlags
 	progressFlags
-	DryRun      bool          `help:"Print the plan, and change nothing."`
-	MaxLag      time.Duration `default:"24h" help:"Discard nothing because of a defect that is this much older than the bucket's newest slot. Report its repository as damaged instead."`
-	Concurrency int           `default:"32" help:"Repositories that are read at once."`
+	DryRun             bool          `help:"Print the plan, and change nothing."`
+	MaxLag             time.Duration `default:"24h" help:"Discard nothing because of a defect that is this much older than the bucket's newest slot. Report its repository as damaged instead."`
+	DiscardMissingLogs bool          `help:"Discard every repository whose whole log is missing, whatever its age. Copy the logs of all that you keep first."`
+	Concurrency        int           `default:"32" help:"Repositories that are read at once."`
 }
 
 func (*recoverCommand) Help() string {
@@ -49,7 +50,7 @@ func (c *recoverCommand) Run(ctx context.Context, output *console) error {
 	var changedCount, damagedCount int
 	nameCount, err := recovery.Run(ctx, recovery.Options{
 		Store: bucket.Store, Objects: bucket.Objects, Clock: bucket.Clock, Location: s3store.NormalizeURL(c.Store),
-		MaxLag: c.MaxLag, Concurrency: c.Concurrency, DryRun: c.DryRun,
+		MaxLag: c.MaxLag, DiscardsMissingLogs: c.DiscardMissingLogs, Concurrency: c.Concurrency, DryRun: c.DryRun,
 		OnProgress: func(message string) { c.printProgress(output, "recover", message) },
 		OnReport: func(report recovery.Report) error {
 			if report.Damage != "" {
@@ -68,7 +69,7 @@ func (c *recoverCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	return withExitCode(exitcode.CheckFailed, fmt.Errorf("%d repositories are damaged and were left unchanged: "+
-		"copy their missing keys, run 'packlog repair', or raise --max-lag to roll them back", damagedCount))
+		"copy their missing keys, run 'packlog repair', raise --max-lag to roll them back, or pass --discard-missing-logs for those without a log", damagedCount))
 }
 
 func formatRecoveryReport(report recovery.Report) string {

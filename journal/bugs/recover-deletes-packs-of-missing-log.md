@@ -16,10 +16,28 @@ Times count as original only if no log's first slot was stored over a minute aft
 
 **Regression.** An independent model test found that the first message advised deleting the whole prefix, which can hold a fork's packs. It now lists only the keys that no other name protects: `TestRemedyForAMissingLogKeepsThePacksOfAFork`.
 
-**Limit.** An old repository that has only uploads, or only the pack of its first push, has the same keys as a copy during that push, which must be recovered. Those are deleted, and printed as `possibly_lost` or by key.
-
 **Cost.** No request. A copy that lacks the log and the uploads of a new repository, but has its repack, gets exit code 5 until the operator deletes the printed keys.
 
 **Tests.** `TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept`, `TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes`, `TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered`.
 
 **A later correction.** The advice said that no fork needs the printed keys, although a fork's log may be missing too. An independent model test of the fix found that. It now says to copy the other logs and run `recover` again first.
+
+## The remainder: uploads, a first pack, Git LFS objects and forks
+
+**How it showed.** `recover` still deleted, with exit code 0, an old repository that had only uploads, the pack of its first push, a pack beside its inputs, or Git LFS objects. It released the pin of an old fork whose log was missing, and wrote fences into that log.
+The advice above was thus wrong for such a fork: the run that printed it had already deleted the fork's own pushes.
+
+**Cause.** Keys without a date counted as recent by their kind. Those kinds do not prove it: collection leaves the uploads of a repository whose log is lost.
+
+**Fix.** Only a time shows that a key is recent. That is its modification time, or the one that rclone records as `X-Amz-Meta-Mtime`, and only if first slots or the bucket's origin show that such times are original.
+A pin dates a holder without any slot. Anything else is damage, until the operator copies the log or passes `--discard-missing-logs`. That flag discards all such names at once, so it cannot take a source's packs from a fork that is still to be decided,
+and no key is deleted by hand any more. The same times date the uploads of slots that are missing from the end of a log.
+
+**Rejected.** Moving the keys to another prefix would keep exit code 0 for a copy that lacks an old repository, and hide objects from purges.
+
+**Limit.** If a copy has lost the times, and lacks only the end of a log and all its checkpoints, nothing distinguishes that from lag. `recover` then prints and deletes the uploads of those slots.
+
+**Cost.** One GET for each such key. A copy without original times that was taken during a first push gets exit code 5, and needs a second run with the flag.
+
+**Tests.** `TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys`, `TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource`, `TestOldUploadsOfMissingSlotsAreKept`,
+`TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown`, `TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew`.

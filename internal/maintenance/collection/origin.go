@@ -42,16 +42,28 @@ func listLocation(ctx context.Context, store objstore.Store) (listed locationLis
 
 func (l locationListing) hasOrigin() bool { return !l.originTime.IsZero() && len(l.originTimeKeys) > 0 }
 
+func (l locationListing) hasRecordedOriginTime() bool {
+	return slices.ContainsFunc(l.originTimeKeys, func(key string) bool {
+		recorded, _ := keys.ParseOriginTimeKey(key)
+		return l.originTime.Sub(recorded).Abs() < maxOriginTimeError
+	})
+}
+
+// ReadOriginTime returns the time since which no copy has replaced the modification times of the bucket, or zero if that is unknown.
+func ReadOriginTime(ctx context.Context, store objstore.Store) (time.Time, error) {
+	listed, err := listLocation(ctx, store)
+	if err != nil || !listed.hasRecordedOriginTime() {
+		return time.Time{}, err
+	}
+	return listed.originTime, nil
+}
+
 // checkOrigin returns ErrNeedsRecovery if keys.OriginKey was copied from another bucket.
 func (l locationListing) checkOrigin(ctx context.Context, store objstore.Store) error {
 	if !l.hasOrigin() {
 		return nil
 	}
-	isRecorded := slices.ContainsFunc(l.originTimeKeys, func(key string) bool {
-		recorded, _ := keys.ParseOriginTimeKey(key)
-		return l.originTime.Sub(recorded).Abs() < maxOriginTimeError
-	})
-	if !isRecorded {
+	if !l.hasRecordedOriginTime() {
 		return newRecoveryError("%s was written again at %s", keys.OriginKey, l.originTime.UTC().Format(time.RFC3339))
 	}
 	switch isReplica, err := objstore.IsReplica(ctx, store, keys.OriginKey); {

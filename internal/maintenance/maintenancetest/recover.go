@@ -3,6 +3,7 @@ package maintenancetest
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +28,25 @@ func RequireRecover(t testing.TB, store objstore.Store, options recovery.Options
 	reports, err := StartInstance(t, store).TryRecover(t.Context(), options)
 	require.NoError(t, err)
 	return reports
+}
+
+// ListModificationTimes returns the modification time of each key of store.
+func ListModificationTimes(t testing.TB, store objstore.Store) map[string]time.Time {
+	t.Helper()
+	times := make(map[string]time.Time)
+	for info, err := range objstore.ListAll(t.Context(), store, objstore.ListQuery{}) {
+		require.NoError(t, err)
+		times[info.Key] = info.ModifiedAt
+	}
+	return times
+}
+
+// ReportOriginalTimes returns store as a copy in which rclone has recorded originalTimes.
+func ReportOriginalTimes(store objstore.Store, originalTimes map[string]time.Time) objstore.Store {
+	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if originalTime, isCopied := originalTimes[request.Key]; isCopied && request.Kind == objstore.KindGet {
+			objstore.ReportOriginalTime(ctx, originalTime)
+		}
+		return send(ctx)
+	})
 }

@@ -48,7 +48,7 @@ func (d *draft) planGarbage(isProtected map[string]bool) (err error) {
 	}
 	d.report.addAction("delete %d keys that no slot refers to", len(d.garbageKeys))
 	for _, key := range d.garbageKeys {
-		if _, isPack := keys.ParsePackKey(key); isPack && len(d.slots) == 0 {
+		if mayHoldObjects(key) && d.lacksWholeLog() {
 			d.report.addAction("delete %s (%d bytes), since the copy has no log of this name", key, d.content[key].Size)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -37,8 +36,8 @@ type listing struct {
 	name reponame.Name
 	// slots is ascending, and may have gaps.
 	slots []uint64
-	// firstSlotModifiedAt is the modification time of the key of slot 1.
-	firstSlotModifiedAt time.Time
+	// firstSlotInfo describes the key of slot 1.
+	firstSlotInfo objstore.ObjectInfo
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
@@ -83,7 +82,7 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
 	case isSlot:
 		if l.slots = append(l.slots, slot); slot == 1 {
-			l.firstSlotModifiedAt = info.ModifiedAt
+			l.firstSlotInfo = info
 		}
 	case isDerived || isFixedKey || parseDerivedSlot(info.Key) > 0:
 		l.derivedKeys = append(l.derivedKeys, info.Key)

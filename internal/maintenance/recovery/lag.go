@@ -28,14 +28,18 @@ func (p *planner) exceedsMaxLag(writtenAt time.Time) bool {
 func (p *planner) enforceMaxLag(ctx context.Context) error {
 	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
-		if d.lastValidSlot == d.report.LastKnownSlot {
+		if d.lastValidSlot == d.report.LastKnownSlot || d.lacksWholeLog() && p.DiscardsMissingLogs {
 			continue
 		}
 		defects, err := p.listDefects(ctx, d)
 		if err != nil {
 			return err
 		}
-		defects = append(defects, d.listPacksOfMissingSlots(isProtected)...)
+		packDefects, err := p.listPacksOfMissingSlots(ctx, d, isProtected)
+		if err != nil {
+			return err
+		}
+		defects = append(defects, packDefects...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
 			if err := p.markOldDefect(ctx, d, defects[index]); err != nil {
 				return err
@@ -73,14 +77,20 @@ func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, 
 	return defects, nil
 }
 
-// listPacksOfMissingSlots dates the keys under packs/ whose writers knew a slot after the last stored one, except those that another name keeps.
-func (d *draft) listPacksOfMissingSlots(isProtected map[string]bool) (defects []defect) {
+// listPacksOfMissingSlots dates the packs whose writers knew a slot after the last stored one, except those that another name keeps.
+// It leaves those of a name without a log to keepUndatedPacks.
+func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft, isProtected map[string]bool) (defects []defect, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		if base, isPack := keys.ParsePackKey(key); isPack && base > d.getLastSlot() && !isProtected[key] {
-			defects = append(defects, defect{key, d.content[key].ModifiedAt})
+		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.getLastSlot() || isProtected[getProtectionKey(key)] {
+			continue
 		}
+		writtenAt, err := p.readOriginalTime(ctx, d.content[key])
+		if err != nil {
+			return nil, err
+		}
+		defects = append(defects, defect{key, writtenAt})
 	}
-	return defects
+	return defects, nil
 }
 
 // readUndoneCheckpoint returns nil unless key holds an intact checkpoint of a slot that d undoes.

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/collection"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 func TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept(t *testing.T) {
@@ -64,7 +65,7 @@ func TestOldPacksWithoutALogAreKeptInACopyWithNewModificationTimes(t *testing.T)
 			time.Sleep(time.Hour)
 			f.pushBranch(other, branch)
 		}
-		f.deleteKeys(keys.GetPrefix(keys.PacksRoot, web))
+		f.deleteKeys(keys.GetPrefix(keys.PacksRoot, web), keys.GetPrefix(keys.UploadsRoot, web))
 		damagedNames, _ := f.recoverBucket()
 		require.Empty(t, damagedNames)
 	})
@@ -78,7 +79,7 @@ func TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered(
 		f.pushBranch(web, "topic")
 		f.RequireCollect(web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention, Exhaustive: true})
 		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
-		f.renewModificationTimes(t, "")
+		f.copyWithRclone()
 		packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
 		require.NotEmpty(t, packKeys)
 
@@ -104,16 +105,176 @@ func TestRemedyForAMissingLogKeepsThePacksOfAFork(t *testing.T) {
 		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
 		f.renewModificationTimes(t, "")
 
-		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{DryRun: true})
-		damage := reports[slices.IndexFunc(reports, func(report recovery.Report) bool { return report.Repository == web })].Damage
-		printedKeys := regexp.MustCompile(keys.PacksRoot+`\S+`).FindAllString(damage, -1)
-		require.NotEmpty(t, printedKeys)
-		for _, key := range printedKeys {
-			f.deleteKeys(key)
-		}
-
 		damagedNames, _ := f.recoverBucket()
-		require.Empty(t, damagedNames)
-		require.Equal(t, 2, maintenancetest.RequireIntact(t, f.store, other).RefCount)
+		require.Equal(t, []reponame.Name{web}, damagedNames)
+		packCount := len(maintenancetest.ListKeys(t, f.store, keys.PacksRoot))
+
+		f.discardMissingLogs()
+
+		require.Less(t, len(maintenancetest.ListKeys(t, f.store, keys.PacksRoot)), packCount)
+		f.requireBranches(other, "main", "topic")
 	})
+}
+
+// copyWithRclone gives each key a new modification time, and records the original one.
+func (f *fixture) copyWithRclone() {
+	time.Sleep(time.Hour)
+	originalTimes := maintenancetest.ListModificationTimes(f.t, f.store)
+	f.renewModificationTimes(f.t, "")
+	f.store = maintenancetest.ReportOriginalTimes(f.store, originalTimes)
+}
+
+// discardMissingLogs requires that it leaves nothing for a further run.
+func (f *fixture) discardMissingLogs() {
+	f.Stop()
+	maintenancetest.RequireRecover(f.t, f.store, recovery.Options{DiscardsMissingLogs: true})
+	require.Empty(f.t, maintenancetest.RequireRecover(f.t, f.store, recovery.Options{DryRun: true}))
+	f.Instance = maintenancetest.StartInstance(f.t, f.store)
+}
+
+// removeLog returns the function that copies the log of name back.
+func (f *fixture) removeLog(name reponame.Name) (restoreLog func()) {
+	contents, prefix := f.readBucket(), keys.GetPrefix(keys.LogRoot, name)
+	logKeys := maintenancetest.ListKeys(f.t, f.store, prefix)
+	f.deleteKeys(prefix)
+	return func() {
+		for _, key := range logKeys {
+			require.NoError(f.t, f.store.Create(f.t.Context(), key, contents[key]))
+		}
+	}
+}
+
+var copyMethods = map[string]func(*fixture){
+	"in place": func(*fixture) {},
+	"rclone":   (*fixture).copyWithRclone,
+	"without times": func(f *fixture) {
+		time.Sleep(time.Second)
+		f.renewModificationTimes(f.t, "")
+	},
+}
+
+func TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys(t *testing.T) {
+	for kind, createRepository := range map[string]func(*fixture){
+		"one upload": func(f *fixture) { f.pushBranch(web, "main") },
+		"a pack and its inputs": func(f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			f.RequireCollect(web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention, Exhaustive: true})
+		},
+		"a Git LFS object": func(f *fixture) {
+			_, err := f.Node.Admin.Create(f.t.Context(), "tester", web, repoadmin.CreateOptions{})
+			require.NoError(f.t, err)
+			f.addLargeObject(web)
+		},
+		"a fork without packs": func(f *fixture) {
+			f.pushBranch(site, "main")
+			f.Fork(site, web)
+		},
+	} {
+		for method, copyBucket := range copyMethods {
+			runWithFixture(t, kind+", "+method, func(t *testing.T, f *fixture) {
+				createRepository(f)
+				time.Sleep(month)
+				f.pushBranch(other, "main")
+				restoreLog := f.removeLog(web)
+				copyBucket(f)
+
+				damagedNames, _ := f.recoverBucket()
+				require.Equal(t, []reponame.Name{web}, damagedNames)
+
+				restoreLog()
+				damagedNames, _ = f.recoverBucket()
+				require.Empty(t, damagedNames)
+				maintenancetest.RequireIntact(t, f.store, web)
+			})
+		}
+	}
+}
+
+func TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.pushBranch(other, "main")
+			time.Sleep(month)
+			key := f.pushBranch(web, "main")
+			f.removeLog(web)
+			copyBucket(f)
+
+			damagedNames, _ := f.recoverBucket()
+			if require.Equal(t, method == "without times", len(damagedNames) > 0); len(damagedNames) > 0 {
+				require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, key))
+				f.discardMissingLogs()
+			}
+
+			require.Empty(t, maintenancetest.ListKeys(t, f.store, key))
+		})
+	}
+}
+
+func TestOldUploadsOfMissingSlotsAreKept(t *testing.T) {
+	for _, method := range []string{"in place", "rclone"} {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			key := f.pushBranch(web, "later")
+			time.Sleep(month)
+			f.pushBranch(other, "main")
+			f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+			copyMethods[method](f)
+
+			damagedNames, _ := f.recoverBucket()
+
+			require.Equal(t, []reponame.Name{web}, damagedNames)
+			require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, key))
+		})
+	}
+}
+
+func TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+			f.Fork(web, site)
+			f.pushBranch(site, "own")
+			sourceKey := f.pushBranch(web, "later")
+			time.Sleep(month)
+			f.pushBranch(other, "main")
+			restoreForkLog := f.removeLog(site)
+			f.removeLog(web)
+			copyBucket(f)
+			f.Stop()
+
+			reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+			require.Len(t, reports, 2)
+			for _, report := range reports {
+				require.Contains(t, report.Damage, "first copy every other missing log that you keep, and then run recover with --discard-missing-logs")
+			}
+			restoreForkLog()
+			f.discardMissingLogs()
+
+			require.Empty(t, maintenancetest.ListKeys(t, f.store, sourceKey))
+			f.requireBranches(site, "main", "own", "topic")
+		})
+	}
+}
+
+func TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			require.NoError(t, collection.ReplaceLocation(t.Context(), f.store, "s3://bucket"))
+			f.pushBranch(other, "main")
+			time.Sleep(5 * time.Second)
+			f.pushBranch(web, "main")
+			f.removeLog(web)
+			copyBucket(f)
+			f.Stop()
+			for range 2 { // The first run creates another origin.
+				reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{Location: "s3://bucket"})
+				isDamaged := slices.ContainsFunc(reports, func(report recovery.Report) bool { return report.Damage != "" })
+				require.Equal(t, method == "without times", isDamaged)
+			}
+		})
+	}
 }

@@ -38,6 +38,8 @@ type Options struct {
 	// MaxLag bounds how much older than the bucket's newest slot a discarded change, or the missing key that causes that, may be.
 	// An older defect is damage rather than lag, so its repository is reported and left unchanged.
 	MaxLag time.Duration
+	// DiscardsMissingLogs deletes the keys of a name whose whole log is missing, and releases its pins, whatever their age.
+	DiscardsMissingLogs bool
 	// Concurrency is the number of names that are read or written at once.
 	Concurrency int
 	// DryRun reports the plan and writes nothing.
@@ -61,8 +63,9 @@ type planner struct {
 	// slotTimes holds the time of the newest slot of each name, and newestSlotTime approximates the time of the copy.
 	slotTimes      map[reponame.Name]time.Time
 	newestSlotTime time.Time
-	// hasNewModificationTimes means that some key was stored long after its content was written.
-	hasNewModificationTimes bool
+	// oldestSlotTime is the earliest time that a first slot states, and mostDelayedSlot the first slot that was stored longest after its time.
+	oldestSlotTime  time.Time
+	mostDelayedSlot timedSlot
 }
 
 // Run recovers the whole bucket, and returns the count of its names. After a crash, a second call finishes the work.
@@ -115,7 +118,7 @@ func (p *planner) draftNames(ctx context.Context, names []reponame.Name) error {
 		if p.slotTimes[name] = slotTime; slotTime.After(p.newestSlotTime) {
 			p.newestSlotTime = slotTime
 		}
-		p.hasNewModificationTimes = p.hasNewModificationTimes || scanned.hasNewModificationTime()
+		p.addFirstSlot(scanned)
 		if !scanned.isSettled() {
 			p.drafts[name] = scanned
 		}

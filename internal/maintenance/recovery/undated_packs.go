@@ -3,62 +3,128 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/maintenance/collection"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
+
+// An old repository whose log is missing can have the same keys as a first push during the copy. Only their times differ.
 
 // maxSlotWriteDelay bounds the difference between the time that a slot states and the modification time of its original key.
 const maxSlotWriteDelay = time.Minute
 
-// hasNewModificationTime reports whether the key of slot 1 was stored again, as a copying tool does.
-func (d *draft) hasNewModificationTime() bool {
-	return !d.head.firstSlotTime.IsZero() && d.firstSlotModifiedAt.Sub(d.head.firstSlotTime) > maxSlotWriteDelay
+// timedSlot compares the modification time of the key of a slot with the time that its content states.
+type timedSlot struct {
+	objstore.ObjectInfo
+	statedAt time.Time
 }
 
-// keepUndatedPacks marks as damaged each name that has no slot, but packs of unknown age. Its message names no key that a fork with a log needs.
-func (p *planner) keepUndatedPacks(ctx context.Context) error {
-	isProtected := p.listProtectedKeys()
-	for _, d := range p.listUndamagedDrafts() {
-		packKeys := p.listUndatedPacks(d, isProtected)
-		if len(packKeys) == 0 {
-			continue
-		}
-		damage := fmt.Sprintf("its whole log is missing, and its packs may be old; copy %s; to discard the repository instead, first copy every other missing log that you keep and run recover again, "+
-			"and then delete only the keys that it prints; no fork with a log needs these: %s",
-			keys.GetPrefix(keys.LogRoot, d.name), strings.Join(packKeys, " "))
-		if err := p.markDamaged(ctx, d, damage); err != nil {
+func (s timedSlot) getWriteDelay() time.Duration { return s.ModifiedAt.Sub(s.statedAt) }
+
+// addFirstSlot updates oldestSlotTime and mostDelayedSlot with slot 1 of d.
+func (p *planner) addFirstSlot(d *draft) {
+	first := timedSlot{d.firstSlotInfo, d.head.firstSlotTime}
+	if first.statedAt.IsZero() || first.Key == "" || d.resetSummary.ErasesSlot(1) || d.resetSummary.SupersedesSlot(1) {
+		return
+	}
+	if p.oldestSlotTime.IsZero() || first.statedAt.Before(p.oldestSlotTime) {
+		p.oldestSlotTime = first.statedAt
+	}
+	if first.getWriteDelay() > p.mostDelayedSlot.getWriteDelay() {
+		p.mostDelayedSlot = first
+	}
+}
+
+// readOriginalTime returns the listed time of a key that is unreadable or has vanished.
+func (p *planner) readOriginalTime(ctx context.Context, info objstore.ObjectInfo) (time.Time, error) {
+	originalTime, err := objstore.ReadOriginalTime(ctx, p.Store, info)
+	if isMissingOrDamaged(err) || isUnreadable(err) {
+		err = nil
+	}
+	return originalTime, err
+}
+
+// keepUndatedPacks marks as damaged each name whose whole log is missing, unless all that remains of it is provably recent.
+func (p *planner) keepUndatedPacks(ctx context.Context) (err error) {
+	if p.DiscardsMissingLogs {
+		return nil
+	}
+	if p.mostDelayedSlot.getWriteDelay() > maxSlotWriteDelay {
+		if p.mostDelayedSlot.ModifiedAt, err = p.readOriginalTime(ctx, p.mostDelayedSlot.ObjectInfo); err != nil {
 			return err
+		}
+	}
+	originTime, err := collection.ReadOriginTime(ctx, p.Store)
+	if err != nil {
+		return err
+	}
+	isProtected := p.listProtectedKeys()
+	err = runConcurrently(ctx, p.Concurrency, p.listUndamagedDrafts(), func(ctx context.Context, d *draft) error {
+		if !d.lacksWholeLog() {
+			return nil
+		}
+		for _, key := range d.listUndecidedKeys() {
+			if !mayHoldObjects(key) || isProtected[getProtectionKey(key)] {
+				continue
+			} else if isRecent, err := p.isProvablyRecent(ctx, d.content[key], originTime); err != nil {
+				return err
+			} else if !isRecent {
+				return p.markLogMissing(ctx, d, key+" may be old")
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return p.keepOldPins(ctx)
+}
+
+// keepOldPins marks as damaged each name without a slot that has an old pin. A fork needs no key but its log.
+func (p *planner) keepOldPins(ctx context.Context) error {
+	for _, owner := range p.listDrafts() {
+		for _, pin := range owner.state.Pins {
+			if pin.Holder == "" || !p.exceedsMaxLag(pin.Time.ToTime()) {
+				continue
+			}
+			holder, err := p.loadDraft(ctx, pin.Holder)
+			if err == nil && len(holder.slots) == 0 && !holder.isDamaged() {
+				err = p.markLogMissing(ctx, holder, fmt.Sprintf("its pin in slot %d of %s is old", pin.Slot, owner.name))
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// listUndatedPacks returns the sorted keys of the unprotected packs that prove a slot of a name without any, unless something shows that they are recent.
-func (p *planner) listUndatedPacks(d *draft, isProtected map[string]bool) (packKeys []string) {
-	if len(d.slots) > 0 {
-		return nil
-	}
-	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		base, isPack := keys.ParsePackKey(key)
-		isDated := !p.hasNewModificationTimes && d.content[key].ModifiedAt.Before(p.newestSlotTime)
-		if isPack && base > 0 && !isProtected[key] && !isDated && !d.hasUploadOfPack(base) {
-			packKeys = append(packKeys, key)
-		}
-	}
-	return packKeys
+func (p *planner) markLogMissing(ctx context.Context, d *draft, reason string) error {
+	return p.markDamaged(ctx, d, fmt.Sprintf("its whole log is missing, and %s; copy %s; to discard the repository instead, "+
+		"first copy every other missing log that you keep, and then run recover with --discard-missing-logs", reason, keys.GetPrefix(keys.LogRoot, d.name)))
 }
 
-// hasUploadOfPack reports whether l has an upload that may be an input or the announcement of a pack with base.
-// Collection deletes both after the grace period, so such a pack is probably recent.
-func (l *listing) hasUploadOfPack(base uint64) bool {
-	for key := range l.content {
-		if upload, isUpload := keys.ParseUploadKey(key); isUpload && (upload.Base < base || upload.Base == base && !upload.HasPack) {
-			return true
-		}
+// lacksWholeLog reports whether the name has no slots but those of an earlier run, which may have been interrupted.
+func (d *draft) lacksWholeLog() bool {
+	return d.head.lastServedAt.IsZero() && d.getLastSlot() == d.head.state.Slot && !d.head.state.Exists()
+}
+
+// mayHoldObjects reports whether a content key is a pack or a Git LFS object, and not only a manifest.
+func mayHoldObjects(key string) bool {
+	upload, isUpload := keys.ParseUploadKey(key)
+	return !isUpload || upload.HasPack
+}
+
+// isProvablyRecent reports whether the original of info was written within MaxLag. The first slots show whether a copy has
+// replaced the modification times, unless all are younger than maxSlotWriteDelay. originTime is that of collection.ReadOriginTime.
+func (p *planner) isProvablyRecent(ctx context.Context, info objstore.ObjectInfo, originTime time.Time) (bool, error) {
+	if p.oldestSlotTime.IsZero() || p.mostDelayedSlot.getWriteDelay() > maxSlotWriteDelay {
+		return false, nil
 	}
-	return false
+	writtenAt, err := p.readOriginalTime(ctx, info)
+	isOriginal := writtenAt.Sub(p.oldestSlotTime) > maxSlotWriteDelay || !writtenAt.After(p.newestSlotTime) ||
+		!writtenAt.Equal(info.ModifiedAt) || !originTime.IsZero() && writtenAt.After(originTime)
+	return isOriginal && !p.exceedsMaxLag(writtenAt), err
 }

@@ -42,6 +42,7 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	if result.header.Get("X-Amz-Replication-Status") == "REPLICA" {
 		objstore.ReportReplica(ctx)
 	}
+	reportOriginalTime(ctx, result.header)
 	data, err := extractRange(result, byteRange)
 	if err != nil {
 		return nil, c.describeError(r, err)
