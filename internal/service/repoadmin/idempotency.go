@@ -45,6 +45,9 @@ func (s *Service) isDelayedCopy(err error) bool {
 func (s *Service) describeWrite(ctx context.Context, actor string, name reponame.Name, state *repostate.State, err error) (*Description, error) {
 	if err != nil {
 		result, err := s.ConfirmRejection(ctx, actor, name, nil, err)
+		if slot := s.findRejectingErasure(ctx, name, err); slot > 0 {
+			err = newErasureError(name, slot)
+		}
 		return describeResult(name, result.State, err)
 	}
 	return describeResult(name, state, nil)

@@ -35,7 +35,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.commitRequest(ctx, repo, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
+	state, err := s.commitCreationRequest(ctx, repo, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
 	return s.describeWrite(ctx, actor, name, state, err)
 }
 

@@ -76,7 +76,7 @@ func (r *rename) checkTarget(ctx context.Context) error {
 		return cmp.Or(err, CheckVerdict(r.target.Name, verdict))
 	}
 	if r.target.state.CreatedSlot > r.target.observedSlot {
-		return r.newTargetTakenError()
+		return r.newTargetChangedError(r.target.state)
 	}
 	return r.target.write.CheckOrder(ctx, &repostate.Operation{Create: &repostate.Create{Settings: repostate.Settings{RenamedFrom: r.source.Name}}})
 }
@@ -215,7 +215,7 @@ func getRenamedSettings(pinned *repostate.State, origin repository.Rename) repos
 func (r *rename) findCreatedTarget(ctx context.Context, frozen, state *repostate.State) (*repostate.State, error) {
 	created, err := repository.GetRename(r.source.Name, frozen).FindCreation(ctx, r.target.Log, state)
 	if err != nil || created == nil {
-		return nil, cmp.Or(err, r.newTargetTakenError())
+		return nil, cmp.Or(err, r.newTargetChangedError(state))
 	}
 	if isLastCopy, err := r.isSourceLastCopy(ctx, frozen); err != nil || isLastCopy {
 		return nil, cmp.Or(err, r.newTargetTakenError())
