@@ -1,13 +1,23 @@
-# Five throttled repositories blocked all others behind HAProxy
+# Several throttled repositories blocked all others behind HAProxy
 
 **Found by** a model that read [the fix for one such repository](haproxy-queue-blocks-other-repositories.md). With mock instances and scaled limits, four repositories with waiting clients blocked a fifth.
 
 **Cause.** Once `overflow` is full, each further repository takes eight ninths of the free connections of `retrying`. Of 700, that leaves 78, 9, 1 and 0.
 
-**Fix.** `retrying` has 80 more connections, which only the first two requests of a repository may use. It now takes about 45 such repositories to fill it.
+**First fix.** `retrying` got 80 more connections, which only the first two requests of a repository may use. About 45 such repositories still filled it, and a third concurrent request waited in `overflow`.
+With the shipped limits and 140 repositories of 20 waiting clients, another's burst had not arrived after 2 minutes.
 
-**Rejected.** Bypassing a full `retrying` never blocks, but a healthy burst over many repositories would lose its retries.
+**Second fix.** The limits reserved connections for 6,800 clients even when far fewer were connected. The backend `spare` uses that remainder, and has no queue. It takes the first two requests of a repository
+while clients and spare attempts number under 7,300. It also takes a burst, out of 600 connections, if at least half of the repository's active requests arrived in the last 2 s. A throttled repository soon fails that condition, and leaves them to others.
 
-**Cost.** None: the sum of the limits stays below the global one. Beside several throttled repositories, another's third concurrent request still waits in `overflow`.
+**Rejected on paper.**
 
-**Test.** `TestHAProxyServesAnotherRepositoryAfterSeveralHaveUsedTheSharedConnections`.
+- Bypassing a full `retrying` never blocks, but a healthy burst over many repositories would lose its retries.
+- Giving every repository spare connections lets ten with 600 waiting clients each reach the global limit at about 4,700 clients, where another's first request had been served before.
+
+**Cost.** Spare attempts count toward the global `maxconn`, which the file descriptors limit. Above about 600 of them, or 100 if `queued` is full, a balancer accepts that many fewer clients: at worst about 4,700,
+when thousands of repositories have waiting requests. Those clients used to wait in HAProxy's queue. Bursts of 10,000 requests of 1.5 s, over 1,000 and 10,000 repositories, had no failure.
+
+**What remains.** A repository whose clients all arrive within 4 s looks like a healthy burst. Several of those use up the 600 until their requests end, and another's third concurrent request then waits.
+
+**Test.** `TestHAProxyForwardsRequestsBesideHundredsOfStalledRepositories`. `TestHAProxyServesAnotherRepositoryAfterSeveralHaveUsedTheSharedConnections` runs without `spare`, as on a full balancer.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -54,6 +55,11 @@ func (m *mockInstances) startHAProxy(t *testing.T) (url string) {
 
 // startHAProxyWithHandlers runs the shipped configuration with one instance per handler. replacements holds pairs of its old and new text.
 func startHAProxyWithHandlers(t *testing.T, handlers []http.Handler, replacements ...string) (url string) {
+	url, _ = startHAProxyProcess(t, handlers, replacements...)
+	return url
+}
+
+func startHAProxyProcess(t *testing.T, handlers []http.Handler, replacements ...string) (url string, process *os.Process) {
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "haproxy")
 	addresses := make([]string, len(handlers))

@@ -25,7 +25,11 @@ const mockPushPath = "/acme/app/git-receive-pack"
 
 // startHAProxyWithoutCheckTimeouts keeps the load of the machine from failing a health check.
 func startHAProxyWithoutCheckTimeouts(t *testing.T, handlers []http.Handler, replacements ...string) (url string) {
-	return startHAProxyWithHandlers(t, handlers, append(replacements, "timeout check 550ms", "", "timeout connect 500ms", "timeout connect 60s\ntimeout check 60s")...)
+	return startHAProxyWithHandlers(t, handlers, removeCheckTimeouts(replacements...)...)
+}
+
+func removeCheckTimeouts(replacements ...string) []string {
+	return append(replacements, "timeout check 550ms", "", "timeout connect 500ms", "timeout connect 60s\ntimeout check 60s")
 }
 
 // newHealthyHandlers returns count instances that pass every health check, and give the other requests to serve.

@@ -41,11 +41,11 @@ func TestHAProxyServesOtherRepositoriesWhileSomeHoldTheirRequests(t *testing.T) 
 	assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", "push").body)
 }
 
-// scaleConnectionLimits returns the replacements that give the backend "retrying" connectionLimit shared connections and as many reserved ones, and "overflow" 2.
+// scaleConnectionLimits returns the replacements that give the backend "retrying" connectionLimit shared connections and as many reserved ones, "overflow" 2, and "spare" none.
 func scaleConnectionLimits(connectionLimit int) []string {
 	return []string{
 		"1400", fmt.Sprint(connectionLimit), "1480", fmt.Sprint(2 * connectionLimit), "gt 700", fmt.Sprint("gt ", connectionLimit/2),
-		"maxconn 600", "maxconn 2", "lt 600", "lt 2",
+		"maxconn 600", "maxconn 2", "lt 600", "lt 2", "lt 7300", "lt 0", "le 600", "le 0",
 	}
 }
 
@@ -134,4 +134,36 @@ func TestHAProxyRetriesAChunkedPushOnlyUpToTheSizeLimit(t *testing.T) {
 			assert.EqualValues(t, expectedAttemptCount, attemptCount.Load())
 		})
 	}
+}
+
+// sendAdvertisementRequests opens requestCount connections for each of the repositories NAMESPACE/0 to NAMESPACE/repositoryCount-1.
+func sendAdvertisementRequests(t *testing.T, url, namespace string, repositoryCount, requestCount int) {
+	for index := range repositoryCount * requestCount {
+		_, err := fmt.Fprintf(dialServer(t, strings.TrimPrefix(url, "http://")), "GET /%s/%d.git/info/refs HTTP/1.1\r\nHost: git\r\n\r\n", namespace, index/requestCount)
+		require.NoError(t, err)
+	}
+}
+
+// It uses the shipped connection limits. The instances answer no request.
+func TestHAProxyForwardsRequestsBesideHundredsOfStalledRepositories(t *testing.T) {
+	t.Parallel()
+	var heldCount, burstCount atomic.Int64
+	released := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(_ http.ResponseWriter, request *http.Request) {
+		if heldCount.Add(1); strings.HasPrefix(request.URL.Path, "/burst/") {
+			burstCount.Add(1)
+		}
+		<-released
+	}), "timeout server 90s", "timeout server 1h", "timeout queue 90s", "timeout queue 1h")
+	defer close(released)
+	sendAdvertisementRequests(t, url, "stalled", 140, 10)
+	waitUntil(t, `"retrying" has no shared connection left`, func() bool { return heldCount.Load() == 1400 })
+	time.Sleep(4 * time.Second) // Two periods of conn_rate.
+	sendAdvertisementRequests(t, url, "stalled", 140, 7)
+	waitUntil(t, `"overflow" is full`, func() bool { return heldCount.Load() >= 2000 })
+
+	sendAdvertisementRequests(t, url, "small", 100, 2)
+	waitUntil(t, "the instances have both requests of each further repository", func() bool { return heldCount.Load() >= 2200 })
+	sendAdvertisementRequests(t, url, "burst", 1, 200)
+	waitUntil(t, "the instances have every request of the burst", func() bool { return burstCount.Load() == 200 })
 }

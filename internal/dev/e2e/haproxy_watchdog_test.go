@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,6 +105,45 @@ func TestHAProxyEndsAFetchWhoseDrainingInstanceIsPaused(t *testing.T) {
 	}), "timeout server 90s", "timeout server 20s")
 	var violation error
 	if sendHTTPRequest(t, "POST", url+"/acme/app/git-upload-pack", "", "0000").status == http.StatusGatewayTimeout {
+		violation = errors.New("the fetch ended only with the server timeout")
+	}
+	knownbug.ExpectFailure(t, violation, "only with the server timeout")
+}
+
+// Each check of a paused instance holds a connection of "watchdog" for 15 s.
+func TestHAProxyChecksEveryInstanceWhileManyArePaused(t *testing.T) {
+	t.Parallel()
+	const instanceCount = 150
+	var isPaused atomic.Bool
+	var heldCheckCount atomic.Int64
+	released := make(chan struct{})
+	startHAProxyWithoutCheckTimeouts(t, slices.Repeat([]http.Handler{http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Host == "watchdog" && isPaused.Load() {
+			heldCheckCount.Add(1)
+			<-released
+		}
+		writeOK(response, request)
+	})}, instanceCount), "timeout server 15s", "timeout server 1h", "timeout check 1m", "timeout check 1h", "inter 200ms", "inter 1m", "inter 500ms", "inter 1m")
+	defer close(released)
+	isPaused.Store(true)
+	waitUntil(t, "every instance has a check", func() bool { return heldCheckCount.Load() == instanceCount })
+}
+
+// A reload sends SIGUSR1 to the old process, which then finishes its requests without health checks.
+func TestHAProxyEndsAFetchWhoseInstanceIsPausedAfterAReload(t *testing.T) {
+	t.Parallel()
+	instance := &holdingInstance{released: t.Context().Done()}
+	arrivals := make(chan *holdingInstance, 1)
+	instance.arrivals = arrivals
+	url, process := startHAProxyProcess(t, []http.Handler{instance}, removeCheckTimeouts("timeout server 15s", "timeout server 3s", "timeout server 90s", "timeout server 10s")...)
+	connection := dialServer(t, strings.TrimPrefix(url, "http://"))
+	_, err := io.WriteString(connection, "POST /acme/app/git-upload-pack HTTP/1.1\r\nHost: git\r\nContent-Length: 0\r\n\r\n")
+	require.NoError(t, err)
+	<-arrivals
+	require.NoError(t, process.Signal(syscall.SIGUSR1))
+	instance.isPaused.Store(true)
+	var violation error
+	if readStatusAndClose(t, connection) == http.StatusGatewayTimeout {
 		violation = errors.New("the fetch ended only with the server timeout")
 	}
 	knownbug.ExpectFailure(t, violation, "only with the server timeout")

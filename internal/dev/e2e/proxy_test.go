@@ -26,7 +26,7 @@ var proxyCommands = [][]string{
 }
 
 // startProxy returns the URL of a reverse proxy, which runs until the end of the test. It replaces PROXY_ADDRESS in config.
-func startProxy(t *testing.T, commandLine []string, config string) string {
+func startProxy(t *testing.T, commandLine []string, config string) (url string, process *os.Process) {
 	address, releaseAddress, err := devcluster.ReserveLoopbackAddress()
 	require.NoError(t, err)
 	t.Cleanup(releaseAddress)
@@ -38,7 +38,7 @@ func startProxy(t *testing.T, commandLine []string, config string) string {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
 	waitUntil(t, "the proxy is ready", func() bool { return balancer.IsReady(t.Context(), http.DefaultClient, "http://"+address+"/readyz") })
-	return "http://" + address
+	return "http://" + address, command.Process
 }
 
 // proxiedServer is an instance that admits one push at a time, behind a reverse proxy.
@@ -60,7 +60,7 @@ func runBehindEachProxy(t *testing.T, test func(*testing.T, proxiedServer)) {
 			server := cluster.StartServer(t, "--max-concurrent-pushes", "1")
 			config, err := os.ReadFile(filepath.Join("testdata", "proxies", commandLine[len(commandLine)-1]))
 			require.NoError(t, err)
-			proxyURL := startProxy(t, commandLine, strings.ReplaceAll(string(config), "INSTANCE_URL", server.URL))
+			proxyURL, _ := startProxy(t, commandLine, strings.ReplaceAll(string(config), "INSTANCE_URL", server.URL))
 			test(t, proxiedServer{cluster, server, proxyURL, FormatRemote(proxyURL, cluster.Token, "acme/app")})
 		})
 	}
