@@ -22,8 +22,8 @@ const UploadLFSObjectsAdvice = "run 'git lfs fetch --all OLD_URL' and 'git lfs p
 // largeObjectCheck compares the Git LFS pointers of a push with the objects of the repository.
 type largeObjectCheck struct{ *pendingPush }
 
-// checkLargeObjects rejects a push that adds a Git LFS pointer whose object the repository lacks. git-lfs uploads
-// nothing that the client's remote-tracking refs reach, even if those describe another repository.
+// checkLargeObjects rejects a push that puts a pointer under filter=lfs whose object the repository lacks. git-lfs
+// uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
 	if c.request.ImportedPointers != nil {
 		return c.checkImport(ctx)
@@ -52,6 +52,16 @@ type missingPointer struct {
 	size int64
 	// isFiltered means that some commit has it at a path with filter=lfs.
 	isFiltered bool
+	// path is one such path in a result of filterComparison.
+	path string
+}
+
+func parseMissingPointer(state *repostate.State, content []byte) (pointer missingPointer, isMissing bool) {
+	if pointer.oid = lfspointer.ParseOID(content); pointer.oid == "" {
+		return pointer, false
+	}
+	pointer.size = lfspointer.ParseSize(content)
+	return pointer, !pointer.isStored(state)
 }
 
 // MissingPointers holds such pointers by the ID of their blob.
@@ -72,47 +82,54 @@ func (p MissingPointers) listFilteredOIDs() (oids []string) {
 	return slices.Compact(oids)
 }
 
-// listMissingLargeObjects returns the sorted OIDs of the new pointers that a checkout would fail to resolve at this repository.
+// listMissingLargeObjects returns the sorted OIDs of the pointers that a checkout would fail to resolve at this repository because of the push.
 func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string, error) {
-	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
+	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob or a changed path is a received one.
 		return nil, nil
 	}
 	pointers, err := c.findMissingPointers(ctx, c.basis.selectNewObjects)
-	if len(pointers) == 0 {
+	if err != nil {
+		return nil, err
+	}
+	comparison, moved, err := c.findMovedPointers(ctx)
+	if err != nil || len(pointers)+len(moved) == 0 {
+		return nil, err
+	}
+	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
 		return nil, err
 	}
 	_, commits, err := c.listLocalTipsAndCommits(ctx)
 	if len(commits) == 0 {
 		return nil, err
 	}
-	err = c.markFilteredPointers(ctx, pointers, commits, false)
+	if err := c.markFilteredPointers(ctx, pointers, commits, false); err != nil {
+		return nil, err
+	}
+	if maps.DeleteFunc(moved, func(id object.ID, _ missingPointer) bool { return pointers[id].isFiltered }); len(moved) > 0 {
+		if commits, err = c.listEarlierCommits(ctx); err == nil {
+			err = comparison.removeInheritedPointers(ctx, moved, commits)
+		}
+		maps.Copy(pointers, moved)
+	}
 	return pointers.listFilteredOIDs(), err
 }
 
-// findMissingPointers returns the new pointers without an object, at any path, unless the repository allows those.
+// findMissingPointers returns the new pointers without an object, at any path.
 func (c largeObjectCheck) findMissingPointers(ctx context.Context, selectNewObjects func(context.Context, []object.ID) ([]object.ID, error)) (MissingPointers, error) {
 	received, pointers := MissingPointers{}, MissingPointers{}
 	err := c.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
-		if oid := lfspointer.ParseOID(content); oid != "" {
-			if pointer := (missingPointer{oid: oid, size: lfspointer.ParseSize(content)}); !pointer.isStored(c.basis.state) {
-				received[id] = pointer
-			}
+		if pointer, isMissing := parseMissingPointer(c.basis.state, content); isMissing {
+			received[id] = pointer
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	ids, err := selectNewObjects(ctx, slices.SortedFunc(maps.Keys(received), object.ID.Compare))
-	if len(ids) == 0 {
-		return nil, err
-	}
-	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
-		return nil, err
-	}
 	for _, id := range ids {
 		pointers[id] = received[id]
 	}
-	return pointers, nil
+	return pointers, err
 }
 
 // allowsMissingLargeObjects confirms that setting on fresh state, since the log does not check it again.

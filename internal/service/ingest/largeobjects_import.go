@@ -31,7 +31,13 @@ func (c largeObjectCheck) checkImport(ctx context.Context) error {
 
 func (c largeObjectCheck) collectMissingPointers(ctx context.Context, selectNewObjects func(context.Context, []object.ID) ([]object.ID, error)) error {
 	pointers, err := c.findMissingPointers(ctx, selectNewObjects)
-	if len(pointers) > 0 && len(c.graph.gitattributes) > 0 {
+	if len(pointers) == 0 {
+		return err
+	}
+	if isAllowed, err := c.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
+		return err
+	}
+	if len(c.graph.gitattributes) > 0 {
 		err = c.markFilteredPointers(ctx, pointers, slices.SortedFunc(maps.Keys(c.graph.parents), object.ID.Compare), false)
 	}
 	for id, pointer := range pointers {

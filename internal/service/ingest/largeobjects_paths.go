@@ -30,23 +30,44 @@ type attributedDirectory struct {
 // pointerSearch walks the received trees, which are the only ones that can name a new blob, unless entersStoredTrees.
 type pointerSearch struct {
 	*objectReader
+	attributeParser
 	entersStoredTrees bool
 	// candidates holds the pointers that the search has not found at a filtered path.
 	candidates map[object.ID]bool
 	pending    []attributedDirectory
 	isListed   map[attributedDirectory]bool
+}
+
+// attributeParser holds the rules and the limits of one search.
+type attributeParser struct {
+	readAttributes readBlobFunc
 	// parsedFiles maps a directory whose id is that of its .gitattributes blob to the same with that blob's rules.
 	parsedFiles map[attributedDirectory]attributedDirectory
 	usedMemory  int
 	evaluator   *gitattributes.Evaluator
 }
 
+type readBlobFunc func(context.Context, object.ID) ([]byte, error)
+
+func newAttributeParser(readAttributes readBlobFunc) attributeParser {
+	return attributeParser{readAttributes: readAttributes, parsedFiles: map[attributedDirectory]attributedDirectory{}, evaluator: gitattributes.NewEvaluator(maxPointerSearchStepCount)}
+}
+
+// ignoreSearchLimit returns err, unless it reports that a search has exceeded a limit.
+func ignoreSearchLimit(err error) error {
+	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
+		return nil
+	}
+	return err
+}
+
 // markFilteredPointers marks the pointers that one of commits has at a path with filter=lfs. No checkout downloads
 // the object of another pointer. If the search of the received trees exceeds its limits, every pointer counts.
 func (c largeObjectCheck) markFilteredPointers(ctx context.Context, pointers MissingPointers, commits []object.ID, entersStoredTrees bool) error {
+	reader := c.newObjectReader()
 	search := &pointerSearch{
-		objectReader: c.newObjectReader(), candidates: map[object.ID]bool{}, evaluator: gitattributes.NewEvaluator(maxPointerSearchStepCount),
-		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{}, entersStoredTrees: entersStoredTrees,
+		objectReader: reader, attributeParser: newAttributeParser(reader.readConfigBlob), candidates: map[object.ID]bool{},
+		isListed: map[attributedDirectory]bool{}, entersStoredTrees: entersStoredTrees,
 	}
 	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)
 	for id, pointer := range pointers {
@@ -55,7 +76,7 @@ func (c largeObjectCheck) markFilteredPointers(ctx context.Context, pointers Mis
 		}
 	}
 	err := search.searchCommits(ctx, commits)
-	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
+	if err != nil && ignoreSearchLimit(err) == nil {
 		if err = nil; !entersStoredTrees {
 			clear(search.candidates)
 		}
@@ -100,7 +121,7 @@ func (s *pointerSearch) searchCommit(ctx context.Context, commit object.ID) erro
 	return err
 }
 
-func (s *pointerSearch) chargeSearchMemory(byteCount int) error {
+func (s *attributeParser) chargeSearchMemory(byteCount int) error {
 	if s.usedMemory += memoryPerDirectory + byteCount; s.usedMemory > maxPointerSearchMemory {
 		return errPointerSearchTooLarge
 	}
@@ -118,12 +139,12 @@ func (s *pointerSearch) addDirectory(directory attributedDirectory) error {
 }
 
 // addAttributesFile returns directory with the rules of the blob id.
-func (s *pointerSearch) addAttributesFile(ctx context.Context, directory attributedDirectory, id object.ID) (attributedDirectory, error) {
+func (s *attributeParser) addAttributesFile(ctx context.Context, directory attributedDirectory, id object.ID) (attributedDirectory, error) {
 	directory.id = id
 	if parsed, found := s.parsedFiles[directory]; found {
 		return parsed, nil
 	}
-	content, err := s.readConfigBlob(ctx, id)
+	content, err := s.readAttributes(ctx, id)
 	if err != nil {
 		return directory, err
 	}

@@ -2,17 +2,14 @@ package ingest_test
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -204,17 +201,13 @@ func TestServerURLOfATagDoesNotAdmitTheMissingObjectsOfABranch(t *testing.T) {
 }
 
 func TestLaterAttributesRequireTheObjectOfAStoredPointer(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		server, files := startInstance(t, objstore.NewMemory(), ingest.Options{}), map[string]string{"model.bin": formatPointer(modelOID)}
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, files := startInstance(t, store, ingest.Options{}), map[string]string{"model.bin": formatPointer(modelOID)}
 		first := newFileSnapshot(files)
 		require.Empty(t, server.createCheckedRef(mainBranch, first))
 		files[".gitattributes"] = lfsAttributes
-		if server.createCheckedRef(topicBranch, newFileSnapshot(files, first[0])) == "" {
-			violation = errors.New("a branch that cannot be checked out is accepted")
-		}
+		require.Contains(t, server.createCheckedRef(topicBranch, newFileSnapshot(files, first[0])), modelOID)
 	})
-	knownbug.ExpectFailure(t, violation, "cannot be checked out")
 }
 
 func TestServerURLOfAnotherRefAdmitsItsOwnMissingObjects(t *testing.T) {

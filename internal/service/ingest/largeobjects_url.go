@@ -73,15 +73,25 @@ func (c largeObjectCheck) listTipCommits(ctx context.Context) (branchTips, other
 
 // hasLFSServerURL reports whether the .lfsconfig file of commit sets a URL.
 func (r *objectReader) hasLFSServerURL(ctx context.Context, commit object.ID) (bool, error) {
-	treeID, err := r.readRootTreeID(ctx, commit)
+	_, hasURL, err := readRootAndServerURL(ctx, r.request.Format, r.readObject, r.readConfigBlob, commit)
+	return hasURL, err
+}
+
+// readRootAndServerURL returns the tree of the commit id, and whether its .lfsconfig file sets a URL.
+func readRootAndServerURL(ctx context.Context, format object.Format, readObject readObjectFunc, readBlob readBlobFunc, id object.ID) (root object.ID, hasURL bool, _ error) {
+	_, content, err := readObject(ctx, id)
 	if err != nil {
-		return false, err
+		return root, false, err
 	}
-	_, tree, err := r.readObject(ctx, treeID)
-	entry := object.FindTreeEntry(r.request.Format, tree, ".lfsconfig")
+	commit, err := object.ParseCommit(format, content)
+	if err != nil {
+		return root, false, err
+	}
+	_, tree, err := readObject(ctx, commit.Tree)
+	entry := object.FindTreeEntry(format, tree, ".lfsconfig")
 	if err != nil || !isBlobEntry(entry) {
-		return false, err
+		return commit.Tree, false, err
 	}
-	content, err := r.readConfigBlob(ctx, entry.ID)
-	return err == nil && lfsURLSyntax.Match(content), err
+	content, err = readBlob(ctx, entry.ID)
+	return commit.Tree, err == nil && lfsURLSyntax.Match(content), err
 }

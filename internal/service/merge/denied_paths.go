@@ -18,15 +18,15 @@ func hasDeniedPaths(request *repostate.MergeRequest) bool { return len(request.D
 // applyWithinLimits is applyMethod, but skips a source whose result the credential of request could not push.
 func (b *batch) applyWithinLimits(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
 	limits := writelimit.Limits{DeniedPaths: request.DeniedPaths, MaxBlobSize: request.MaxBlobSize}
-	if limits.IsZero() {
-		return b.applyMethod(ctx, request, source)
-	}
 	oldTip, oldHead := b.tip, b.head
 	merged, err := b.applyMethod(ctx, request, source)
 	if err != nil || merged.status != repostate.Merged {
 		return merged, err
 	}
 	conflict, err := b.findLimitConflict(ctx, limits, oldTip)
+	if err == nil && len(conflict.Paths) == 0 {
+		conflict, err = b.findPointerConflict(ctx, oldTip, source.Commit)
+	}
 	if len(conflict.Paths) > 0 {
 		b.tip, b.head = oldTip, oldHead
 		merged = mergedTree{status: repostate.Conflict, Conflict: conflict}
@@ -36,6 +36,9 @@ func (b *batch) applyWithinLimits(ctx context.Context, request *repostate.MergeR
 
 // findLimitConflict checks the update from oldTip to the tip. The result has no paths if limits allow it.
 func (b *batch) findLimitConflict(ctx context.Context, limits writelimit.Limits, oldTip object.ID) (Conflict, error) {
+	if limits.IsZero() {
+		return Conflict{}, nil
+	}
 	commits, err := b.readStagedCommits(ctx, b.tip, func(id object.ID) bool { return id == oldTip })
 	if err != nil {
 		return Conflict{}, err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -94,10 +95,22 @@ type meteredStage struct {
 	treeBytes, maxTextSize int64
 	// tableBytes is what the merge of the current source has charged itself.
 	tableBytes int64
+	// gitattributes holds the blobs that the new trees name .gitattributes.
+	gitattributes map[object.ID]bool
+	format        object.Format
 }
 
 func newMeteredStage(objects *odb.Snapshot, memory *memoryAccount) *meteredStage {
-	return &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory}
+	return &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory, gitattributes: map[object.ID]bool{}, format: objects.GetFormat()}
+}
+
+func (s *meteredStage) AddObject(objectType object.Type, content []byte) object.ID {
+	if objectType == object.TypeTree {
+		if entry := object.FindTreeEntry(s.format, content, gitattributes.FileName); entry.Mode.Canonicalize().IsRegularFile() && !entry.ID.IsZero() {
+			s.gitattributes[entry.ID] = true
+		}
+	}
+	return s.Stage.AddObject(objectType, content)
 }
 
 func (s *meteredStage) ReadTree(ctx context.Context, id object.ID) ([]object.TreeEntry, error) {

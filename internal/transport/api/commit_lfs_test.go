@@ -32,3 +32,17 @@ func TestCommitRequiresTheObjectOfANewLFSPointer(t *testing.T) {
 		assert.Equal(t, test.status, response.Code, response.Body)
 	}
 }
+
+func TestCommitRequiresTheObjectOfAStoredPointerThatItFilters(t *testing.T) {
+	pointer := lfspointer.ListSpellings(strings.Repeat("a", 64), 1)[0]
+	p := importHistory(t, importedCommit+formatImportedFile("644", ".gitattributes", "*.bin filter=lfs\n")+formatImportedFile("644", "a/model.txt", pointer))
+	for _, change := range []string{
+		`"changes": [{"path": "a/.gitattributes", "content": "*.txt filter=lfs"}]`,
+		fmt.Sprintf(`"changes": [{"path": "model.bin", "content": %q}]`, pointer),
+		`"patch": "diff --git a/a/model.txt b/model.bin\nsimilarity index 100%\nrename from a/model.txt\nrename to model.bin\n"`,
+	} {
+		response := sendRequest(t.Context(), p.instance, http.MethodPost, "/commits", `{"ref": "topic", "old": "", "message": "m", `+change+`}`)
+		assert.Equal(t, http.StatusBadRequest, response.Code, change)
+		assert.Contains(t, response.Body.String(), "missing Git LFS objects", change)
+	}
+}
