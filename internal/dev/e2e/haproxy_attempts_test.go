@@ -4,7 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -59,7 +59,7 @@ func startHAProxyWithHandlers(t *testing.T, handlers []http.Handler, replacement
 	return url
 }
 
-func startHAProxyProcess(t *testing.T, handlers []http.Handler, replacements ...string) (url string, process *os.Process) {
+func startHAProxyProcess(t *testing.T, handlers []http.Handler, replacements ...string) (url string, command *exec.Cmd) {
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "haproxy")
 	addresses := make([]string, len(handlers))

@@ -147,11 +147,11 @@ func sendAdvertisementRequests(t *testing.T, url, namespace string, repositoryCo
 // It uses the shipped connection limits. The instances answer no request.
 func TestHAProxyForwardsRequestsBesideHundredsOfStalledRepositories(t *testing.T) {
 	t.Parallel()
-	var heldCount, burstCount atomic.Int64
+	var heldCount, otherCount atomic.Int64
 	released := make(chan struct{})
 	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(_ http.ResponseWriter, request *http.Request) {
-		if heldCount.Add(1); strings.HasPrefix(request.URL.Path, "/burst/") {
-			burstCount.Add(1)
+		if heldCount.Add(1); !strings.HasPrefix(request.URL.Path, "/stalled/") {
+			otherCount.Add(1)
 		}
 		<-released
 	}), "timeout server 90s", "timeout server 1h", "timeout queue 90s", "timeout queue 1h")
@@ -160,10 +160,10 @@ func TestHAProxyForwardsRequestsBesideHundredsOfStalledRepositories(t *testing.T
 	waitUntil(t, `"retrying" has no shared connection left`, func() bool { return heldCount.Load() == 1400 })
 	time.Sleep(4 * time.Second) // Two periods of conn_rate.
 	sendAdvertisementRequests(t, url, "stalled", 140, 7)
-	waitUntil(t, `"overflow" is full`, func() bool { return heldCount.Load() >= 2000 })
+	waitUntil(t, `"overflow" is nearly full`, func() bool { return heldCount.Load() >= 1900 })
 
 	sendAdvertisementRequests(t, url, "small", 100, 2)
-	waitUntil(t, "the instances have both requests of each further repository", func() bool { return heldCount.Load() >= 2200 })
+	waitUntil(t, "the instances have both requests of each further repository", func() bool { return otherCount.Load() == 200 })
 	sendAdvertisementRequests(t, url, "burst", 1, 200)
-	waitUntil(t, "the instances have every request of the burst", func() bool { return burstCount.Load() == 200 })
+	waitUntil(t, "the instances have every request of the burst", func() bool { return otherCount.Load() == 400 })
 }

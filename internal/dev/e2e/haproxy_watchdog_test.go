@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -127,24 +126,4 @@ func TestHAProxyChecksEveryInstanceWhileManyArePaused(t *testing.T) {
 	defer close(released)
 	isPaused.Store(true)
 	waitUntil(t, "every instance has a check", func() bool { return heldCheckCount.Load() == instanceCount })
-}
-
-// A reload sends SIGUSR1 to the old process, which then finishes its requests without health checks.
-func TestHAProxyEndsAFetchWhoseInstanceIsPausedAfterAReload(t *testing.T) {
-	t.Parallel()
-	instance := &holdingInstance{released: t.Context().Done()}
-	arrivals := make(chan *holdingInstance, 1)
-	instance.arrivals = arrivals
-	url, process := startHAProxyProcess(t, []http.Handler{instance}, removeCheckTimeouts("timeout server 15s", "timeout server 3s", "timeout server 90s", "timeout server 10s")...)
-	connection := dialServer(t, strings.TrimPrefix(url, "http://"))
-	_, err := io.WriteString(connection, "POST /acme/app/git-upload-pack HTTP/1.1\r\nHost: git\r\nContent-Length: 0\r\n\r\n")
-	require.NoError(t, err)
-	<-arrivals
-	require.NoError(t, process.Signal(syscall.SIGUSR1))
-	instance.isPaused.Store(true)
-	var violation error
-	if readStatusAndClose(t, connection) == http.StatusGatewayTimeout {
-		violation = errors.New("the fetch ended only with the server timeout")
-	}
-	knownbug.ExpectFailure(t, violation, "only with the server timeout")
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,19 +27,19 @@ var proxyCommands = [][]string{
 }
 
 // startProxy returns the URL of a reverse proxy, which runs until the end of the test. It replaces PROXY_ADDRESS in config.
-func startProxy(t *testing.T, commandLine []string, config string) (url string, process *os.Process) {
+func startProxy(t *testing.T, commandLine []string, config string) (url string, command *exec.Cmd) {
 	address, releaseAddress, err := devcluster.ReserveLoopbackAddress()
 	require.NoError(t, err)
 	t.Cleanup(releaseAddress)
 	configName := commandLine[len(commandLine)-1]
 	workspace := NewWorkspace(t)
 	workspace.WriteFile(configName, strings.ReplaceAll(config, "PROXY_ADDRESS", address))
-	command := workspace.NewCommand(t.Context(), commandLine[0], commandLine[1:]...)
+	command = workspace.NewCommand(t.Context(), commandLine[0], commandLine[1:]...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
 	waitUntil(t, "the proxy is ready", func() bool { return balancer.IsReady(t.Context(), http.DefaultClient, "http://"+address+"/readyz") })
-	return "http://" + address, command.Process
+	return "http://" + address, command
 }
 
 // proxiedServer is an instance that admits one push at a time, behind a reverse proxy.
