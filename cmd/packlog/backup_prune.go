@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/prune"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
@@ -22,12 +25,39 @@ type backupPruneCommand struct {
 
 func (*backupPruneCommand) Help() string {
 	return `Keeps the latest snapshot, and each that any --keep flag selects. It is safe beside 'backup create' and another prune.
+'--keep-last 1' alone overrides a configured policy; other flags add to it.
 A restore or check of a snapshot that it removes fails with exit code 3. After a kill, run it again.
 
 Examples:
 
 	packlog backup prune --backup-store s3://backups/git --keep-within 1d --keep-daily 30
 	packlog backup prune --keep-last 1 --dry-run`
+}
+
+// applyPrunePrecedence makes a sole '--keep-last 1', which adds nothing to another policy, override the configured one.
+// It prints a configured policy that extends any other command line.
+func applyPrunePrecedence(parsed *kong.Context) error {
+	if parsed.Command() != "backup prune" {
+		return nil
+	}
+	var statedFlags, configuredFlags []*kong.Flag
+	for _, flag := range parsed.Flags() {
+		if !strings.HasPrefix(flag.Name, "keep-") || flag.Target.IsZero() {
+			continue
+		} else if countOccurrences(parsed, flag) > 0 {
+			statedFlags = append(statedFlags, flag)
+		} else {
+			configuredFlags = append(configuredFlags, flag)
+		}
+	}
+	for _, flag := range configuredFlags {
+		if len(statedFlags) == 1 && statedFlags[0].Name == "keep-last" && statedFlags[0].Target.Int() == 1 {
+			flag.Target.SetZero()
+		} else if len(statedFlags) > 0 {
+			_, _ = fmt.Fprintf(parsed.Stderr, "packlog: also using --%s=%v from %s or the config file\n", flag.Name, flag.Target.Interface(), getVariableName(flag.Name))
+		}
+	}
+	return nil
 }
 
 func (c *backupPruneCommand) Run(ctx context.Context, output *console) error {
