@@ -1,13 +1,11 @@
 package maintenance_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -57,15 +55,25 @@ func TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects(t *testing.T)
 }
 
 func TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork(t *testing.T) {
-	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		deleteForkWithOwnObjects(c, true)
 		c.forkRepository(project, "team/sibling")
 		reuseNameOfFork(c, "team/sibling")
-		require.Equal(t, []string{string(renamed)}, c.purge(fork))
-		if holders := c.purge(fork); len(holders) > 1 {
-			violation = fmt.Errorf("the purge names the holders %v", holders)
+		for range 3 {
+			require.Equal(t, []string{string(renamed)}, c.purge(fork))
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "the purge names the holders")
+}
+
+func TestRepeatedPurgeNamesAHolderOfAnObjectThatBothRepositoriesOfItsNameHad(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(fork, "common", noCommit, maintenancetest.NewCommit("common"))
+		deleteRepository(c, fork)
+		c.forkRepository(project, "team/sibling")
+		reuseNameOfFork(c, "team/sibling")
+		for range 3 {
+			require.Equal(t, []string{"team/sibling"}, c.purge(fork))
+		}
+	})
 }

@@ -1,4 +1,4 @@
-# A purge named the source of an earlier fork of its name as a holder (partly open)
+# A purge named the source of an earlier fork of its name as a holder
 
 **Found by** an independent model test of the purge.
 
@@ -8,9 +8,12 @@
 
 **Fix.** The purge remembers which repository each object came from, and reports only the relatives of that one. A first version only omitted the repositories without any object.
 
-**What remains.** The record of an unfinished purge does not state where its objects came from, so a repetition applies them to all relatives, except those objects that the earlier fork's source reaches.
-Another fork of that source with an equal object is then named. Storing the origins in the record was not tried.
+**Repetitions.** The record of an unfinished purge did not state where its objects came from, so a repetition named another fork of that source with an equal object.
+The record now has those origins. Release 0.4.0 drops them, and an object without a known origin applies to all relatives, as before.
 
-**Test.** `TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName`, `TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects`. `TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork` is expected to fail.
+**Rejected.** Deriving the origins again would miss a holder of an object that both repositories had, once the deleted one has left no trace.
 
-**Cost.** A second copy of the object IDs in memory, if the name has had several repositories.
+**Test.** `TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName`, `TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects`, `TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork`,
+`TestRepeatedPurgeNamesAHolderOfAnObjectThatBothRepositoriesOfItsNameHad`.
+
+**Cost.** A second copy of the object IDs in memory and in the record, if the name has had several repositories.

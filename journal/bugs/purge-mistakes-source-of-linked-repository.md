@@ -18,4 +18,17 @@ A further test found the same result if the copy lacks the creation of an interm
 
 **Test.** `TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused`, `TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName`.
 
-**Cost.** One listing for each ancestor. A purge may name an unrelated repository that shares a name with a linked one and stores the same object.
+**Cost.** One listing for each ancestor.
+
+## An unrelated repository as a holder (partly open)
+
+**Symptom.** An unknown root counted as related to all, so a purge named a later repository of the source's name as the holder of a common file, or the linked fork in a purge of that repository.
+
+**Fix.** An unknown root keeps the sequence numbers of its known descendants and of the lost pin. A repository that was created from nothing at a higher number in one of those logs is no ancestor, and so unrelated. That needs no clock, and no request.
+
+**What remains.** If the log has also lost operations before the pin, a later repository can get a lower number than the pin.
+
+**Failed attempt.** I also ruled out each repository that is younger than the fork. The open test passed. But with the forking instance's clock 20 s behind, the source itself was younger, and its purge exited with 0 while the fork had the secret.
+A holder too many costs the operator a `purge --object`, so I reverted it.
+
+**Test.** `TestPurgeTellsALinkedForkFromARepositoryThatFollowsItsPin`, `TestPurgeFindsALinkedForkThatASlowClockDatesBeforeItsSource`. `TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers` is expected to fail.

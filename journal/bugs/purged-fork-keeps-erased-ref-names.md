@@ -11,8 +11,12 @@ and exits with 4 until their stored creations are erased. Those logs also hold t
 
 A record beyond the end of a recovered log is ignored; before, it failed every erasure of that name.
 
-**Limit.** A pin in a lost slot names no holder, and neither does a log that was erased before this fix.
+**Lost pins.** A pin in a lost slot names no holder. So the command also follows the links, which are never deleted. If a slot of the repository is lost, it reads the creations in every log of the bucket: `TestErasureFindsAPurgedForkWhosePinIsLost`.
+
+**Limit.** Nothing in the tenant's keys shows a fork that was already purged when `recover` or `repair` closed the log without its pin, or a fork of a log that an earlier release has erased.
+Finding those would take a read of every log in every erasure.
 
 **Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied`, `TestErasureIgnoresAnotherRepositoryUnderTheNameOfAPinHolder`, `TestErasureIgnoresARecordBeyondTheEndOfARecoveredLog`.
 
-**Cost.** An erasure reads each slot of the tenant once more, and the slots of every descendant once for each of its ancestors in the namespace.
+**Cost.** An erasure reads each slot of the tenant once more, and the slots of every descendant once for each of its ancestors in the namespace. It lists the links of each.
+After a lost slot it also reads every log of the bucket, once for all names that it processes at that time.

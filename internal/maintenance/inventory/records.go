@@ -58,8 +58,11 @@ func LoadUnfinishedPurges(ctx context.Context, env *job.Environment, name repona
 	for key, stored := range records {
 		if stored.Slot == 0 && (!omitsObjects || len(stored.ObjectIDs) == 0) {
 			record.ObjectIDs, record.Names = NewObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
-			recordKeys = append(recordKeys, key)
+			record.Origins, recordKeys = stored.Origins, append(recordKeys, key)
 		}
+	}
+	if len(recordKeys) > 1 { // Another record may have an object from a further origin.
+		record.Origins = nil
 	}
 	return record, recordKeys, err
 }

@@ -70,15 +70,23 @@ func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope [
 // listForks returns the repositories that were created from source. For a holder whose log is
 // damaged or erased, untraced has its possible creation, and the forks that its erasure has recorded.
 func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment) (forks []lineage.LogSegment, untraced []keys.RelatedSlot, _ error) {
-	pins, err := listPlacedPins(ctx, source)
+	pins, hasLostSlot, err := listPlacedPins(ctx, source)
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, pin := range pins {
-		var holder lineage.LogSegment
-		if holder.SyncedRepository, err = lineage.SyncRepository(ctx, p.Environment, pin.Holder); err == nil {
-			holder.Incarnations, err = holder.NameHistory.LoadRepositoryIDs(ctx, holder.State)
+	unpinnedHolders, err := p.listUnpinnedHolders(ctx, source.Name, hasLostSlot)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range unpinnedHolders {
+		holder, err := p.loadWholeLog(ctx, name)
+		if err != nil && !errors.Is(err, repostate.ErrDamaged) {
+			return nil, nil, err
 		}
+		forks = append(forks, listCreationsFromSource(holder, source)...)
+	}
+	for _, pin := range pins {
+		holder, err := p.loadWholeLog(ctx, pin.Holder)
 		creation := keys.RelatedSlot{Log: pin.Holder, Slot: pin.HolderSlot + 1}
 		if errors.Is(err, repostate.ErrDamaged) {
 			untraced = append(untraced, creation)
@@ -93,18 +101,23 @@ func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment) (fork
 			}
 			untraced = append(append(untraced, creation), recorded...)
 		}
-		for _, holder.Incarnation = range holder.Incarnations {
-			pinned, _ := source.Incarnations.FindBySequence(holder.Incarnation.Source.PinID)
-			if holder.Incarnation.Source.Name == source.Name && pinned.RepositoryID == source.Incarnation.RepositoryID {
-				forks = append(forks, holder)
-			}
-		}
+		forks = append(forks, listCreationsFromSource(holder, source)...)
 	}
 	return forks, untraced, nil
 }
 
-// listPlacedPins returns every pin that the repository of segment has accepted. It skips the lost and damaged slots.
-func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*repostate.AddPin, _ error) {
+func listCreationsFromSource(holder, source lineage.LogSegment) (forks []lineage.LogSegment) {
+	for _, holder.Incarnation = range holder.Incarnations {
+		pinned, _ := source.Incarnations.FindBySequence(holder.Incarnation.Source.PinID)
+		if holder.Incarnation.Source.Name == source.Name && pinned.RepositoryID == source.Incarnation.RepositoryID {
+			forks = append(forks, holder)
+		}
+	}
+	return forks
+}
+
+// listPlacedPins returns every pin that the repository of segment has accepted. It skips the lost and damaged slots, and reports whether there is one.
+func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*repostate.AddPin, hasLostSlot bool, _ error) {
 	lastSlot := segment.State.Slot
 	for _, incarnation := range segment.Incarnations {
 		if incarnation.RepositoryID == segment.Incarnation.RepositoryID {
@@ -116,10 +129,12 @@ func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*re
 	for slot := max(segment.Incarnation.CreatedSlot, 1); slot <= lastSlot; {
 		for record, err := range segment.Log.History.ReadRecords(ctx, slot, lastSlot) {
 			if slot++; errors.Is(err, repostate.ErrDamaged) {
+				hasLostSlot = true
 				break
 			} else if err != nil {
-				return nil, err
+				return nil, false, err
 			}
+			hasLostSlot = hasLostSlot || record.IsLost
 			for _, decision := range record.Decisions {
 				if decision.Operation.AddPin != nil && decision.Verdict.IsAccepted() {
 					pins = append(pins, decision.Operation.AddPin)
@@ -127,7 +142,7 @@ func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*re
 			}
 		}
 	}
-	return pins, nil
+	return pins, hasLostSlot, nil
 }
 
 func (p *Purger) listForkRecords(ctx context.Context, name reponame.Name) (records []keys.RelatedSlot, _ error) {

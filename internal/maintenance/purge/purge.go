@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
@@ -27,11 +29,13 @@ import (
 type Purger struct {
 	*job.Environment
 	collector *collection.Collector
+	// creationScans lets concurrent erasures share one scanCreations.
+	creationScans singleflight.Group
 }
 
 // NewPurger returns a Purger that deletes through collector.
 func NewPurger(collector *collection.Collector) *Purger {
-	return &Purger{collector.Environment, collector}
+	return &Purger{Environment: collector.Environment, collector: collector}
 }
 
 // CacheWaitMessage is the progress of a purge that has sent its last store request.

@@ -14,10 +14,40 @@ import (
 )
 
 // repositoryRoot identifies the earliest repository from which one descends by forks and renames.
-// Repositories with different roots are unrelated, even under one name. The zero value is an unknown root, which is related to all.
+// Repositories with different roots are unrelated, even under one name. Without a name it is unknown, and the zero value is related to all.
 type repositoryRoot struct {
 	name         reponame.Name
 	repositoryID uint64
+	// descendants, for an unknown root, holds the names and sequence numbers at which the logs show a descendant of it, or itself.
+	descendants *[]repostate.Source
+}
+
+func (r repositoryRoot) isKnown() bool { return r.name != "" }
+
+// precedesRoot reports whether r is unknown, and other was created after a descendant of r in the same log.
+func (r repositoryRoot) precedesRoot(other repositoryRoot) bool {
+	return r.descendants != nil && slices.ContainsFunc(*r.descendants, func(descendant repostate.Source) bool {
+		return descendant.Name == other.name && descendant.PinID < other.repositoryID
+	})
+}
+
+func (r repositoryRoot) differsFromRoot(other repositoryRoot) bool {
+	return r.isKnown() && other.isKnown() && r != other || r.precedesRoot(other) || other.precedesRoot(r)
+}
+
+// newUnknownRoot takes a repository and its ancestors, nearest first. It uses those up to the first that is only inferred.
+func newUnknownRoot(ancestors []lineage.LogSegment) repositoryRoot {
+	var descendants []repostate.Source
+	for _, ancestor := range ancestors {
+		if ancestor.IsInferred || ancestor.Incarnation.CreatedSlot == 0 {
+			break
+		}
+		descendants = append(descendants, repostate.Source{Name: ancestor.Name, PinID: ancestor.Incarnation.RepositoryID})
+		if source := ancestor.Incarnation.Source; source.Name != "" {
+			descendants = append(descendants, source)
+		}
+	}
+	return repositoryRoot{descendants: &descendants}
 }
 
 // packRoots maps a name and a pack key to the root of the repository that has the pack there.
@@ -32,17 +62,17 @@ func findRoot(segment lineage.LogSegment, formerNames, sources []lineage.LogSegm
 	}
 	isInferred := slices.ContainsFunc(ancestors, func(ancestor lineage.LogSegment) bool { return ancestor.IsInferred })
 	if isInferred || root.Incarnation.CreatedSlot == 0 || root.Incarnation.Source.Name != "" || slices.ContainsFunc(root.State.Sources, lacksCreation) {
-		return repositoryRoot{}
+		return newUnknownRoot(ancestors)
 	}
-	return repositoryRoot{root.Name, root.Incarnation.RepositoryID}
+	return repositoryRoot{name: root.Name, repositoryID: root.Incarnation.RepositoryID}
 }
 
 // isUnrelated reports whether root is known to differ from that of each purged repository that has id.
 func (s searchScope) isUnrelated(root repositoryRoot, id object.ID) bool {
-	if ids, isKnown := s.idsByRoot[root]; isKnown && root != (repositoryRoot{}) {
-		return !ids.Contains(id) && !s.idsByRoot[repositoryRoot{}].Contains(id)
-	}
-	return root != repositoryRoot{} && len(s.roots) > 0 && !slices.Contains(s.roots, root) && !slices.Contains(s.roots, repositoryRoot{})
+	return len(s.roots) > 0 && !slices.ContainsFunc(s.roots, func(purged repositoryRoot) bool {
+		ids, isLimited := s.idsByRoot[purged]
+		return !root.differsFromRoot(purged) && (!isLimited || ids.Contains(id) || s.idsByRoot[repositoryRoot{}].Contains(id))
+	})
 }
 
 // loadPackRoots returns the roots of the packs of network that have an object in matches.

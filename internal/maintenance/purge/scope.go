@@ -80,7 +80,7 @@ type purgePlan struct {
 	isPurgedPrefix map[string]bool
 	// roots holds those of the purged repositories, whose relatives alone can be holders. If it is empty, every repository can.
 	roots []repositoryRoot
-	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the unknown root apply to all.
+	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the zero root apply to all.
 	idsByRoot map[repositoryRoot]inventory.ObjectIDs
 	// hasEarlierObjects means that ObjectIDs includes those of an unfinished purge, which may have had other roots.
 	hasEarlierObjects bool
@@ -135,11 +135,10 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		}
 		plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
 	}
-	if unknown := (repositoryRoot{}); plan.idsByRoot != nil { // A record does not state the roots of its objects.
-		plan.idsByRoot[unknown] = inventory.NewObjectIDs(slices.Concat(plan.idsByRoot[unknown], earlierIDs))
-	}
+	plan.addEarlierObjects(earlierIDs, earlier.Origins)
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
+	plan.Origins = plan.listOrigins()
 	return plan, err
 }
 

@@ -14,6 +14,15 @@ type ObjectList struct {
 	Names []reponame.Name `cbor:"2,keyasint,omitempty"`
 	// Slot, unless 0, is a slot in which the repository held the objects.
 	Slot uint64 `cbor:"3,keyasint,omitempty"`
+	// Origins, if any, attributes some of ObjectIDs to every repository that had them. Release 0.4.0 drops it.
+	Origins []ObjectOrigin `cbor:"4,keyasint,omitempty"`
+}
+
+// ObjectOrigin holds objects of the repositories that descend from the one with RepositoryID in the log of Name.
+type ObjectOrigin struct {
+	Name         reponame.Name `cbor:"1,keyasint"`
+	RepositoryID uint64        `cbor:"2,keyasint"`
+	ObjectIDs    []object.ID   `cbor:"3,keyasint"`
 }
 
 // Encode returns the stored form of the list.

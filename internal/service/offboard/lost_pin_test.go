@@ -1,0 +1,50 @@
+package offboard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+func TestErasureFindsAPurgedForkWhosePinIsLost(t *testing.T) {
+	const forkName = "initech/app"
+	for description, losePin := range map[string]func(*testing.T, objstore.Store, *maintenancetest.Instance, string){
+		"in a gap": func(t *testing.T, store objstore.Store, server *maintenancetest.Instance, pinKey string) {
+			deleteAndPurge(t, server, forkName)
+			pushBranch(server, erasedName, "later")
+			server.RequireCollect(erasedName, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+			require.NoError(t, store.Delete(t.Context(), pinKey))
+		},
+		"in a recovered copy": func(t *testing.T, store objstore.Store, server *maintenancetest.Instance, pinKey string) {
+			server.Stop()
+			time.Sleep(10 * time.Minute)
+			require.NoError(t, store.Delete(t.Context(), append(maintenancetest.ListKeys(t, store, keys.DerivedRoot), pinKey)...))
+			maintenancetest.RequireRecover(t, store, recovery.Options{})
+			deleteAndPurge(t, maintenancetest.StartInstance(t, store), forkName)
+		},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+				pushBranch(server, "trial/app", "main")
+				server.Fork("trial/app", "trial/unrelated")
+				server.Fork(erasedName, forkName)
+				losePin(t, store, server, keys.GetSlotKey(erasedName, server.Sync(erasedName).Slot))
+
+				remainders := purgeNamespace(t, maintenancetest.StartInstance(t, store), true)
+
+				require.Len(t, remainders, 1)
+				require.Contains(t, remainders[0].Error, "["+forkName+"]")
+				require.Empty(t, eraseNamespace(t, store, "initech"))
+				require.Empty(t, eraseNamespace(t, store, "globex"))
+				require.NoError(t, checkNoKeyHasPersonalText(t, store))
+			})
+		})
+	}
+}
