@@ -139,8 +139,11 @@ func (c ListingCheck) ConfirmListing(ctx context.Context, listing logstore.Listi
 	if err := t.confirmSuspects(ctx); err != nil || known == nil {
 		return err
 	}
-	if listing.Head < known.slot || !t.observeETag(known, listing.Slots[known.slot].ETag) {
+	if listing.Head < known.slot {
 		return t.verifier.confirmSlot(ctx, known.appliedSlot)
+	}
+	if !t.observeETag(known, listing.Slots[known.slot].ETag) { // The checkpoint from which known came may have been replaced too.
+		return t.verifier.verifySlot(ctx, known.appliedSlot, false)
 	}
 	if listing.Head > known.slot+MaxDetachedSlotCount { // The writers of the later slots have checked them.
 		return nil

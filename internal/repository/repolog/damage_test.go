@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,33 @@ func TestWarmInstanceContinuesAfterADamagedSlotThatACheckpointCovers(t *testing.
 			time.Sleep(2 * time.Second)
 			assert.Equal(t, test.slotCount+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
 		})
+	}
+}
+
+func TestListingSyncAcceptsADamagedLastSlotOnlyIfACheckpointCoversIt(t *testing.T) {
+	for _, profile := range append(slices.Clone(unsyncedProfiles), objstore.AWSProfile) {
+		for slotCount, expected := range map[int]error{logstore.CheckpointInterval: nil, logstore.CheckpointInterval + 1: repostate.ErrDamaged} {
+			synctest.Test(t, func(t *testing.T) {
+				memory, _ := newHistory(t, slotCount)
+				warm, _ := openRecordedLog(t, objstore.WithProfile(memory, profile))
+				for range 2 { // The second listing records the ETag of the last slot.
+					syncLog(t, warm)
+					time.Sleep(time.Minute)
+				}
+				key := keys.GetSlotKey(testRepository, uint64(slotCount))
+				require.NoError(t, memory.Delete(t.Context(), key))
+				require.NoError(t, memory.Create(t.Context(), key, make([]byte, 100))) // Only Create sets an ETag.
+				for range 3 {
+					_, err := warm.ReadState(t.Context(), Fresh)
+					require.ErrorIs(t, err, expected, "%s, %d slots", profile.Name, slotCount)
+					time.Sleep(time.Minute)
+				}
+				if expected == nil {
+					createBranches(t, warm, 101, 101)
+					assert.Equal(t, slotCount+1, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+				}
+			})
+		}
 	}
 }
 
