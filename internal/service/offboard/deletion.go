@@ -31,6 +31,7 @@ func (o *observedStates) setState(name reponame.Name, state *repostate.State) {
 
 // deleteNames deletes the repositories that names hold now. It returns the slot at which it has observed each name that is then free of those.
 func (p Purger) deleteNames(ctx context.Context, names []reponame.Name) (observedSlots map[reponame.Name]uint64, remainders []*Remainder, _ error) {
+	listedNames := names
 	observed := &observedStates{states: map[reponame.Name]*repostate.State{}}
 	for stepIndex, step := range []func(context.Context, *observedStates, reponame.Name, *repostate.State) error{p.observeName, p.finishRename, p.deleteName} {
 		states := maps.Clone(observed.states)
@@ -48,11 +49,42 @@ func (p Purger) deleteNames(ctx context.Context, names []reponame.Name) (observe
 		}
 		remainders = append(remainders, failures...)
 	}
+	renamed, err := p.listUnlistedRenames(ctx, listedNames, observed.states)
+	if err != nil {
+		return nil, nil, err
+	}
+	remainders = append(remainders, renamed...)
 	observedSlots = make(map[reponame.Name]uint64, len(observed.states))
 	for name, state := range observed.states {
 		observedSlots[name] = state.Slot
 	}
 	return observedSlots, remainders, nil
+}
+
+// listUnlistedRenames returns the names that a repository has taken after the listing of listedNames, and before the state of its old name in states.
+func (p Purger) listUnlistedRenames(ctx context.Context, listedNames []reponame.Name, states map[reponame.Name]*repostate.State) ([]*Remainder, error) {
+	names, err := p.ListNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listedNames = slices.Sorted(slices.Values(listedNames))
+	names = slices.DeleteFunc(names, func(name reponame.Name) bool {
+		_, isListed := slices.BinarySearch(listedNames, name)
+		return isListed || states[name] != nil
+	})
+	return p.runForEach(ctx, names, func(ctx context.Context, name reponame.Name) *Remainder {
+		repo, err := lineage.SyncRepository(ctx, p.Maintainer.Environment, name)
+		if err != nil {
+			return newRemainder(name, err)
+		}
+		incarnations, err := repo.NameHistory.LoadRepositoryIDs(ctx, repo.State)
+		for _, incarnation := range incarnations {
+			if source := incarnation.Source; incarnation.IsRenameTarget && states[source.Name] != nil && source.PinID <= states[source.Name].Sequence {
+				err = fmt.Errorf("the repository was renamed from %s after the names were listed; run the command again", source.Name)
+			}
+		}
+		return newRemainder(name, err)
+	})
 }
 
 func (p Purger) observeName(ctx context.Context, observed *observedStates, name reponame.Name, _ *repostate.State) error {
