@@ -44,7 +44,8 @@ func applyPrunePrecedence(parsed *kong.Context) error {
 	for _, flag := range parsed.Flags() {
 		if !strings.HasPrefix(flag.Name, "keep-") || flag.Target.IsZero() {
 			continue
-		} else if countOccurrences(parsed, flag) > 0 {
+		}
+		if countOccurrences(parsed, flag) > 0 {
 			statedFlags = append(statedFlags, flag)
 		} else {
 			configuredFlags = append(configuredFlags, flag)

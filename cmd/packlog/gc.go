@@ -33,6 +33,8 @@ type collectorFlags struct {
 	memoryLimit int64
 	// detectsCorruption lets the run drop a pack whose reads the store keeps failing, although that may be temporary.
 	detectsCorruption bool
+	// failsForLargeObjects makes a Git LFS object that no ref reaches a remainder of the purge.
+	failsForLargeObjects bool
 }
 
 type gcCommand struct {
@@ -47,7 +49,7 @@ func (*gcCommand) Help() string {
 	return `Servers collect by themselves, so this needs no schedule. With a name, it drops unreachable objects past
 their retention, repacks the rest, and deletes garbage past its grace period. Without a name,
 it does the work that is due in each repository. It is safe at any time, with any periods.
-With a name and both periods 0s it is 'packlog purge --all-unreachable --no-wait'.
+With a name and both periods 0s it is 'packlog purge --all-unreachable --no-wait', but exits with 0 if only Git LFS objects stay.
 
 Examples:
 
@@ -148,6 +150,10 @@ func (c *collectorFlags) printSummary(output *console, name reponame.Name, summa
 	}
 	if len(summary.UnverifiedRelatives) > 0 {
 		return withExitCode(exitcode.Conflict, fmt.Errorf("the purge of %s is unverified: run it again with --object, as the summary shows", name))
+	}
+	if c.failsForLargeObjects && len(summary.KeptLargeObjects) > 0 {
+		return withExitCode(exitcode.Conflict, fmt.Errorf("the git objects of %s are purged, but %d unreachable Git LFS objects remain: %w",
+			name, len(summary.KeptLargeObjects), purge.ErrLargeObjectRemains))
 	}
 	return err
 }

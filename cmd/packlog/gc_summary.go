@@ -19,10 +19,11 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders, UnverifiedRelatives, KeptLargeObjects, IsFinal and objectFlags are set only by a purge.
+	// Holders, UnverifiedRelatives, KeptLargeObjects, IsVersioned, IsFinal and objectFlags are set only by a purge.
 	Holders             []maintenance.Holder `json:"holders,omitempty"`
 	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
 	KeptLargeObjects    []string             `json:"kept_lfs_objects,omitempty"`
+	IsVersioned         bool                 `json:"versioned,omitempty"`
 	IsFinal             *bool                `json:"final,omitempty"`
 	objectFlags         string
 }
@@ -58,11 +59,16 @@ func (s *gcSummary) formatText() string {
 		fmt.Fprintf(&text, "Not removed: %d Git LFS objects that no ref reaches can still be downloaded, such as %s. --json lists them.\n"+
 			"  To remove them, replace the repository by a copy; see \"Removing a Git LFS object\" in docs/purge.md.\n", count, s.KeptLargeObjects[0])
 	}
+	if s.IsVersioned {
+		text.WriteString(versioningNotice)
+	}
 	if s.IsFinal != nil && !*s.IsFinal && len(s.Holders) == 0 {
 		text.WriteString(provisionalPurgeNotice)
 	}
 	return text.String()
 }
+
+const versioningNotice = "Not removed: the store assigns version IDs, so noncurrent versions may keep the deleted keys until a lifecycle rule expires them.\n"
 
 const provisionalPurgeNotice = "Not final: a delayed upload can store the objects again for 16 minutes. A sweep deletes it later; 'packlog purge' waits for it.\n"
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -42,7 +43,7 @@ Examples:
 }
 
 func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error {
-	return c.runOnNames(ctx, output, func(purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
+	return c.runOnNames(ctx, output, func(ctx context.Context, purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
 		purger.AwaitsDelayedUploads = c.Wait
 		remainders, err := purger.PurgeNames(ctx, names)
 		result := namespaceResult{Remainders: remainders, IsFinal: new(c.Wait && len(remainders) == 0), successText: fmt.Sprintf("Purged %d names.\n", len(names))}
@@ -65,7 +66,7 @@ Examples:
 }
 
 func (c *namespaceEraseLogsCommand) Run(ctx context.Context, output *console) error {
-	return c.runOnNames(ctx, output, func(purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
+	return c.runOnNames(ctx, output, func(ctx context.Context, purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
 		remainders, err := purger.EraseLogs(ctx, names)
 		return namespaceResult{Remainders: remainders, IsFinal: new(false), successText: fmt.Sprintf("Erased the logs of %d names.\n%s", len(names), provisionalErasureNotice)}, err
 	})
@@ -77,12 +78,15 @@ const provisionalErasureNotice = "Not final: a delayed or paused write can store
 type namespaceResult struct {
 	NameCount   int                   `json:"names"`
 	Remainders  []*offboard.Remainder `json:"remaining"`
+	IsVersioned bool                  `json:"versioned,omitempty"`
 	IsFinal     *bool                 `json:"final,omitempty"`
 	successText string
 }
 
 // runOnNames passes every name of the namespace to run, and prints its result.
-func (c *namespaceFlags) runOnNames(ctx context.Context, output *console, run func(offboard.Purger, []reponame.Name) (namespaceResult, error)) error {
+func (c *namespaceFlags) runOnNames(
+	ctx context.Context, output *console, run func(context.Context, offboard.Purger, []reponame.Name) (namespaceResult, error),
+) error {
 	namespace, err := reponame.ParseNamespace(c.Namespace)
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
@@ -105,9 +109,13 @@ func (c *namespaceFlags) runOnNames(ctx context.Context, output *console, run fu
 	case !c.Yes:
 		return withExitCode(exitcode.Usage, fmt.Errorf("this command on the %d names of %s cannot be undone, and needs --yes", len(names), purger.Namespace))
 	}
-	result, err := run(purger, names)
+	ctx, isVersioned := objstore.DetectVersioning(ctx)
+	result, err := run(ctx, purger, names)
 	if err != nil {
 		return err
+	}
+	if result.IsVersioned = isVersioned.Load(); result.IsVersioned {
+		result.successText += versioningNotice
 	}
 	result.NameCount, result.Remainders = len(names), append([]*offboard.Remainder{}, result.Remainders...)
 	return c.printRemainders(output, result)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -30,7 +31,7 @@ type purgeWaitFlag struct {
 
 func (*purgeCommand) Help() string {
 	return `Rewrite or delete every ref that reaches the object first. With --object, all other former ref values stay
-restorable. It exits with 4 while a ref, a fork or a source holds the object, and can be repeated.
+restorable. It exits with 4 while a ref, a fork or a source holds the object, or a Git LFS object stays, and can be repeated.
 It deletes the object at once, and then waits 16 minutes for delayed uploads unless --no-wait is given.
 
 Examples:
@@ -49,6 +50,7 @@ func (c *purgeCommand) Run(ctx context.Context, output *console) error {
 	}
 	c.memoryLimit, c.detectsCorruption = int64(c.MaintenanceMemory), c.AllUnreachable || len(c.DeletionSlots) > 0
 	request := purge.Request{ObjectIDs: ids, ObjectsOf: c.ObjectsOf, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
+	c.failsForLargeObjects = true
 	return c.runPurge(ctx, output, c.Name, request)
 }
 
@@ -62,9 +64,10 @@ func (c *collectorFlags) runPurge(ctx context.Context, output *console, name rep
 		summary.objectFlags = flags.String()
 	}
 	return c.runCollector(ctx, output, name, summary, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
+		ctx, isVersioned := objstore.DetectVersioning(ctx)
 		result, err := maintainer.RunPurge(ctx, name, request, observer)
 		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
-		summary.KeptLargeObjects = result.KeptLargeObjects
+		summary.KeptLargeObjects, summary.IsVersioned = result.KeptLargeObjects, isVersioned.Load()
 		return result.AbortedUploadCount, err
 	})
 }

@@ -51,7 +51,7 @@ func TestPurgeTellsALinkedForkFromARepositoryThatFollowsItsPin(t *testing.T) {
 
 func TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers(t *testing.T) {
 	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		linkForkAndReuseSource(c, func() { recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) }) })
 		if holders := purgeCommonObject(c, project, fork); len(holders) > 0 {
 			violation = fmt.Errorf("the purge names the holders %v", holders)

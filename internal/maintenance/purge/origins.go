@@ -37,9 +37,11 @@ func (p *purgePlan) listOrigins() (origins []repostate.ObjectOrigin) {
 			unknownIDs = inventory.NewObjectIDs(slices.Concat(unknownIDs, ids))
 		}
 	}
+	isOmitted := func(id object.ID) bool {
+		return unknownIDs.Contains(id) || !inventory.ObjectIDs(p.ObjectIDs).Contains(id)
+	}
 	for root, ids := range p.idsByRoot {
-		ids = slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return unknownIDs.Contains(id) || !inventory.ObjectIDs(p.ObjectIDs).Contains(id) })
-		if len(ids) > 0 {
+		if ids = slices.DeleteFunc(slices.Clone(ids), isOmitted); len(ids) > 0 {
 			origins = append(origins, repostate.ObjectOrigin{Name: root.name, RepositoryID: root.repositoryID, ObjectIDs: ids})
 		}
 	}

@@ -71,8 +71,11 @@ func (c *client) Create(ctx context.Context, key string, data []byte) error {
 
 func (c *client) sendObject(ctx context.Context, key string, header http.Header, body *io.SectionReader) error {
 	result, err := c.send(ctx, request{method: http.MethodPut, key: key, header: c.addKeyDigest(header, key), body: body, confirm: confirmWrite})
+	versionID := result.header.Get("X-Amz-Version-Id")
+	if versionID != "" {
+		objstore.ReportVersionID(ctx)
+	}
 	if err == nil && c.guard != nil {
-		versionID := result.header.Get("X-Amz-Version-Id")
 		c.guard.ObserveWrite(versionID != "" && versionID != "null") // "null" is the ID while versioning is suspended.
 	}
 	return err
