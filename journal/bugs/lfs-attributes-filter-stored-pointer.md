@@ -16,4 +16,4 @@
   `TestCommitRequiresTheObjectOfAStoredPointerThatItFilters`, `TestMergePutsNoPointerWithoutItsObjectUnderTheFilter`. For valid writes: `TestHistoryWithAMissingObjectCanBeMergedAndRewritten`, `TestMergeKeepsAFilteredPointerOfEitherSide`.
 - **Cost:** None without a `.gitattributes` in a changed directory or above it. Otherwise a write reads those files, which is one more store request if they are not cached.
   With `filter=lfs` it also reads the changed directories of its parent, and all directories below a changed `.gitattributes`.
-  A one-file push to a repacked repository of 7,000 files, at a store latency of 200 ms, took 1.0 s on a cold instance and 0.8 s on a warm one, before and after, with `* text=auto` and with `filter=lfs` (4 runs each).
+  A one-file push to a repacked repository of about 9,800 files, at a store latency of 200 ms, took 1.0 s on a cold instance and 0.8 s on a warm one, before and after, with `* text=auto` and with `filter=lfs` (4 runs each).
