@@ -79,6 +79,8 @@ type MergeSourceDetails struct {
 	// Message and Author, an encoded signature, are those of the new commit unless they are empty.
 	Message string `cbor:"2,keyasint,omitempty"`
 	Author  string `cbor:"3,keyasint,omitempty"`
+	// ForkCreatedSlot is the CreatedSlot of the other repository that has the source. It is 0 in a request of release 0.4.0.
+	ForkCreatedSlot uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Encode returns the stored form of the request.

@@ -36,7 +36,7 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 			r.refs[name] = repostate.Ref{}
 		}
 	}
-	if err := r.readRefs(ctx); err != nil {
+	if err := r.readRefs(ctx, 0); err != nil {
 		return repostate.Verdict{}, err
 	}
 	search := rewriteSearch{sourceRepository: r, isShadowing: map[string]bool{}}

@@ -105,6 +105,7 @@ func copySources(ctx context.Context, target *target, repo *repository.Repositor
 	tips := make([]object.ID, len(sources))
 	for index, source := range sources {
 		tips[index], source.Label = source.Commit, fmt.Sprintf("%s:%s", repo.Name, source.Label)
+		source.ForkCreatedSlot = state.CreatedSlot
 		if source.Ref != "" {
 			source.Ref = fmt.Sprintf("%s:%s", repo.Name, source.Ref)
 		}

@@ -47,7 +47,7 @@ func newNonce() string {
 func (t *target) announceSources(
 	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
 ) (sources *sourceRefs, noticeKeys []string, _ error) {
-	currentNames := map[reponame.Name]reponame.Name{}
+	currentNames := map[sourceOrigin]reponame.Name{}
 	for isRenamed := true; isRenamed; {
 		storedKeys, err := t.storeNotices(ctx, requests, currentNames)
 		if noticeKeys = append(noticeKeys, storedKeys...); err != nil {
@@ -57,9 +57,9 @@ func (t *target) announceSources(
 			return nil, noticeKeys, err
 		}
 		isRenamed = false
-		for name, repo := range sources.repositories {
-			if repo.Name != cmp.Or(currentNames[name], name) {
-				currentNames[name], isRenamed = repo.Name, true
+		for origin, repo := range sources.repositories {
+			if repo.Name != cmp.Or(currentNames[origin], origin.name) {
+				currentNames[origin], isRenamed = repo.Name, true
 			}
 		}
 	}
@@ -68,13 +68,13 @@ func (t *target) announceSources(
 
 // storeNotices announces one attempt to merge requests, and returns the keys. currentNames maps the names of renamed repositories.
 func (t *target) storeNotices(
-	ctx context.Context, requests []*repostate.MergeRequest, currentNames map[reponame.Name]reponame.Name,
+	ctx context.Context, requests []*repostate.MergeRequest, currentNames map[sourceOrigin]reponame.Name,
 ) (noticeKeys []string, _ error) {
 	nonce := newNonce()
 	for _, request := range requests {
 		for _, source := range request.Sources {
-			if name, refName := t.locateSource(source); name != t.repo.Name {
-				name = cmp.Or(currentNames[name], name)
+			if origin, refName := t.locateSource(source); origin.name != t.repo.Name {
+				name := cmp.Or(currentNames[origin], origin.name)
 				noticeKeys = append(noticeKeys, keys.GetDerivedKey(name, keys.MergeSourceNotice, fmt.Sprintf("%s-%s-%s", hashRefName(refName), source.Commit, nonce)))
 			}
 		}
@@ -160,7 +160,7 @@ func (s *Service) fenceAttempt(ctx context.Context, key string) error {
 		return err
 	}
 	repo := s.openRepository(name)
-	for verdict := (repostate.Verdict{Code: repostate.Stale}); verdict.Code == repostate.Stale; { // Any other rejection holds for the attempt too.
+	for verdict := (repostate.Verdict{Code: repostate.Stale}); verdict.Code == repostate.Stale; { // Whatever causes another rejection rejects the attempt too.
 		state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return err

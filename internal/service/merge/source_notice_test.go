@@ -22,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // replaceForkBranch sets the branch 0 of testFork to next with the ingester of a server.
@@ -254,4 +255,33 @@ func TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged(t *testing.T) {
 		beforeUpload.Resume()
 		expectWithdrawnSourceToLand(t, <-result)
 	})
+}
+
+func TestMergeFollowsARenamedForkWhoseNameIsReused(t *testing.T) {
+	for withdrawsSource, expected := range map[bool]repostate.VerdictCode{false: repostate.Accepted, true: repostate.NotFound} {
+		err := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+			name := renameRepeatedly(t, instance, testFork, 1)
+			if !withdrawsSource {
+				_, err := instance.Node.Admin.Create(t.Context(), "admin", testFork, repoadmin.CreateOptions{})
+				require.NoError(t, err)
+				return
+			}
+			instance.Fork(name, testFork) // It has the same branch.
+			updates := []repostate.RefUpdate{{Name: "refs/heads/0", Old: readBranch(t, instance, "0").ID}}
+			_, err := instance.Node.Ingester.Push(t.Context(), instance.Open(name), ingest.Request{Updates: updates})
+			require.NoError(t, err)
+		})
+		assert.Equal(t, withdrawsSource, err != nil, "error %v", err)
+		assert.Equal(t, expected, getVerdictCode(err))
+	}
+}
+
+func TestSourceThatIsWithdrawnDuringACanceledRenameOfTheTargetIsNotMerged(t *testing.T) {
+	err := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, instance *maintenancetest.Instance) {
+		source := readBranch(t, instance, "0")
+		instance.Submit(testRepository, repostate.Operation{Freeze: &repostate.Freeze{Target: "acme/taken"}})
+		replaceForkBranch(t, instance, source, maintenancetest.Commit{})
+		instance.Submit(testRepository, repostate.Operation{ValidatedAt: instance.Sync(testRepository).Slot, Freeze: &repostate.Freeze{}})
+	})
+	assert.Equal(t, repostate.NotFound, getVerdictCode(err))
 }

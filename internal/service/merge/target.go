@@ -148,7 +148,8 @@ func (t *target) commitRequests(
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
 		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
-		DependsOnSettings: update.New != update.Old && slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths),
+		// A frozen repository rejects the fence of a withdrawal. Its freeze, which may be canceled, changes the settings.
+		DependsOnSettings: update.New != update.Old && (len(noticeKeys) > 0 || slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)),
 	})
 	if err != nil {
 		return nil, 0, err

@@ -20,7 +20,13 @@ import (
 // sourceRefs holds the current values of the refs from which pending requests have resolved their sources.
 type sourceRefs struct {
 	history      *refHistory
-	repositories map[reponame.Name]*sourceRepository
+	repositories map[sourceOrigin]*sourceRepository
+}
+
+// sourceOrigin identifies a repository by the name under which a request has found it. A createdSlot of 0 selects the last one of that name.
+type sourceOrigin struct {
+	name        reponame.Name
+	createdSlot uint64
 }
 
 // sourceRepository is the target's repository or a fork.
@@ -29,42 +35,44 @@ type sourceRepository struct {
 	state *repostate.State
 	// refs has the zero value for a deleted ref.
 	refs map[string]repostate.Ref
+	// isGone means that no name holds the fork. state may be that of a later repository.
+	isGone bool
 }
 
 // locateSource returns the repository of source and its ref there, which is empty if the request named a commit.
-func (t *target) locateSource(source repostate.MergeSource) (name reponame.Name, refName string) {
+func (t *target) locateSource(source repostate.MergeSource) (origin sourceOrigin, refName string) {
 	if fork, _, isInFork := strings.Cut(source.Label, ":"); isInFork {
-		return reponame.Name(fork), strings.TrimPrefix(source.Ref, fork+":")
+		return sourceOrigin{reponame.Name(fork), source.ForkCreatedSlot}, strings.TrimPrefix(source.Ref, fork+":")
 	}
-	return t.repo.Name, source.Ref
+	return sourceOrigin{name: t.repo.Name}, source.Ref
 }
 
 // readSourceRefs reads the target's state, and a fresh state of each fork.
 func readSourceRefs(ctx context.Context, history *refHistory, requests []*repostate.MergeRequest) (*sourceRefs, error) {
 	target := history.target
-	repositories := map[reponame.Name]*sourceRepository{target.repo.Name: {target.repo, target.state, map[string]repostate.Ref{}}}
+	repositories := map[sourceOrigin]*sourceRepository{{name: target.repo.Name}: {Repository: target.repo, state: target.state, refs: map[string]repostate.Ref{}}}
 	for _, request := range requests {
 		for _, source := range request.Sources {
-			name, refName := target.locateSource(source)
-			if repositories[name] == nil {
-				repositories[name] = &sourceRepository{Repository: target.openRepository(name), refs: map[string]repostate.Ref{}}
+			origin, refName := target.locateSource(source)
+			if repositories[origin] == nil {
+				repositories[origin] = &sourceRepository{Repository: target.openRepository(origin.name), refs: map[string]repostate.Ref{}}
 			}
 			if refName != "" {
-				repositories[name].refs[refName] = repostate.Ref{}
+				repositories[origin].refs[refName] = repostate.Ref{}
 			}
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for _, repo := range repositories {
-		group.Go(panicguard.Wrap(func() error { return repo.readRefs(ctx) }))
+	for origin, repo := range repositories {
+		group.Go(panicguard.Wrap(func() error { return repo.readRefs(ctx, origin.createdSlot) }))
 	}
 	return &sourceRefs{history: history, repositories: repositories}, group.Wait()
 }
 
-func (r *sourceRepository) readRefs(ctx context.Context) (err error) {
+func (r *sourceRepository) readRefs(ctx context.Context, createdSlot uint64) (err error) {
 	if r.state == nil {
-		if err = r.readCurrentState(ctx); err != nil {
+		if err = r.readCurrentState(ctx, createdSlot); err != nil || r.isGone {
 			return err
 		}
 	}
@@ -75,13 +83,13 @@ func (r *sourceRepository) readRefs(ctx context.Context) (err error) {
 	})
 }
 
-// readCurrentState follows the renames of r. Its state stays that of a redirect only if no name holds the repository.
-func (r *sourceRepository) readCurrentState(ctx context.Context) (err error) {
-	if r.state, err = r.Log.ReadState(ctx, repolog.Fresh); err != nil || r.state.RenameTarget == "" {
+// readCurrentState follows the renames of the repository that the name of r has held since createdSlot.
+func (r *sourceRepository) readCurrentState(ctx context.Context, createdSlot uint64) (err error) {
+	if r.state, err = r.Log.ReadState(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	successor, err := r.FindSuccessor(ctx, r.state)
-	if err == nil && successor.Repository != nil {
+	successor, err := r.LocateRepository(ctx, r.state, cmp.Or(createdSlot, r.state.CreatedSlot))
+	if r.isGone = successor.Repository == nil; err == nil && !r.isGone {
 		r.Repository, r.state = successor.Repository, successor.State
 	}
 	return err
@@ -93,13 +101,13 @@ func (s *sourceRefs) checkWithdrawal(ctx context.Context, request *repostate.Mer
 	newRefusal := func(code repostate.VerdictCode, change string) repostate.Verdict {
 		return repostate.Verdict{Code: code, Message: fmt.Sprintf("source %s was %s during the request", source.Label, change)}
 	}
-	name, refName := s.history.target.locateSource(source)
-	repo := s.repositories[name]
+	origin, refName := s.history.target.locateSource(source)
+	repo := s.repositories[origin]
 	ref := repo.refs[refName]
 	switch {
 	case s.history.mergeSlotByCommit[source.Commit] > request.ObservedSlot:
 		return newRefusal(repostate.Stale, "merged by another call"), nil
-	case !repo.state.Exists() || refName != "" && ref.ID.IsZero():
+	case repo.isGone || !repo.state.Exists() || refName != "" && ref.ID.IsZero():
 		return newRefusal(repostate.NotFound, "deleted"), nil
 	case refName == "" || cmp.Or(ref.Peeled, ref.ID) == source.Commit:
 		return repostate.Verdict{}, nil
@@ -139,7 +147,7 @@ func (r *sourceRepository) keepsCommit(ctx context.Context, update *repostate.Re
 
 // listRequiredRefs returns the precondition that no merged source of the target's repository is withdrawn before the push.
 func (s *sourceRefs) listRequiredRefs(outcomes []repostate.MergeOutcome) (required []repostate.RequiredRef) {
-	refs := s.repositories[s.history.target.repo.Name].refs
+	refs := s.repositories[sourceOrigin{name: s.history.target.repo.Name}].refs
 	for _, outcome := range outcomes {
 		for _, source := range outcome.ListMergedSources() {
 			ref, isLocal := refs[source.Ref]
