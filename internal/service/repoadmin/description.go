@@ -40,7 +40,7 @@ type Description struct {
 
 // Describe returns the repository name. Like a list, it shows the source of a rename whose target is lost as frozen.
 func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Description, error) {
-	repo, err := s.observeRepository(ctx, name)
+	repo, err := s.observeFinalState(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -52,10 +52,19 @@ func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Descriptio
 	return describeResult(name, repo.state, CheckExistence(ctx, repo.Repository, repo.state))
 }
 
+// observeFinalState is observeRepository for a read, which must not show a slot that the store then overwrites.
+func (s *Service) observeFinalState(ctx context.Context, name reponame.Name) (observedRepository, error) {
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return repo, err
+	}
+	return repo, repo.Log.Verdicts.AwaitFinalSlot(ctx, repo.state.Slot, repo.state.Stamp)
+}
+
 // describeListedName returns the repository that name holds, or nil. It writes nothing, so
 // the source of a rename whose target is lost appears as frozen.
 func (s *Service) describeListedName(ctx context.Context, name reponame.Name) (*Description, error) {
-	repo, err := s.observeRepository(ctx, name)
+	repo, err := s.observeFinalState(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -23,11 +23,13 @@ const (
 // loadState returns the fresh state of the repository, which must exist.
 func (c *call) loadState() (*repostate.State, error) {
 	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
-	if err == nil && (c.request.Method == http.MethodGet || c.request.Method == http.MethodHead) {
-		c.reportSlot(state.Slot)
-		err = c.repo.Log.Verdicts.AwaitFinalSlot(c.ctx, state.Slot, state.Stamp)
+	if state == nil || c.request.Method != http.MethodGet && c.request.Method != http.MethodHead {
+		return state, err
 	}
-	return state, err
+	if err == nil {
+		c.reportSlot(state.Slot)
+	}
+	return state, cmp.Or(c.repo.Log.Verdicts.AwaitFinalSlot(c.ctx, state.Slot, state.Stamp), err) // A deletion can be overwritten too.
 }
 
 func (c *call) reportSlot(slot uint64) {

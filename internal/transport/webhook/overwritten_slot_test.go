@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/api"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
@@ -35,8 +36,24 @@ func (f *fixture) startInstancesOnMinIO() (writer, reader *maintenancetest.Insta
 	return f.startServerOn(store), f.startServerOn(store)
 }
 
+// startReaderWithSlowSlots returns an instance on MinIO for which only the GET of a slot takes storeLatency.
+func (f *fixture) startReaderWithSlowSlots() *maintenancetest.Instance {
+	return f.startServerOn(objstore.Intercept(objstore.WithProfile(f.store, objstore.MinIOProfile), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, keys.GetSlotsPrefix(project)) {
+			defer ctxtime.Sleep(ctx, storeLatency)
+		}
+		return send(ctx)
+	}))
+}
+
 // overwriteSecondSlot lets a push of writer win slot 2, which another push overwrites before the read-back. It returns after the first write.
 func (f *fixture) overwriteSecondSlot(writer, reader *maintenancetest.Instance) {
+	id := maintenancetest.NewCommit("branch1").ID
+	f.overwriteOperation(writer, reader, repostate.Operation{ValidatedAt: 1, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: overwrittenRef, New: id}, {Name: overwrittenRef + "2", New: id}}}})
+}
+
+// overwriteOperation is overwriteSecondSlot for any operation of writer.
+func (f *fixture) overwriteOperation(writer, reader *maintenancetest.Instance, operation repostate.Operation) {
 	key := keys.GetSlotKey(project, 2)
 	f.pushBranches(f.startCommand(), 1)
 	time.Sleep(time.Second)
@@ -50,12 +67,9 @@ func (f *fixture) overwriteSecondSlot(writer, reader *maintenancetest.Instance) 
 			require.NoError(f.t, f.store.Delete(f.t.Context(), written))
 		}
 	}
-	id := maintenancetest.NewCommit("branch1").ID
 	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
 	f.t.Cleanup(cancel)
-	go func() {
-		_, _ = writer.Open(project).Log.Submit(ctx, repostate.Operation{ValidatedAt: 1, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: overwrittenRef, New: id}, {Name: overwrittenRef + "2", New: id}}}}, nil)
-	}()
+	go func() { _, _ = writer.Open(project).Log.Submit(ctx, operation, nil) }()
 	for !slices.Contains(maintenancetest.ListKeys(f.t, f.store, keys.GetSlotsPrefix(project)), key) {
 		time.Sleep(time.Millisecond)
 		require.NoError(f.t, ctx.Err())
@@ -98,6 +112,13 @@ func TestOverwrittenSlotReachesNoConsumer(t *testing.T) {
 	}
 }
 
+func sendGet(ctx context.Context, server *maintenancetest.Instance, path string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	api.NewHandler(api.Options{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: server.Node.Repositories, Admin: server.Node.Admin}).
+		ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, api.BasePath+path, nil))
+	return response
+}
+
 func TestReadOfRefsShowsNoSlotThatIsThenOverwritten(t *testing.T) {
 	for name, readRefs := range map[string]func(context.Context, *maintenancetest.Instance) string{
 		"advertisement": func(ctx context.Context, server *maintenancetest.Instance) string {
@@ -108,10 +129,7 @@ func TestReadOfRefsShowsNoSlotThatIsThenOverwritten(t *testing.T) {
 			return output.String()
 		},
 		"API": func(ctx context.Context, server *maintenancetest.Instance) string {
-			response := httptest.NewRecorder()
-			api.NewHandler(api.Options{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: server.Node.Repositories}).
-				ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, api.BasePath+"/repositories/"+project+"/refs", nil))
-			return response.Body.String()
+			return sendGet(ctx, server, "/repositories/"+project+"/refs").Body.String()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -124,4 +142,63 @@ func TestReadOfRefsShowsNoSlotThatIsThenOverwritten(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDescriptionShowsNoSlotThatIsThenOverwritten(t *testing.T) {
+	for name, describe := range map[string]func(context.Context, *repoadmin.Service) (*repoadmin.Description, error){
+		"repository": func(ctx context.Context, admin *repoadmin.Service) (*repoadmin.Description, error) {
+			return admin.Describe(ctx, project)
+		},
+		"list": func(ctx context.Context, admin *repoadmin.Service) (*repoadmin.Description, error) {
+			page, err := admin.List(ctx, repoadmin.ListQuery{Prefixes: []string{""}, Limit: 10})
+			if err != nil {
+				return nil, err
+			}
+			return page.Repositories[0], nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				writer, _ := f.startInstancesOnMinIO()
+				reader := f.startReaderWithSlowSlots()
+				f.overwriteSecondSlot(writer, reader)
+				if description, err := describe(t.Context(), reader.Node.Admin); err == nil {
+					assert.NotEqual(t, 3, description.RefCount)
+				}
+				time.Sleep(20 * time.Second)
+				description, err := describe(t.Context(), f.startServer().Node.Admin)
+				require.NoError(t, err)
+				assert.Equal(t, 2, description.RefCount)
+			})
+		})
+	}
+}
+
+func TestReadShowsNoDeletionThatIsThenOverwritten(t *testing.T) {
+	for name, path := range map[string]string{"repository": "/repositories/" + project, "refs": "/repositories/" + project + "/refs"} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				writer, reader := f.startInstancesOnMinIO()
+				f.overwriteOperation(writer, reader, repostate.Operation{ValidatedAt: 1, Delete: &repostate.Delete{}})
+				assert.NotEqual(t, http.StatusNotFound, sendGet(t.Context(), reader, path).Code)
+				time.Sleep(20 * time.Second)
+				assert.Equal(t, http.StatusOK, sendGet(t.Context(), f.startServer(), path).Code)
+			})
+		})
+	}
+}
+
+// The receiver fails the test if a message names overwrittenRef.
+func TestSweepPostsNoSlotBeforeItsReadBack(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		writer, _ := f.startInstancesOnMinIO()
+		reader := f.startReaderWithSlowSlots()
+		f.overwriteSecondSlot(writer, reader)
+		isComplete, _ := reader.Node.Webhooks.CatchUp(t.Context(), reader.Open(project), 2)
+		assert.False(t, isComplete)
+		assert.NotContains(t, f.listDeliveredSlots(), uint64(2))
+		time.Sleep(20 * time.Second)
+		f.runSweeps(f.startServer(), 1)
+		assert.Contains(t, f.listDeliveredSlots(), uint64(2))
+	})
 }
