@@ -56,6 +56,9 @@ type installation struct {
 	configurationPath string
 }
 
+// RestrictedUser is the name and the access key of a second user, who has the secret key of devcluster and no permissions.
+const RestrictedUser = "restricted"
+
 // StartGateway returns the address of a gateway that accepts the keys of devcluster, and ends with the test. It has no bucket.
 func StartGateway(t *testing.T) string {
 	t.Helper()
@@ -73,8 +76,9 @@ func StartGateway(t *testing.T) string {
 	ceph.runCommand("ceph", "osd", "create")
 	ceph.runCommand("ceph-osd", "--id", "0", "--mkfs")
 	ceph.startDaemon("ceph-osd", "--id", "0")
-	ceph.runCommand("radosgw-admin", "user", "create", "--uid", "packlog", "--display-name", "packlog",
-		"--access-key", devcluster.AccessKey, "--secret-key", devcluster.SecretKey)
+	for name, accessKey := range map[string]string{"packlog": devcluster.AccessKey, RestrictedUser: RestrictedUser} {
+		ceph.runCommand("radosgw-admin", "user", "create", "--uid", name, "--display-name", name, "--access-key", accessKey, "--secret-key", devcluster.SecretKey)
+	}
 	ceph.startDaemon("radosgw")
 	require.Eventually(t, func() bool {
 		connection, err := net.Dial("tcp", gatewayAddress)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -29,7 +30,7 @@ func putBucketResource(t *testing.T, url, body string) {
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, response.StatusCode)
 }
 
 // pushConcurrently spreads one push per branch over the instances.
@@ -55,6 +56,20 @@ func requireBurstIsStored(t *testing.T, cluster *Cluster) {
 	cluster.NewWorkspace(t).Run("", GetBinary(t), "verify", repository)
 }
 
+// requireShippedPolicySuffices grants the statements of deploy/iam-policy.json for one prefix, as a bucket policy.
+func requireShippedPolicySuffices(t *testing.T, cluster *Cluster, bucketURL string) {
+	const prefix = "restricted"
+	template, err := os.ReadFile("../../../deploy/iam-policy.json")
+	require.NoError(t, err)
+	principal := fmt.Sprintf(`"Principal": {"AWS": ["arn:aws:iam:::user/%s"]}, "Effect"`, cephtest.RestrictedUser)
+	putBucketResource(t, bucketURL+"?policy=", strings.NewReplacer("BUCKET", devcluster.Bucket, "PREFIX", prefix, `"Effect"`, principal).Replace(string(template)))
+	operator := cluster.NewWorkspace(t).WithEnv("AWS_ACCESS_KEY_ID="+cephtest.RestrictedUser, "PACKLOG_STORE=s3://"+devcluster.Bucket+"/"+prefix)
+
+	operator.RunPacklog("doctor")
+	operator.RunPacklog("repo", "create", "acme/web")
+	operator.RunPacklog("gc", "acme/web", "--grace", "0s")
+}
+
 func TestCeph(t *testing.T) {
 	t.Parallel()
 	address := cephtest.StartGateway(t)
@@ -67,6 +82,7 @@ func TestCeph(t *testing.T) {
 		require.Regexp(t, `profile +generic`, cluster.NewWorkspace(t).Run("", GetBinary(t), "doctor"))
 	})
 	t.Run("burst", func(t *testing.T) { requireBurstIsStored(t, cluster) })
+	t.Run("shipped policy", func(t *testing.T) { requireShippedPolicySuffices(t, cluster, bucketURL) })
 	// Ceph 16 ignores If-None-Match in a versioned bucket.
 	t.Run("versioning stops writes until it is suspended", func(t *testing.T) {
 		setVersioning := func(status string) {
