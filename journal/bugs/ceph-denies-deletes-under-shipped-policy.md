@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in Go: the tests have no Ceph user with a policy. The runs above were made once.
+**Test.** `TestCeph/shipped_policy` runs `doctor` and a collection as a user who has only that policy. It fails with the former one.

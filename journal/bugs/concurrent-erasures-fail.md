@@ -8,6 +8,8 @@
 
 **Fix.** It reads the log again, checks that it is still erasable, and repeats the erasure.
 
-**Test.** `TestErasureThatAnotherOneOvertakesSucceeds` pauses one erasure at each of its requests.
+**Beside a creation** the command exited with 1 or 4, by timing, since only its first check counted a new repository as a name in use. Now every step does, and it exits with 4.
+
+**Test.** `TestErasureThatAnotherOneOvertakesSucceeds` pauses one erasure at each of its requests. `TestNameThatIsTakenAtAnyRequestOfAnErasureIsReportedAsInUse`.
 
 **Cost.** None without a race.

@@ -14,4 +14,4 @@ makes exit code 0 false. The same holds for the repository that a restoration br
 
 **Test.** `TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning`, `TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone`, `TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait`, and `TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret` at every store request.
 
-**Cost.** None.
+**Cost.** Such a purge now waits like any successful one. For a small deleted repository, its 81 requests took 0.15 s, and the promised wait for the instances' cached states 10 s.

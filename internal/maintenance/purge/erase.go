@@ -50,6 +50,9 @@ func (p *Purger) tryEraseLog(ctx context.Context, name reponame.Name) error {
 
 // explainUnerasableLog returns ErrNotErasable, which names the forks unless the repository itself exists under some name.
 func (p *Purger) explainUnerasableLog(ctx context.Context, repo lineage.SyncedRepository, linkedHolders []reponame.Name) error {
+	if repo.State.Exists() {
+		return fmt.Errorf("%w: %w", ErrNotErasable, ErrNameInUse)
+	}
 	if current, err := lineage.LocateLastRepository(ctx, p.Environment, repo.Name); err != nil || current.Repository != nil {
 		return cmp.Or(err, ErrNotErasable)
 	}

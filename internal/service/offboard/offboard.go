@@ -144,7 +144,8 @@ func newRemainder(name reponame.Name, err error) *Remainder {
 		return nil
 	}
 	isShared := errors.Is(err, purge.ErrHasDescendants) || errors.Is(err, purge.ErrRelatedLogRemains)
-	return &Remainder{Name: name, Error: err.Error(), IsInUse: errors.Is(err, purge.ErrNameInUse), IsShared: isShared}
+	isInUse := errors.Is(err, purge.ErrNameInUse) || errors.Is(err, purge.ErrRepositoryChanged)
+	return &Remainder{Name: name, Error: err.Error(), IsInUse: isInUse, IsShared: isShared}
 }
 
 func (p Purger) runForEach(ctx context.Context, names []reponame.Name, run nameFunc) ([]*Remainder, error) {
