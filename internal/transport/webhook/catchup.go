@@ -49,7 +49,7 @@ func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head
 	if err != nil {
 		return false, err
 	}
-	run := catchUp{Service: s, repo: repo, subscribedAt: subscribedAt, delivered: delivered, isSampled: map[uint64]bool{}}
+	run := catchUp{Service: s, repo: repo, head: head, subscribedAt: subscribedAt, delivered: delivered, isSampled: map[uint64]bool{}}
 	deadline := time.Now().Add(maxCatchUpTime)
 	for batch := range delivered.listMissingBatches(head, maxBatchSize) {
 		if !run.deliverBatch(ctx, batch) || time.Now().After(deadline) {
@@ -70,6 +70,7 @@ func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head
 type catchUp struct {
 	*Service
 	repo         *repository.Repository
+	head         uint64
 	subscribedAt time.Time
 	delivered    *receipts
 	isSampled    map[uint64]bool
@@ -139,7 +140,10 @@ func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	posted := newMessage(c.repo.Name, record)
 	if posted == nil {
 		return slotWithoutEvents
-	} else if !c.HasEndpoint() || c.timeouts.isBackingOff() {
+	} else if !c.HasEndpoint() {
+		return slotUndelivered
+	} else if c.timeouts.isBackingOff() {
+		c.startProbe(slot, posted)
 		return slotUndelivered
 	}
 	switch err := c.postMessage(ctx, posted); {

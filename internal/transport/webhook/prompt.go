@@ -12,6 +12,8 @@ import (
 const (
 	// maxPromptBytes bounds the messages that wait in memory. CatchUp posts those that do not fit.
 	maxPromptBytes = 32 << 20
+	// reservedPromptBytes is additional memory, which the messages of a repository with a recent timeout cannot fill.
+	reservedPromptBytes = 4 << 20
 	// receiptDelay lets the consecutive slots of a busy repository share a receipt.
 	receiptDelay = time.Second
 )
@@ -44,19 +46,33 @@ func (s *Service) deliverPromptly(openRepository func(reponame.Name) *repository
 }
 
 func (s *Service) postWithRetries(posted *message) (isDelivered bool) {
-	if !s.promptMemory.TryAcquire(posted.getSize()) {
-		return false
+	memory := s.promptMemory
+	if !memory.TryAcquire(posted.getSize()) {
+		if memory = s.reservedMemory; s.timeouts.hasRecentTimeout(posted.repository) || !memory.TryAcquire(posted.getSize()) {
+			return false
+		}
 	}
-	defer s.promptMemory.Release(posted.getSize())
+	defer memory.Release(posted.getSize())
 	for _, delay := range attemptDelays {
 		if delay > 0 && !ctxtime.Sleep(s.waitContext, delay) {
 			break
 		}
-		if s.postMessage(s.taskContext, posted) == nil {
+		if s.postAttempt(posted) == nil {
 			return true
 		}
 	}
 	return false
+}
+
+// postAttempt leaves half of the connections to the repositories without a recent timeout.
+func (s *Service) postAttempt(posted *message) error {
+	if s.timeouts.hasRecentTimeout(posted.repository) {
+		if err := s.timedOutConnections.Acquire(s.taskContext, 1); err != nil {
+			return err
+		}
+		defer s.timedOutConnections.Release(1)
+	}
+	return s.postMessage(s.taskContext, posted)
 }
 
 // storeReceipt joins the batch of name. The call that starts a batch stores it.

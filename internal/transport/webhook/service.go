@@ -40,13 +40,15 @@ type Options struct {
 type Service struct {
 	store    objstore.Store
 	options  Options
-	timeouts timeoutTracker
+	timeouts *timeoutTracker
 	// connections has a permit for each connection of the Endpoint, whose timeout would include the wait for one.
 	connections   *semaphore.Weighted
 	catchUpMemory *semaphore.Weighted
 	failureLog    rate.Sometimes
 	catchUpPool   parallel.Pool
 	promptMemory  *semaphore.Weighted
+	// The prompt deliveries of the repositories with a recent timeout share timedOutConnections, and get no reservedMemory.
+	timedOutConnections, reservedMemory *semaphore.Weighted
 
 	// Close cancels waitContext, which ends the delays of tasks, and later taskContext, which ends their requests.
 	waitContext, taskContext context.Context
@@ -64,6 +66,7 @@ func NewService(store objstore.Store, options Options) *Service {
 		store: store, options: options, failureLog: rate.Sometimes{Interval: time.Minute}, unstored: map[reponame.Name]*receipts{},
 		catchUpPool: parallel.NewPool(catchUpConcurrency), promptMemory: semaphore.NewWeighted(maxPromptBytes),
 		connections: semaphore.NewWeighted(maxConnectionCount), catchUpMemory: semaphore.NewWeighted(maxCatchUpBytes),
+		timeouts: newTimeoutTracker(), timedOutConnections: semaphore.NewWeighted(maxConnectionCount / 2), reservedMemory: semaphore.NewWeighted(reservedPromptBytes),
 	}
 	s.taskContext, s.cancelTasks = context.WithCancel(admission.WithPriority(context.Background(), admission.Low))
 	s.waitContext, s.cancelWaits = context.WithCancel(s.taskContext)
@@ -91,11 +94,13 @@ func (s *Service) postMessage(ctx context.Context, posted *message) error {
 	s.connections.Release(1)
 	switch {
 	case err == nil:
-		s.timeouts.recordSuccess()
+		s.timeouts.recordSuccess(posted.repository)
 	case ctx.Err() != nil:
 		return err
 	case os.IsTimeout(err):
 		s.timeouts.recordTimeout(posted.repository)
+		// A gateway may have dropped every connection without a reset. Each retry would then wait for another of them.
+		s.options.Endpoint.client.CloseIdleConnections()
 	}
 	if err != nil {
 		s.failureLog.Do(func() { s.options.Logger.Warn("webhook delivery failed, and will be repeated", "error", err) })
