@@ -138,11 +138,12 @@ func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 		return slotBeforeSubscription
 	}
 	posted := newMessage(c.repo.Name, record)
-	if posted == nil {
+	switch {
+	case posted == nil:
 		return slotWithoutEvents
-	} else if !c.HasEndpoint() {
+	case !c.HasEndpoint():
 		return slotUndelivered
-	} else if c.timeouts.isBackingOff() {
+	case c.timeouts.isBackingOff():
 		c.startProbe(slot, posted)
 		return slotUndelivered
 	}
