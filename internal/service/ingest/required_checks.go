@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -17,5 +18,15 @@ func mayConcernAnnotatedTag(err error) bool {
 
 // mayNeedChecksOfTags is false for most pushes, which so keep their compact stored form.
 func (p *pendingPush) mayNeedChecksOfTags() bool {
-	return len(p.basis.state.RefRules) > 0 && slices.ContainsFunc(p.request.Updates, func(update repostate.RefUpdate) bool { return !update.Peeled.IsZero() })
+	return len(p.basis.state.RefRules) > 0 && p.hasAnnotatedTag()
+}
+
+// hasMissedFirstRule reports whether the log may have rejected an annotated tag only because the basis had no ref rule yet.
+func (p *pendingPush) hasMissedFirstRule(result repolog.Result) bool {
+	return result.Verdict.Code == repostate.Protected && result.Record != nil && !result.EndsRequest() &&
+		len(p.basis.state.RefRules) == 0 && len(result.State.RefRules) > 0 && p.hasAnnotatedTag()
+}
+
+func (p *pendingPush) hasAnnotatedTag() bool {
+	return slices.ContainsFunc(p.request.Updates, func(update repostate.RefUpdate) bool { return !update.Peeled.IsZero() })
 }

@@ -42,3 +42,24 @@ func TestAnnotatedTagNeedsTheCheckOfItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestInstanceThatHasNotSeenTheRuleAcceptsTheTagOfACheckedCommit(t *testing.T) {
+	for _, requestID := range []repostate.RequestID{0, 1} {
+		for hasCheck, expected := range map[bool]repostate.VerdictCode{true: repostate.Accepted, false: repostate.Protected} {
+			runWithStore(t, func(t *testing.T, store objstore.Store) {
+				server, admin, base := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{}), newSnapshot("base")
+				server.updateRef(mainBranch, zeroID, base[0].id, base...)
+				admin.submitOperation(repostate.Operation{Configure: &repostate.Configure{RefRules: []repostate.RefRule{{Pattern: "refs/tags/*", RequiredChecks: []string{"ci"}}}}})
+				if hasCheck {
+					admin.updateRef(fmt.Sprintf("refs/checks/%s/ci", base[0].id), zeroID, base[0].id)
+				}
+				tag := newTag(base[0])
+				request := newRequest(t, "refs/tags/v1", zeroID, tag.id, tag)
+				request.RequestID = requestID
+				if verdict := server.push(request).Verdict; assert.Equal(t, expected, verdict.Code) && !hasCheck {
+					assert.Contains(t, verdict.Message, base[0].id.String())
+				}
+			})
+		}
+	}
+}

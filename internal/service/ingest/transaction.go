@@ -54,6 +54,10 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 		t.basis.assumeAbsence()
 	}
 	result, err := t.write.Commit(ctx, t.preparePush)
+	if err == nil && t.hasMissedFirstRule(result) {
+		t.basis.setState(result.State)
+		result, err = t.write.Commit(ctx, t.preparePush)
+	}
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
 		_, stored := t.uploads.upload.getStoredPack()
 		t.repo.SeedCache(result.Pack, stored)
