@@ -21,8 +21,8 @@ const (
 )
 
 // findClientObjects returns objects of the client that are likely to be among candidates, or to be their delta
-// bases. That is its whole history if bitmaps nearly cover it, and otherwise its versions of the changed paths.
-func (s objectSelector) findClientObjects(ctx context.Context, query *Query, history *missingHistory, candidates *reach.Set) (*reach.Set, error) {
+// bases. That is its whole history if usesBitmaps and those nearly cover it, and otherwise its versions of the changed paths.
+func (s objectSelector) findClientObjects(ctx context.Context, query *Query, history *missingHistory, candidates *reach.Set, usesBitmaps bool) (*reach.Set, error) {
 	objects := reach.NewSet(s.objects)
 	if query.Filter.omitsTreesAndBlobs() || len(history.clientCommits) == 0 {
 		return objects, nil
@@ -37,7 +37,7 @@ func (s objectSelector) findClientObjects(ctx context.Context, query *Query, his
 	}
 	commits, maxObjectCount := slices.Concat(history.clientCommits, haves), minSearchedObjectCount+searchedObjectRatio*candidates.Len()
 	// A bitmap would also cover the history below a shallow commit.
-	if len(query.ClientShallow) == 0 && !query.MayOmitShallow && !s.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
+	if usesBitmaps && len(query.ClientShallow) == 0 && !query.MayOmitShallow && !s.usesCommitPacks() && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
 		indexed := slices.DeleteFunc(slices.Clone(commits), func(commit *Commit) bool { return !commit.hasGeneration() })
 		isAdded, err := objects.TryAddHistory(ctx, getCommitIDs(indexed), maxObjectCount)
 		if err != nil || isAdded && len(indexed) == len(commits) {

@@ -47,7 +47,9 @@ func (s objectSelector) chooseDeltaHints(ctx context.Context, query *Query, hist
 	case !canGain || err != nil:
 	case isThin:
 		// A tree with a forward delta may lead to a blob without one.
-		hints, err = s.findThinDeltaHints(ctx, history, selection.Objects)
+		if hints, err = s.findThinDeltaHints(ctx, history, selection.Objects); err == nil {
+			err = s.removeOmittedVersions(ctx, query, hints.ClientVersions)
+		}
 	default:
 		hints, err = s.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		hints.ClientVersions = nil

@@ -101,7 +101,7 @@ func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selectio
 	if err != nil {
 		return Selection{}, err
 	}
-	clientObjects, err := s.findClientObjects(ctx, query, history, objects)
+	clientObjects, err := s.findClientObjects(ctx, query, history, objects, true)
 	if err != nil {
 		return Selection{}, err
 	}
@@ -117,7 +117,10 @@ func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selectio
 	}
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
-		if selection.ClientObjects, err = s.findDeltaBases(ctx, query.Filter, history, clientObjects); err != nil {
+		if selection.ClientObjects, err = s.findDeltaBases(ctx, query.Filter, history, clientObjects); err == nil {
+			selection.ClientObjects, err = s.removeOmittedBases(ctx, query, history, objects, selection.ClientObjects)
+		}
+		if err != nil {
 			return Selection{}, err
 		}
 	}
