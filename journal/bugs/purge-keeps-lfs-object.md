@@ -22,7 +22,7 @@ which takes a deletion and a creation: the manual's copy. Keeping the registrati
 
 `purge --all-unreachable` prints the registered objects whose pointers no ref reaches, and exits with 4 after it has removed everything else.
 `gc` with zero periods prints them too, but keeps exit code 0: any force push leaves such objects, and released scripts use it to free space.
-A pointer in an unusual spelling counts as unreachable. The manual's way to remove one, a copy of the repository, was run with git-lfs: no key had the content afterwards.
+A pointer in an unusual spelling counts as unreachable. The manual removes one with [a copy of the repository](lfs-removal-steps-destroy-other-files.md).
 
 **Test.** `TestPurgeOfAPointerReportsItsLargeObject`, `TestPurgeOfAllUnreachableObjectsReportsALargeObjectThatNoRefReaches`, `TestPurgeFailsForALargeObjectThatNoRefReaches`. `TestPurgeRemovesALargeObjectThatNoRefReaches` is expected to fail.
 

@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
+	manual, err := os.ReadFile("../../../docs/purge.md")
+	require.NoError(t, err)
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
+	const copyIndex, checkIndex, purgeIndex, renameIndex = 0, 1, 2, 3
+	cluster, name := GetSharedCluster(t), NewRepositoryName()
+	remote := cluster.GetRemote(name)
+	source := initLFSRepository(t, "on main")
+	source.CommitFile(".lfsconfig", fmt.Sprintf("[lfs]\n\turl = %[1]s/info/lfs\n\tpushurl = %[1]s/info/lfs\n", remote))
+	source.RunGit("remote", "add", "origin", remote)
+	source.RunGit("push", "origin", "main")
+	source.CommitFile("pull.bin", "on a pull request")
+	source.RunGit("push", "origin", "HEAD:refs/pull/1/head")
+	source.CommitFile("secret.bin", "secret")
+	source.RunGit("push", "origin", "HEAD:refs/heads/leak")
+	source.RunGit("push", "origin", ":refs/heads/leak")
+	operator := source.WithEnv(cluster.FormatEnvironment()...)
+	runBlock := func(index int, copyName string) Result {
+		replacer := strings.NewReplacer("$URL/acme/web.git", remote, "$URL/acme/web-copy.git", cluster.GetRemote(copyName),
+			"acme/web-copy", copyName, "acme/web", name, "packlog ", GetBinary(t)+" ", "--all-unreachable", "--all-unreachable --no-wait")
+		return operator.TryRun("", "sh", "-c", replacer.Replace(blocks[index][1]))
+	}
+
+	for _, indexes := range [][]int{{copyIndex, checkIndex, purgeIndex, renameIndex}, {copyIndex, checkIndex}} { // The rename leaves a redirect.
+		operator.Directory = t.TempDir()
+		for _, index := range indexes {
+			result := runBlock(index, name+"-copy")
+			require.Zero(t, result.ExitCode, result.Stderr)
+		}
+		fetchedPaths := operator.Run("", "find", "check.git/lfs/objects", "-type", "f")
+		for content, isExpected := range map[string]bool{"on main": true, "on a pull request": true, "secret": false} {
+			require.Equal(t, isExpected, strings.Contains(fetchedPaths, fmt.Sprintf("%x", sha256.Sum256([]byte(content)))), content)
+		}
+	}
+
+	// The check must fail for a copy without the objects, although .lfsconfig leads to a repository that has them.
+	operator.RunGit("-C", "web.git", "push", "--mirror", "--no-verify", cluster.GetRemote(name+"-empty"))
+	operator.Directory = t.TempDir()
+	requireFailure(t, runBlock(checkIndex, name+"-empty"), "does not exist")
+	operator.RunPacklog("repo", "delete", name, "--yes")
+	requireLFSClone(t, source.WithEnv("GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=lfs.url", "GIT_CONFIG_VALUE_0="+cluster.GetRemote(name+"-copy")+"/info/lfs"),
+		cluster.GetRemote(name+"-copy"), "on main")
+}

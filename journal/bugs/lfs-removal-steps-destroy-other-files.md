@@ -1,0 +1,16 @@
+# The manual's steps to remove a Git LFS object destroyed the other ones
+
+**Found by** an independent model test of the operator's tools.
+
+**How it showed.** A repository had a `.lfsconfig` with its own URL. Every step exited with 0, and afterwards no clone could check out any Git LFS file.
+Without that file, the copy was rejected if a ref such as `refs/pull/1/head` had a file of its own.
+A second use of the steps purged the whole repository: the first had left the copy's name as a redirect to it, so the copy and its check both used the original.
+
+**Cause.** git-lfs prefers that URL to its argument, so it uploaded nothing to the copy, and the check by a clone downloaded from the original. The server waives its check of missing objects for such a file.
+`git lfs push --all` covers only branches and tags. The steps had been run once, on a plain repository.
+
+**Fix.** The steps create the copy first, set both URLs in the clone, push the objects of every ref by their IDs, and check the copy by downloading all of them from it. The mirror stays until the end.
+
+**Cost.** One more download of the files.
+
+**Test.** `TestManualRemovesOnlyTheLFSFileThatNoRefReaches` runs the manual's commands, copies the result again, and requires that the check fails for a copy without the files.
