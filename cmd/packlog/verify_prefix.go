@@ -33,6 +33,8 @@ func (c *verifyCommand) verifyPrefix(ctx context.Context, bucket *node.Node, out
 			report, err := verify.Check(ctx, name, c.getOptions(bucket))
 			if errors.Is(err, repolog.ErrNoLog) {
 				return nil
+			} else if err != nil && ctx.Err() != nil {
+				return ctx.Err()
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
