@@ -74,6 +74,8 @@ type Entry struct {
 	Problem string `cbor:"9,keyasint,omitempty"`
 	// ForcedCapture is work that the next snapshot must do, whatever the markers show.
 	ForcedCapture ForcedCapture `cbor:"10,keyasint,omitempty"`
+	// IsImporting means that the first import of the repository is unfinished. Release 0.4.0 does not store it.
+	IsImporting bool `cbor:"11,keyasint,omitempty"`
 }
 
 // ForcedCapture is a capture that an operator has asked for. Each value includes the work of the lower ones.

@@ -38,6 +38,8 @@ func (a Archive) ListVersions(ctx context.Context, name reponame.Name) ([]Versio
 			return Version{}, nil
 		case transfer.IsLost(err):
 			return Version{snapshot.Number, snapshot.StartedAt, "unknown", 0, err.Error()}, nil
+		case entry.IsImporting:
+			return Version{snapshot.Number, snapshot.StartedAt, "importing", entry.Slot, entry.Problem}, err
 		default:
 			return Version{snapshot.Number, snapshot.StartedAt, entry.Status.String(), entry.Slot, entry.Problem}, err
 		}

@@ -257,6 +257,7 @@ func (c *copier) appendSlot(ctx context.Context, data []byte) error {
 func (c *copier) writeEntry(ctx context.Context) (archive.Entry, error) {
 	entry, state := c.entry, c.replay.State
 	entry.Slot, entry.Status, entry.Problem = c.replay.Slot, state.Status, c.files.describeLoss()
+	entry.IsImporting = state.Exists() && state.IsImporting
 	adjustPinRequirements(c.newRequirements, entry.Name, state)
 	requirements := slices.Concat(c.newRequirements, listVanishedPins(c.capturedState, state))
 	if err := c.requirements.add(c.options.SpoolDirectory, entry.Name, requirements); err != nil {

@@ -40,6 +40,8 @@ func loadContent(ctx context.Context, backup archive.Archive, snapshotNumber uin
 	switch entry, state := repo.Entry, repo.State; {
 	case err != nil:
 		return nil, backup.ExplainLoss(ctx, snapshot.Number, err)
+	case state.Exists() && state.IsImporting:
+		return nil, fmt.Errorf("%w: in snapshot %d, the first import of %s is unfinished", ErrNoRepository, snapshot.Number, name)
 	case state.Exists():
 		blobs, err := locator.LocateFiles(ctx, repo, repo.ListLiveKeys())
 		err = backup.ExplainLoss(ctx, snapshot.Number, err)
