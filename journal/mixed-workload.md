@@ -77,7 +77,7 @@ Merges lagged behind their rate, and many conflicted. The workload was wrong twi
 
 The server has a limit too. On separate machines at scale 1, with a saturated store, round trips of 110-210 ms and 5,000-15,000 live packs, 186 of 301 calls got 504 after 15 s.
 An attempt then outlasts the fixed takeover delays of 1.5-6 s, so every call builds the whole batch, with up to 7,000 reads, and the call with the oldest request times out first.
-That is not fixed: `TestCallsToOneBranchFinishOnASaturatedStore` is expected to fail, with 40 of 40 calls timing out in a model of that store. A call now takes the slots that it has synced from the cache, which saves it a round trip per batch; the gain was not timed.
+That was [partly fixed later](bugs/merge-calls-time-out-on-saturated-store.md). A call now takes the slots that it has synced from the cache, which saves it a round trip per batch; the gain was not timed.
 
 ## Drift at high push rates
 

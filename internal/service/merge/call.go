@@ -29,6 +29,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// takeoverDelay is the wait for the call with the oldest request. Each doubling of the older requests adds it again.
 	takeoverDelay = 1500 * time.Millisecond
+	// maxBuilderWait limits the further wait for a call that has reserved the ref, and may since have crashed.
+	maxBuilderWait = 5 * time.Second
 	// maxRank is the largest number of older requests that a call counts.
 	maxRank = 8
 	// minPageSize leaves room in a listing for requests that are decided but not yet deleted.
@@ -53,6 +55,8 @@ type queuedCall struct {
 	// mergeAt is when the call stops waiting for others, and others holds the requests that it has then read.
 	mergeAt time.Time
 	others  []*repostate.MergeRequest
+	// olderEntries holds the pending requests that preceded own when mergeAt was set.
+	olderEntries []queueEntry
 	// isAlone makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
 	isAlone bool
 	// unservedIDs holds the listed requests that precede a pruning.
@@ -165,7 +169,7 @@ func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err err
 
 func (c *queuedCall) runStep(ctx context.Context) error {
 	switch {
-	case time.Now().Before(c.mergeAt) || !c.isAlone && !c.builder.tryAcquire(c):
+	case time.Now().Before(c.mergeAt) || !c.isAlone && (c.awaitsOtherBuilder() || !c.builder.tryAcquire(c)):
 		ctxtime.Sleep(ctx, pollInterval)
 		return c.target.syncState(ctx)
 	case c.others == nil && !c.isAlone:
@@ -173,6 +177,14 @@ func (c *queuedCall) runStep(ctx context.Context) error {
 	default:
 		return c.mergePending(ctx)
 	}
+}
+
+// awaitsOtherBuilder reports whether the call of an older request has reserved the ref, which shows that it is building a batch.
+// On a saturated store, a second batch would only slow that one down.
+func (c *queuedCall) awaitsOtherBuilder() bool {
+	return c.builder.owner.Load() != c && time.Since(c.mergeAt) < maxBuilderWait && slices.ContainsFunc(c.target.state.Reservations, func(reservation repostate.Reservation) bool {
+		return reservation.Ref == c.target.refName && slices.ContainsFunc(c.olderEntries, func(entry queueEntry) bool { return entry.ID == reservation.Holder })
+	})
 }
 
 // scheduleMerge sets mergeAt by the number of older requests that are pending.
@@ -183,6 +195,7 @@ func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 		return strings.Compare(entry.key, ownKey)
 	})
 	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))), nil
+	c.olderEntries = entries[:rank]
 	if len(entries) == 0 {
 		c.others = []*repostate.MergeRequest{}
 	}

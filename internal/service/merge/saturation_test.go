@@ -10,6 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -17,10 +20,9 @@ import (
 )
 
 // The store's capacity is shared equally by the running attempts, each of which needs all of it for attemptDuration, as for the reads of
-// thousands of packs. One attempt at a time would answer every call within twice that. See journal/mixed-workload.md.
-func TestCallsToOneBranchFinishOnASaturatedStore(t *testing.T) {
-	const callCount, callInterval, callTimeout = 40, 250 * time.Millisecond, 15 * time.Second
-	const attemptDuration, stepDuration = 4 * time.Second, 100 * time.Millisecond
+// thousands of packs. One attempt at a time would answer every call within twice that. See journal/bugs/merge-calls-time-out-on-saturated-store.md.
+func checkCallsOnASaturatedStore(t *testing.T, callCount int, attemptDuration time.Duration) error {
+	const callInterval, callTimeout, stepDuration = 250 * time.Millisecond, 15 * time.Second, 100 * time.Millisecond
 	newStore := exportBranches(t, newAgentHistory(callCount).createRepository(t))
 	var failureCount, attemptCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
@@ -48,9 +50,32 @@ func TestCallsToOneBranchFinishOnASaturatedStore(t *testing.T) {
 		}
 		calls.Wait()
 	})
-	var violation error
 	if count := failureCount.Load(); count > 0 {
-		violation = fmt.Errorf("%d of %d calls timed out", count, callCount)
+		return fmt.Errorf("%d of %d calls timed out", count, callCount)
 	}
-	knownbug.ExpectFailure(t, violation, `^\d+ of \d+ calls timed out`)
+	return nil
+}
+
+func TestCallsToOneBranchFinishOnASaturatedStore(t *testing.T) {
+	require.NoError(t, checkCallsOnASaturatedStore(t, 40, 4*time.Second))
+}
+
+func TestCallsToOneBranchFinishOnASaturatedStoreWithLongerAttempts(t *testing.T) {
+	knownbug.ExpectFailure(t, checkCallsOnASaturatedStore(t, 40, 7*time.Second), `^\d+ of \d+ calls timed out`)
+}
+
+func TestCallTakesOverFromAStalledCallThatKeepsItsReservation(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(3).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		stalledResult := startSecondMerge(ctx, t, store, time.Hour)
+		time.Sleep(3 * time.Second)
+		startedAt := time.Now()
+		_, err := squashBranch(t.Context(), maintenancetest.StartInstance(t, store), "2")
+		require.NoError(t, err)
+		assert.Less(t, time.Since(startedAt), 8*time.Second, "1.5 s until the takeover, 5 s for the reservation, and the merge")
+		cancel()
+		t.Log("stalled call:", <-stalledResult)
+	})
 }
