@@ -13,6 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// ClonePackReadSize is the most bytes that CheckClonePack holds at a time.
+const ClonePackReadSize = readSize
+
 func (c *checker) checkClonePacks(ctx context.Context) error {
 	damagedKeys, err := ListDamagedClonePacks(ctx, c.Store, c.name, c.log)
 	for _, key := range damagedKeys {
@@ -31,7 +34,7 @@ func ListDamagedClonePacks(ctx context.Context, store objstore.Store, name repon
 		if !isCloneFile || file.Type != keys.CloneContent {
 			continue
 		}
-		if err := verifyClonePack(ctx, log, info, file.ID); errors.Is(err, repostate.ErrDamaged) {
+		if err := CheckClonePack(ctx, log, info, file.ID); errors.Is(err, repostate.ErrDamaged) {
 			damagedKeys = append(damagedKeys, info.Key)
 		} else if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return nil, err
@@ -40,8 +43,8 @@ func ListDamagedClonePacks(ctx context.Context, store objstore.Store, name repon
 	return damagedKeys, nil
 }
 
-// verifyClonePack returns repostate.ErrDamaged unless both the trailer and the hash of the other bytes equal checksum.
-func verifyClonePack(ctx context.Context, log *repolog.Log, info objstore.ObjectInfo, checksum string) error {
+// CheckClonePack returns repostate.ErrDamaged unless both the trailer and the hash of the other bytes equal checksum.
+func CheckClonePack(ctx context.Context, log *repolog.Log, info objstore.ObjectInfo, checksum string) error {
 	format := object.SHA1 // The pack may belong to a former repository of the name, with another format.
 	if len(checksum) == 2*object.SHA256.Size() {
 		format = object.SHA256

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/service/clonepack"
 )
 
 // damageFunctions each damage key, and return the store that shows the damage.
@@ -79,6 +83,50 @@ func TestDamagedPackIsReportedAndCollected(t *testing.T) {
 			maintenancetest.RequireIntact(t, s.store, project)
 		})
 	}
+}
+
+func TestDamagedPackIsWithdrawnAndReplacedWithoutACollection(t *testing.T) {
+	for name, damageObject := range damageFunctions {
+		for _, scope := range []clonepack.Scope{{}, {IsShallow: true}} {
+			runOnServer(t, func(t *testing.T, s *server) {
+				s.scope = scope
+				key := s.createDemand(secretCommit).URL
+				s = startServer(t, damageObject(s, key))
+				s.scope = scope
+				time.Sleep(time.Minute)
+				s.findOffer(secretCommit)
+				time.Sleep(2 * time.Minute) // A server failure counts as damage after the retry period.
+				require.Nil(t, s.findOffer(secretCommit), name)
+
+				time.Sleep(11 * time.Minute)
+				assert.NotEqual(t, key, s.createDemand(secretCommit).URL, name)
+			})
+		}
+	}
+}
+
+func TestAllInstancesReadAnOfferedPackOnceAMinute(t *testing.T) {
+	runOnServer(t, func(t *testing.T, s *server) {
+		key := s.createDemand(secretCommit).URL
+		var readCount atomic.Int64
+		store := objstore.Intercept(s.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindGet && request.Key == key && request.Size > int64(object.SHA1.Size()) {
+				readCount.Add(1)
+			}
+			time.Sleep(10 * time.Millisecond)
+			return send(ctx)
+		})
+		instances := []*server{startServer(t, store), startServer(t, store), startServer(t, store)}
+		for range 5 * 6 {
+			var clones sync.WaitGroup
+			for _, instance := range instances {
+				clones.Go(func() { assert.NotNil(t, instance.findOffer(secretCommit)) })
+			}
+			clones.Wait()
+			time.Sleep(10*time.Second - 500*time.Millisecond)
+		}
+		assert.EqualValues(t, 4, readCount.Load(), "none in the minute after the write")
+	})
 }
 
 func TestDamagedPackIsNotOfferedBeforeACollection(t *testing.T) {

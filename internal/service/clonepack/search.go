@@ -25,6 +25,8 @@ type packSearch struct {
 	clone Clone
 	// files holds the unexpired keys of the clone's scope in the last listing.
 	files map[keys.CloneFileType][]listedFile
+	// checkedPackIDs holds the packs that have an unexpired claim of a check in the last listing.
+	checkedPackIDs []string
 	// isRejected holds the keys of the packs that do not suit the clone, or whose tips are damaged.
 	isRejected map[string]bool
 }
@@ -35,13 +37,17 @@ type listedFile struct {
 }
 
 func (s *packSearch) listFiles(ctx context.Context) error {
-	s.files = make(map[keys.CloneFileType][]listedFile)
+	s.files, s.checkedPackIDs = make(map[keys.CloneFileType][]listedFile), nil
 	query := objstore.ListQuery{Prefix: keys.GetDerivedKey(s.clone.Repository.Name, keys.ClonePack, "")}
 	for info, err := range objstore.ListAll(ctx, s.options.Store, query) {
 		if err != nil {
 			return err
 		}
-		if file, ok := keys.ParseCloneKey(info.Key); ok && file.Scope == s.clone.getName() && file.ExpiresAt.After(s.options.Clock.ReadTime()) {
+		switch file, ok := keys.ParseCloneKey(info.Key); {
+		case !ok || !file.ExpiresAt.After(s.options.Clock.ReadTime()):
+		case file.Scope == checkScope:
+			s.checkedPackIDs = append(s.checkedPackIDs, file.ID)
+		case file.Scope == s.clone.getName():
 			s.files[file.Type] = append(s.files[file.Type], listedFile{file, info})
 		}
 	}
@@ -89,6 +95,7 @@ func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, er
 	if err != nil {
 		return nil, err
 	}
+	s.startCheck(pack)
 	return &Offer{URL: url, Checksum: pack.ID, Size: pack.Size, Tips: tips}, nil
 }
 

@@ -61,6 +61,8 @@ type Service struct {
 	cancelWrites context.CancelFunc
 	writeMutex   sync.Mutex
 	writes       sync.WaitGroup
+	// runningChecks has the keys of the packs that this instance is checking.
+	runningChecks sync.Map
 }
 
 // NewService returns a Service. It starts no goroutine.
@@ -70,7 +72,7 @@ func NewService(options Options) *Service {
 	return &Service{options: options, writeContext: ctx, cancelWrites: cancel}
 }
 
-// Close cancels the writes in progress and waits until they have returned. No FindOffer may be running.
+// Close cancels the writes and checks in progress and waits until they have returned. No FindOffer may be running.
 func (s *Service) Close() {
 	s.cancelWrites()
 	s.writes.Wait()
