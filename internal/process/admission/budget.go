@@ -27,6 +27,10 @@ const (
 	Refs Resource = "refs"
 	// Overflow is the bytes of the writes that are being received although Requests has no room for them.
 	Overflow Resource = "overflow"
+	// RunningPushes is the bytes of the pushes between AdmitPush and their report.
+	RunningPushes Resource = "running_push"
+	// QueuedPushes is the bytes of the connections that wait in AdmitPush.
+	QueuedPushes Resource = "queued_push"
 )
 
 // These count the requests that are working, and not waiting for their client.
