@@ -89,6 +89,7 @@ func (f *budgetFlags) newBudget(memory memoryPlan, storeLimiter *objstore.Limite
 			admission.Overflow:      {Capacity: memory.waiting},
 			admission.RunningPushes: newQueue(memory.waiting, 0),
 			admission.QueuedPushes:  {Capacity: int64(f.MemoryLimit / 4)},
+			admission.Streams:       {Capacity: int64(f.MemoryLimit / 4), Reserved: int64(f.MemoryLimit / 64)},
 			admission.Disk:          {Capacity: int64(f.SpoolSize), Reserved: int64(f.SpoolSize / 8)},
 			admission.Pushes:        newQueue(f.MaxConcurrentPushes, f.MaxConcurrentPushes/4),
 			admission.Fetches:       newQueue(f.MaxFetchesPerCore*int64(runtime.GOMAXPROCS(0)), 0),

@@ -27,6 +27,8 @@ const (
 	Refs Resource = "refs"
 	// Overflow is the bytes of the writes that are being received although Requests has no room for them.
 	Overflow Resource = "overflow"
+	// Streams is the bytes of the running git and Git LFS reads that share an HTTP/2 connection.
+	Streams Resource = "stream"
 	// RunningPushes is the bytes of the pushes between AdmitPush and their report.
 	RunningPushes Resource = "running_push"
 	// QueuedPushes is the bytes of the connections that wait in AdmitPush.

@@ -53,6 +53,11 @@ func NewRequestMeter(ctx context.Context) *Meter {
 	return &Meter{ctx: ctx, resource: Requests, description: "memory for waiting requests"}
 }
 
+// NewStreamMeter returns a Meter of the resource Streams.
+func NewStreamMeter(ctx context.Context) *Meter {
+	return &Meter{ctx: ctx, resource: Streams, description: "memory for HTTP/2 streams"}
+}
+
 // SetSize fails with ErrOverloaded if byteCount exceeds the tenant's share. Above
 // MaxSmallRequestSize the amount has priority Low, and SetSize calls Yield.
 func (m *Meter) SetSize(byteCount int64) error {

@@ -58,7 +58,12 @@ func (c *Connection) ChargeResponse(byteCount int64, waitForClose func()) (isAcc
 
 // MayRefuseResponse predicts, for a running request, whether ChargeResponse will refuse byteCount. c may be nil.
 func (c *Connection) MayRefuseResponse(byteCount int64) bool {
-	if c == nil || c.listener.responseBytes.Load()+byteCount+connectionSlotBytes <= c.listener.maxResponseBytes {
+	return c.IsMultiplexed() && c.listener.responseBytes.Load()+byteCount+connectionSlotBytes > c.listener.maxResponseBytes
+}
+
+// IsMultiplexed reports whether c has more than minStreamCount running requests and undelivered responses. c may be nil.
+func (c *Connection) IsMultiplexed() bool {
+	if c == nil {
 		return false
 	}
 	c.mutex.Lock()

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
@@ -21,7 +22,9 @@ type responseCharge struct {
 	omitsBody     bool
 	// isAdmittedWrite makes an error count as a successful response, because it may report an unknown outcome.
 	isAdmittedWrite bool
-	tenantMeter     *admission.Meter
+	// isAdmittedRead means that the response needs no further charge to its tenant, and so is never reset.
+	isAdmittedRead bool
+	tenantMeter    *admission.Meter
 }
 
 // startResponse charges the share for all responses, and above that the share of the response's tenant. Only its first call has an effect.
@@ -68,6 +71,8 @@ func (e *exchange) isRead(request *http.Request) bool {
 // tryChargeTenant accepts every response to a possible write, which may have been applied.
 func (e *exchange) tryChargeTenant(request *http.Request) bool {
 	switch {
+	case e.charge.isAdmittedRead:
+		return true
 	case !e.isAuthenticated() && !e.charge.isAdmittedWrite:
 		return false
 	case e.operation == "api" && e.isRead(request):
@@ -77,30 +82,56 @@ func (e *exchange) tryChargeTenant(request *http.Request) bool {
 	}
 }
 
-// AdmitResponse charges the tenant of an authorized request that has had no effect yet, if
-// its response is likely to exceed the share for all responses. It fails with admission.ErrOverloaded.
+// AdmitResponse charges the tenant of an authorized request that has had no effect yet, if it is a read on a multiplexed
+// connection, or if its response is likely to exceed the share for all responses. It fails with admission.ErrOverloaded.
 func (e *exchange) AdmitResponse() error {
 	request := e.charge.request
 	if request == nil {
 		return nil
 	}
-	if getLimitedConnection(request.Context().Value(connectionKey{})).MayRefuseResponse(successStreamBytes + estimateURLBytes(request)) {
+	connection := getLimitedConnection(request.Context().Value(connectionKey{}))
+	if e.isRead(request) {
+		return e.admitRead(connection, request)
+	}
+	if connection.MayRefuseResponse(successStreamBytes + estimateURLBytes(request)) {
 		if err := e.chargeTenant(request); err != nil {
 			return err
 		}
 	}
-	e.charge.isAdmittedWrite = !e.isRead(request)
+	e.charge.isAdmittedWrite = true
 	return nil
+}
+
+// admitRead charges admission.Streams, and above the tenant's share of that admission.Requests.
+// It does not wait, because a waiting handler takes as much memory as a running one.
+func (e *exchange) admitRead(connection *connlimit.Connection, request *http.Request) error {
+	if connection.IsMultiplexed() {
+		meter := admission.NewStreamMeter(e.newTenantContext(request))
+		if meter.SetSize(readStreamBytes+estimateURLBytes(request)) == nil {
+			e.charge.tenantMeter = meter
+		} else {
+			meter.Close()
+			if err := e.chargeTenant(request); err != nil {
+				return err
+			}
+		}
+	}
+	e.charge.isAdmittedRead = true
+	return nil
+}
+
+func (e *exchange) newTenantContext(request *http.Request) context.Context {
+	ctx := admission.WithRepository(request.Context(), e.repository)
+	if e.operation != "api" && e.operation != pushRoute.operation && e.operation != advertisePushRoute.operation {
+		ctx = admission.WithPriority(ctx, admission.Low)
+	}
+	return ctx
 }
 
 // chargeTenant is idempotent.
 func (e *exchange) chargeTenant(request *http.Request) error {
 	if e.charge.tenantMeter == nil {
-		ctx := admission.WithRepository(request.Context(), e.repository)
-		if e.operation != "api" && e.operation != pushRoute.operation && e.operation != advertisePushRoute.operation {
-			ctx = admission.WithPriority(ctx, admission.Low)
-		}
-		e.charge.tenantMeter = admission.NewRequestMeter(ctx)
+		e.charge.tenantMeter = admission.NewRequestMeter(e.newTenantContext(request))
 	}
 	return e.charge.tenantMeter.SetSize(runningStreamBytes + estimateURLBytes(request))
 }

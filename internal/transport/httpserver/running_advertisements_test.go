@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -56,7 +55,9 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration)
 		server := newTestServer(nil)
 		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, string, int, time.Duration) { finishedCount.Add(1) }
 		server.options.MemoryLimit, server.options.TLS = memoryLimit, &tls.Config{Certificates: template.TLS.Certificates}
-		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Requests: {Capacity: memoryLimit / 6}}})
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.Requests: {Capacity: memoryLimit / 6}, admission.Streams: {Capacity: memoryLimit / 4},
+		}})
 		result := make(chan error, 1)
 		go func() { result <- server.Serve(budget.NewContext(t.Context(), "", admission.High), listener) }()
 		t.Cleanup(func() { assert.NoError(t, <-result) })
@@ -82,18 +83,18 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration)
 			violation = fmt.Errorf("%d running advertisements of %d bytes each exceed MemoryLimit %d", runningCount, runningStreamBytes, memoryLimit)
 		}
 		clients.Wait()
-		assert.Positive(t, successCount.Load())
+		assert.GreaterOrEqual(t, successCount.Load(), int64(48+15), "3/4 of Streams and of Requests")
 	})
 	return violation, errors.Join(clientErrors...)
 }
 
 func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
 	violation, _ := readConcurrentAdvertisements(t, 0)
-	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
+	require.NoError(t, violation)
 }
 
 // An overloaded instance may answer 503. See journal/bugs/reading-http2-clients-lose-responses.md.
 func TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets(t *testing.T) {
 	_, violation := readConcurrentAdvertisements(t, 100*time.Millisecond)
-	knownbug.ExpectFailure(t, violation, `^(stream error: stream ID \d+; INTERNAL_ERROR; received from peer\n?)+$`)
+	require.NoError(t, violation)
 }
