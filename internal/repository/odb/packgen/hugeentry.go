@@ -58,9 +58,9 @@ func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header
 	digest := sha256.New()
 	output := io.MultiWriter(w.stream, digest)
 	writtenBytes, err := io.Copy(output, prefix)
-	if err == nil {
+	for err == nil && writtenBytes < body.Length {
 		var byteCount int64
-		byteCount, err = io.Copy(output, blockcache.NewStreamReader(ctx, body.Slice(writtenBytes, body.Length-writtenBytes)))
+		byteCount, err = streamOrCopy(ctx, output, body.Slice(writtenBytes, body.Length-writtenBytes), w.reader.Blocks.GetTemporaryDirectory())
 		writtenBytes += byteCount
 	}
 	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && row.Length == body.Length {

@@ -2,7 +2,10 @@ package packgen_test
 
 import (
 	"io"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +83,48 @@ func TestEntrySurvivesAReplacementWithHalfOfTheSpoolInUse(t *testing.T) {
 
 func TestStreamedEntrySurvivesAReplacementThatStoresItAsADelta(t *testing.T) {
 	knownbug.ExpectFailure(t, fetchEntryThatBecomesADelta(t, 1<<20), "was deleted or damaged while an entry")
+}
+
+// slowWriter accepts 1 MiB a minute, and calls onProgress with its length before each write.
+type slowWriter struct {
+	content    []byte
+	onProgress func(length int)
+}
+
+func (w *slowWriter) Write(data []byte) (int, error) {
+	w.onProgress(len(w.content))
+	time.Sleep(time.Minute * time.Duration(len(data)) / (1 << 20))
+	w.content = append(w.content, data...)
+	return len(data), nil
+}
+
+func TestStreamedEntryIsCopiedOnceDiskSpaceIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spoolSize = 256 << 20
+		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+		content := f.GenerateBytes(30 << 20)
+		ids := []object.ID{f.AddObject(object.TypeBlob, "large", content), f.AddObject(object.TypeBlob, "large", content[:len(content)-1])}
+		f.AddPack(ids, nil)
+		ctx := admission.NewBudget(admission.BudgetOptions{
+			Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: spoolSize}},
+		}).NewContext(f.Context, "acme/app", admission.Low)
+		otherFiles := admission.NewDiskMeter(ctx)
+		require.NoError(t, otherFiles.SetSize(spoolSize*3/4))
+		plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
+		require.NoError(t, err)
+		replacePacks := sync.OnceFunc(func() { f.ReplacePacks([]object.ID{ids[1], ids[0]}) })
+		output := &slowWriter{onProgress: func(length int) {
+			if length > 2<<20 {
+				otherFiles.Close()
+			}
+			if length > 4<<20 {
+				replacePacks()
+			}
+		}}
+
+		require.NoError(t, plan.Write(ctx, output))
+
+		f.RequirePack(ids, output.content)
+		require.Zero(t, admission.GetUsage(ctx, admission.Disk).Held)
+	})
 }
