@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -38,8 +39,8 @@ func newSlowGitHandler(t *testing.T) *GitHandler {
 }
 
 // readConcurrentAdvertisements returns the violation of the memory limit, and the transport errors of clients that read their responses.
-// A positive windowUpdateDelay makes each response wait that long for flow control.
-func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration) (violation, clientErr error) {
+// A positive windowUpdateDelay makes each response wait that long for flow control. Each handler ends logDelay after its response.
+func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay, logDelay time.Duration) (violation, clientErr error) {
 	const memoryLimit, requestCount = 8 << 20, 200
 	template := httptest.NewTLSServer(nil)
 	template.Close()
@@ -53,7 +54,10 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration)
 		}
 		var finishedCount, successCount atomic.Int64
 		server := newTestServer(nil)
-		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, string, int, time.Duration) { finishedCount.Add(1) }
+		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, string, int, time.Duration) {
+			time.Sleep(logDelay)
+			finishedCount.Add(1)
+		}
 		server.options.MemoryLimit, server.options.TLS = memoryLimit, &tls.Config{Certificates: template.TLS.Certificates}
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
 			admission.Requests: {Capacity: memoryLimit / 6}, admission.Streams: {Capacity: memoryLimit / 4},
@@ -89,12 +93,18 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration)
 }
 
 func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
-	violation, _ := readConcurrentAdvertisements(t, 0)
+	violation, _ := readConcurrentAdvertisements(t, 0, 0)
 	require.NoError(t, violation)
 }
 
 // An overloaded instance may answer 503. See journal/bugs/reading-http2-clients-lose-responses.md.
 func TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets(t *testing.T) {
-	_, violation := readConcurrentAdvertisements(t, 100*time.Millisecond)
+	_, violation := readConcurrentAdvertisements(t, 100*time.Millisecond, 0)
 	require.NoError(t, violation)
+}
+
+// The delay stands for the locks and the CPU that a refusal needs. See journal/bugs/running-advertisements-exceed-memory-limit.md.
+func TestRefusedHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
+	violation, _ := readConcurrentAdvertisements(t, 0, time.Millisecond)
+	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
 }
