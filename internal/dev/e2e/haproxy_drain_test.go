@@ -3,9 +3,11 @@ package e2e
 import (
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,7 +32,7 @@ func TestHAProxyLeavesALargeAdvertisementToADrainingInstance(t *testing.T) {
 			case <-request.Context().Done():
 			}
 		case isPortClosed.Load():
-			if request.URL.Path == "/readyz" && failedCheckCount.Add(1) == 4 {
+			if request.URL.Path == "/readyz" && failedCheckCount.Add(1) == 8 { // Two backends check it.
 				close(markedDown)
 			}
 			panic(http.ErrAbortHandler)
@@ -82,4 +84,28 @@ func TestHAProxyRetriesALargeAdvertisementThatIsRefused(t *testing.T) {
 	response := sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "")
 	require.Equal(t, http.StatusServiceUnavailable, response.status)
 	require.Contains(t, response.body, "overloaded")
+}
+
+// In a rolling restart of two instances, HAProxy can notice the drain of one before the start of the other.
+func TestHAProxyUsesADrainingInstanceWhileNoOtherIsReady(t *testing.T) {
+	t.Parallel()
+	var isDraining atomic.Bool
+	var drainingCheckCount atomic.Int64
+	url := startHAProxyWithoutCheckTimeouts(t, []http.Handler{http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case isDraining.Load() && request.URL.Path == "/readyz":
+			drainingCheckCount.Add(1)
+			response.WriteHeader(http.StatusServiceUnavailable)
+		case isDraining.Load() && request.URL.Path == "/storez":
+			_, _ = io.WriteString(response, "draining")
+		default:
+			writeOK(response, request)
+		}
+	})})
+	isDraining.Store(true)
+	waitUntil(t, "HAProxy has seen the drain", func() bool { return drainingCheckCount.Load() >= 8 })
+	assert.Equal(t, "ok", sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "").body)
+	for _, bodySize := range []int{1 << 10, 1 << 20} {
+		assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", strings.Repeat("x", bodySize)).body, "bodySize %d", bodySize)
+	}
 }
