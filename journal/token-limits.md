@@ -40,4 +40,4 @@ A bound of 1,000 on that scan [was removed](bugs/max-refs-is-inexact-above-1000.
 
 ## The rate
 
-An exact rate would need a shared counter, which is one PUT per write.
+An exact rate would need a shared counter, which is one PUT per write. It was [added later](bugs/write-rate-counts-per-instance.md).

@@ -55,7 +55,7 @@ func TestIdleRepositoriesCostSweepsNothing(t *testing.T) {
 		first, later := c.startInstance(), c.startInstance()
 		require.NoError(t, first.Sweep(t.Context(), defaultPolicy, 24*time.Hour))
 		require.NoError(t, later.Sweep(t.Context(), defaultPolicy, 24*time.Hour))
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 5, objstore.KindCreate: 1, objstore.KindAbort: 1}, first.Recorder.GetStats().Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 6, objstore.KindCreate: 1, objstore.KindAbort: 1}, first.Recorder.GetStats().Counts)
 		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 1, objstore.KindGet: 1}, later.Recorder.GetStats().Counts)
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
@@ -99,7 +100,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
-	options.Ingest.Clock = n.Clock
+	options.Ingest.Clock, options.Ingest.WriteRates = n.Clock, writelimit.NewRateLimiter(store, n.Clock, logger)
 	revocations := auth.NewRevocations(store, n.Clock)
 	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.Reservation) (bool, error) {
 		return n.Merger.MergeForHolder(ctx, repo, reservation, revocations.CheckMergeCredential)

@@ -11,7 +11,7 @@ Independent model tests listed these without a reproduction. The verdicts are mo
 | `token revoke --namespace` with a configured subject; quotes and line breaks in a denied path | [Fixed](token-takes-server-limits-from-config.md), [fixed](denied-path-patterns-differ-from-gitignore.md) |
 | A token under another scheme | [Fixed](token-under-other-scheme-is-anonymous.md) |
 | The method `merge` brings a reverted denied change | [Fixed](denied-path-depends-on-one-merge-base.md) |
-| N instances allow N times the write rate | Open. The manual promises a rate per instance. An exact one needs a conditional write in the bucket before every write of such a token, also a refused one, so a client above its rate would still cost store requests, which the limit is meant to prevent. That was not built. `TestInstancesShareTheWriteRate` is expected to fail. |
+| N instances allow N times the write rate | [Fixed](write-rate-counts-per-instance.md) |
 | Blames that differ from git's | [Fixed](blame-stops-at-binary-version.md). 1,400 later ones were equal. |
 | `git apply` refuses the diff of a renamed link | [Fixed](diff-of-renamed-link-does-not-apply.md) |
 | Patches with CRLF headers or two names | [Fixed](patch-refused-where-git-applies.md) |

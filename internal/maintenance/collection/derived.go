@@ -39,6 +39,9 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 	if file, isCloneFile := keys.ParseCloneKey(info.Key); isCloneFile && policy.GetDeletionRetention() > 0 {
 		return !now.Before(file.ExpiresAt)
 	}
+	if _, isTicket := keys.ParseRateKey(info.Key); isTicket {
+		return job.HasElapsed(keys.RateTicketLifetime, info.ModifiedAt, now)
+	}
 	kind, _, isDerived := keys.ParseDerivedKey(info.Key)
 	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = job.DefaultGrace

@@ -91,7 +91,7 @@ func (s *Sweeper) Sweep(ctx context.Context, policy job.Policy, interval time.Du
 		}
 		if page.nextCursor == endCursor {
 			_, err := s.collector.AbortMultipartUploads(ctx, policy)
-			return errors.Join(err, s.collector.DeleteDerivedKeys(ctx, keys.DerivedRoot, policy), round.deleteOldClaims(ctx))
+			return errors.Join(err, s.deleteExpiredKeys(ctx, policy), round.deleteOldClaims(ctx))
 		}
 	}
 }
@@ -126,10 +126,15 @@ func (s *Sweeper) CollectActive(ctx context.Context, policy job.Policy, observer
 		}
 		cursor = page.nextCursor
 	}
-	if err := s.collector.DeleteDerivedKeys(ctx, keys.DerivedRoot, policy); err != nil {
+	if err := s.deleteExpiredKeys(ctx, policy); err != nil {
 		return 0, err
 	}
 	return s.collector.AbortMultipartUploads(ctx, policy)
+}
+
+// deleteExpiredKeys deletes the keys of the whole bucket that no state refers to.
+func (s *Sweeper) deleteExpiredKeys(ctx context.Context, policy job.Policy) error {
+	return errors.Join(s.collector.DeleteDerivedKeys(ctx, keys.DerivedRoot, policy), s.collector.DeleteDerivedKeys(ctx, keys.RatesRoot, policy))
 }
 
 // collectVisits passes the error of each repository to observer.

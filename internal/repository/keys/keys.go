@@ -13,6 +13,7 @@
 //	periods/grace-<seconds>s-retention-<seconds>s
 //	due/<time>/<repository>~<nonce>
 //	sweeps/<time>/<inverted page index>
+//	rates/<sha256>-<rate>/<kind>/<ticket>
 //
 // Numbers are hexadecimal. Those that order a long listing have a fixed width
 // and are split by "/", because file-backed stores list in time per sibling.

@@ -26,6 +26,8 @@ type Options struct {
 	Limits Limits
 	// Clock follows the store's clock. Nil selects the system clock.
 	Clock *objstore.Clock
+	// WriteRates is required only if a credential has a write rate.
+	WriteRates *writelimit.RateLimiter
 	// SpoolDirectory holds the temporary files of large packs; empty selects os.TempDir.
 	SpoolDirectory string
 	// MaxIndexMemory limits the inflated objects that one push holds; 0 selects 256 MiB.
@@ -41,8 +43,7 @@ type Options struct {
 
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
-	options    Options
-	writeRates *writelimit.RateLimiter
+	options Options
 }
 
 // NewService returns a Service.
@@ -53,14 +54,14 @@ func NewService(options Options) *Service {
 	if options.OnPhase == nil {
 		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
-	return &Service{options: options, writeRates: writelimit.NewRateLimiter()}
+	return &Service{options: options}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
 func (s *Service) GetLimits() Limits { return s.options.Limits }
 
 // GetRateLimiter returns the write budgets of the instance. A transport admits each request once, however many pushes it makes.
-func (s *Service) GetRateLimiter() *writelimit.RateLimiter { return s.writeRates }
+func (s *Service) GetRateLimiter() *writelimit.RateLimiter { return s.options.WriteRates }
 
 // NewSpool returns an empty spool, in which the request of ctx can write its pack. The caller closes it.
 func (s *Service) NewSpool(ctx context.Context) *pack.Spool {

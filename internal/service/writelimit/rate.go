@@ -3,6 +3,7 @@ package writelimit
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // maxBudgetCount bounds the memory of a RateLimiter. An evicted budget starts full again.
@@ -20,6 +24,10 @@ const maxUploadRetryDelay = 4 * time.Minute
 
 // maxPushWait is below the timeouts of proxies, since the push sends no keepalive yet.
 const maxPushWait = 10 * time.Second
+
+// sharedBudgetPeriod is the time whose writes the budget of all instances holds. It is twice that of one instance,
+// because a request that a proxy repeats on a second instance counts again.
+const sharedBudgetPeriod = 2 * time.Minute
 
 // RateError reports a write above Limits.MaxWritesPerMinute. It wraps ErrExceeded.
 type RateError struct {
@@ -47,54 +55,87 @@ type budget struct {
 	lastUploadRetry time.Time
 	// hasUploads means that an upload was admitted after the last push.
 	hasUploads atomic.Bool
+	// writes is the budget of all instances, and uploadRetries holds the retry times of the uploads that it has refused.
+	writes, uploadRetries *ticketSeries
 }
 
-// RateLimiter holds one instance's token bucket for each subject. It is safe for concurrent use.
+// RateLimiter holds one instance's token bucket for each subject, and shares a second budget with all instances
+// through the store. It is safe for concurrent use.
 type RateLimiter struct {
+	store   objstore.Store
+	clock   *objstore.Clock
+	logger  *slog.Logger
 	budgets *otter.Cache[budgetKey, *budget]
 }
 
-// NewRateLimiter returns a RateLimiter in which every budget is full.
-func NewRateLimiter() *RateLimiter {
-	return &RateLimiter{budgets: otter.Must(&otter.Options[budgetKey, *budget]{MaximumSize: maxBudgetCount})}
+// NewRateLimiter returns a RateLimiter in which every budget of the instance is full.
+func NewRateLimiter(store objstore.Store, clock *objstore.Clock, logger *slog.Logger) *RateLimiter {
+	return &RateLimiter{store, clock, logger, otter.Must(&otter.Options[budgetKey, *budget]{MaximumSize: maxBudgetCount})}
 }
 
-// AdmitWrite counts one write request, or returns a RateError. A full budget holds the writes of one minute.
-func (r *RateLimiter) AdmitWrite(policy Policy) error {
+// AdmitWrite counts one write request, or returns a RateError. A full budget of the instance holds the writes of one minute.
+func (r *RateLimiter) AdmitWrite(ctx context.Context, policy Policy) error {
 	b := r.getBudget(policy)
-	if b == nil || b.Allow() {
+	if b == nil {
+		return nil
+	} else if !b.Allow() {
+		return newRateError(policy, b.getRefillTime(1-b.Tokens()))
+	}
+	return r.admitShared(ctx, policy, b, 0)
+}
+
+// AdmitPush is AdmitWrite for a push. Git does not repeat one, so it waits if its own Git LFS uploads may have emptied a budget.
+// That always holds for the shared one, since other instances may have received them.
+func (r *RateLimiter) AdmitPush(ctx context.Context, policy Policy) error {
+	b := r.getBudget(policy)
+	if b == nil {
 		return nil
 	}
-	return newRateError(policy, b.getRefillTime(1-b.Tokens()))
-}
-
-// AdmitPush is AdmitWrite for a push. Git does not repeat one, so it waits if its own Git LFS uploads may have emptied the budget.
-func (r *RateLimiter) AdmitPush(ctx context.Context, policy Policy) error {
-	if b := r.getBudget(policy); b != nil && b.hasUploads.Swap(false) {
-		ctx, cancel := context.WithTimeout(ctx, maxPushWait)
-		defer cancel()
-		if b.Wait(ctx) == nil {
-			return nil
-		}
+	waitCtx, cancel := context.WithTimeout(ctx, maxPushWait)
+	defer cancel()
+	if hasWaited := b.hasUploads.Swap(false) && b.Wait(waitCtx) == nil; !hasWaited && !b.Allow() {
+		return newRateError(policy, b.getRefillTime(1-b.Tokens()))
 	}
-	return r.AdmitWrite(policy)
+	deadline, _ := waitCtx.Deadline()
+	return r.admitShared(ctx, policy, b, time.Until(deadline))
 }
 
 // AdmitUpload is AdmitWrite for a Git LFS upload. git-lfs sends many at once, and repeats each only 8 times, so each
 // refused one gets its own retry time. That leaves one write in the budget for the push that follows the uploads.
-func (r *RateLimiter) AdmitUpload(policy Policy) error {
+func (r *RateLimiter) AdmitUpload(ctx context.Context, policy Policy) error {
 	b := r.getBudget(policy)
-	if b == nil {
+	switch {
+	case b == nil:
 		return nil
-	} else if b.Allow() {
+	case !b.Allow():
+		return newRateError(policy, b.reserveRetryDelay())
+	case r.admitShared(ctx, policy, b, 0) == nil:
 		b.hasUploads.Store(true)
 		return nil
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	delay := min(max(b.getRefillTime(2-b.Tokens()), time.Until(b.lastUploadRetry)+b.getRefillTime(1)), maxUploadRetryDelay)
-	b.lastUploadRetry = time.Now().Add(delay)
-	return newRateError(policy, delay)
+	now := r.clock.ReadTime()
+	// After a failure the upload returns at a time that another may have too.
+	retryAt, _, _ := b.uploadRetries.claimTicket(ctx, now.Add(b.writes.period), now.Add(maxUploadRetryDelay))
+	return newRateError(policy, min(retryAt.Sub(now), maxUploadRetryDelay))
+}
+
+// admitShared charges the shared budget for a write that the instance's has admitted, and waits for at most maxWait.
+// If the store fails, the write is admitted.
+func (r *RateLimiter) admitShared(ctx context.Context, policy Policy, b *budget, maxWait time.Duration) error {
+	for deadline := time.Now().Add(maxWait); ; {
+		now := r.clock.ReadTime()
+		nextAt, isClaimed, err := b.writes.claimTicket(ctx, now.Add(-sharedBudgetPeriod), now)
+		if err != nil && ctx.Err() == nil {
+			r.logger.WarnContext(ctx, "write rate not shared with other instances", "subject", policy.Subject, "error", err)
+		}
+		if err != nil || isClaimed {
+			return nil
+		}
+		if delay := max(nextAt.Sub(r.clock.ReadTime()), time.Second); delay > time.Until(deadline) || !ctxtime.Sleep(ctx, delay) {
+			b.AllowN(time.Now(), -1) // The instance's budget gets the write back.
+			return newRateError(policy, delay)
+		}
+	}
 }
 
 // getBudget returns nil for a policy without a rate.
@@ -104,9 +145,21 @@ func (r *RateLimiter) getBudget(policy Policy) *budget {
 		return nil
 	}
 	found, _ := r.budgets.ComputeIfAbsent(budgetKey{policy.Subject, limit}, func() (*budget, bool) {
-		return &budget{Limiter: rate.NewLimiter(rate.Limit(float64(limit)/time.Minute.Seconds()), int(limit))}, false
+		return &budget{
+			Limiter: rate.NewLimiter(rate.Limit(float64(limit)/time.Minute.Seconds()), int(limit)),
+			writes:  newTicketSeries(r.store, policy, "writes"), uploadRetries: newTicketSeries(r.store, policy, "retries"),
+		}, false
 	})
 	return found
+}
+
+// reserveRetryDelay returns the Retry-After of an upload that the instance's budget has refused.
+func (b *budget) reserveRetryDelay() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delay := min(max(b.getRefillTime(2-b.Tokens()), time.Until(b.lastUploadRetry)+b.getRefillTime(1)), maxUploadRetryDelay)
+	b.lastUploadRetry = time.Now().Add(delay)
+	return delay
 }
 
 func newRateError(policy Policy, retryDelay time.Duration) error {

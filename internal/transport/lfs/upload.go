@@ -27,7 +27,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
 		return err
 	}
-	if err := h.options.WriteRates.AdmitUpload(request.Grant.GetWritePolicy()); err != nil {
+	if err := h.options.WriteRates.AdmitUpload(request.Context(), request.Grant.GetWritePolicy()); err != nil {
 		return err
 	}
 	if err := h.checkSize(request.Grant.Limits, oid, request.ContentLength); err != nil {

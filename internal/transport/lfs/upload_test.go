@@ -3,6 +3,7 @@ package lfs
 import (
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -66,7 +67,7 @@ func TestUploadRestoresALostOrDamagedObject(t *testing.T) {
 func TestOversizedUploadCountsTowardTheWriteRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		repo := maintenancetest.StartInstance(t, objstore.NewMemory()).Open("acme/app")
-		handler := NewHandler(Options{MaxObjectSize: 100, WriteRates: writelimit.NewRateLimiter()})
+		handler := NewHandler(Options{MaxObjectSize: 100, WriteRates: writelimit.NewRateLimiter(objstore.NewMemory(), new(objstore.Clock), slog.Default())})
 		grant := &auth.Grant{Scope: auth.ScopeWrite, Repositories: []string{"*"}, Limits: writelimit.Limits{MaxBlobSize: 1, MaxWritesPerMinute: 1}}
 		for _, expectedLimit := range []string{"max-blob-size", "max-writes-per-minute"} {
 			upload := httptest.NewRequest(http.MethodPut, "/", strings.NewReader("large"))
