@@ -16,7 +16,7 @@ Independent model tests listed these without a reproduction. The verdicts are mo
 | `git apply` refuses the diff of a renamed link | [Fixed](diff-of-renamed-link-does-not-apply.md) |
 | Patches with CRLF headers or two names | [Fixed](patch-refused-where-git-applies.md) |
 | `diff --git` in the message of a mailed patch gets 400 | No bug: newer versions of git refuse it too, and the error names the line. |
-| 1,000 sections for one large file hold a core | The loop now yields to other requests, and already ended with its client. |
+| 1,000 sections for one large file hold a core | The loop now yields to other requests (`TestPatchYieldsBetweenItsFilesWhileTheCPUIsSaturated`), and already ended with its client. |
 | `path=?` is literal; `changes` pairs more renames than git's default limit; the filter `ref=HEAD` means `refs/heads/HEAD` | No bug: only `*` is documented, the pairs are right, and a filter is a pattern of stored names. |
 | A pointer of another size, or an empty `url` | [Fixed](lfs-check-accepts-unusable-pointers.md) |
 | A stored pointer comes under `filter=lfs` later | [Fixed for imports, open for pushes](import-omits-missing-lfs-object.md) |
