@@ -52,8 +52,9 @@ type Result struct {
 	stage  *Stage
 }
 
-// WritePack writes a self-contained pack of the new objects to output.
-func (r *Result) WritePack(ctx context.Context, output io.Writer) error {
+// WritePack writes a thin pack of the new objects to output. No delta or base exceeds maxDeltaBaseSize.
+func (r *Result) WritePack(ctx context.Context, output io.Writer, maxDeltaBaseSize int64) error {
+	_ = r.stage.encodeDeltas(ctx, min(maxDeltaBaseSize, maxDeltaInputBytes)) // An object whose base is unreadable stays whole.
 	return r.stage.WritePack(ctx, output, r.ID)
 }
 
@@ -69,6 +70,7 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 		if commit.Tree, err = stage.buildTree(ctx, request, allowance); err != nil {
 			return nil, err
 		}
+		stage.addReplacement(commit.Tree, object.TreeEntry{Mode: object.ModeTree, ID: request.BaseTree})
 		return &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit, stage: stage}, nil
 	})
 }

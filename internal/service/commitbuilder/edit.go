@@ -131,6 +131,7 @@ func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeE
 			return nil, err
 		}
 		if entry.Name = []byte(name); !entry.ID.IsZero() {
+			s.addReplacement(entry.ID, directory.entries[name])
 			if err := object.ValidateEntryName(entry.Name, entry.Mode); err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 			}

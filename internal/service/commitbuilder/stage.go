@@ -15,6 +15,8 @@ type Stage struct {
 	stored    *odb.Snapshot
 	added     map[object.ID]stagedObject
 	byteCount int
+	// replacedIDs maps a new object of Build to the earlier version of its path.
+	replacedIDs map[object.ID]object.ID
 }
 
 type stagedObject struct {
@@ -22,9 +24,22 @@ type stagedObject struct {
 	content    []byte
 	// source replaces content in a blob of Change.Source.
 	source *io.SectionReader
+	// delta, if not nil, turns the stored object baseID into this one.
+	delta  []byte
+	baseID object.ID
+}
+
+func (o stagedObject) getSize() int64 {
+	if o.source != nil {
+		return o.source.Size()
+	}
+	return int64(len(o.content))
 }
 
 func (o stagedObject) writeEntry(ctx context.Context, writer *pack.Writer) error {
+	if o.delta != nil {
+		return writer.CompressEntry(pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: o.baseID}, o.delta)
+	}
 	if o.source == nil {
 		return writer.WriteObject(o.objectType, o.content)
 	}
@@ -36,7 +51,7 @@ func (o stagedObject) writeEntry(ctx context.Context, writer *pack.Writer) error
 
 // NewStage returns a Stage without new objects.
 func NewStage(stored *odb.Snapshot) *Stage {
-	return &Stage{stored: stored, added: map[object.ID]stagedObject{}}
+	return &Stage{stored: stored, added: map[object.ID]stagedObject{}, replacedIDs: map[object.ID]object.ID{}}
 }
 
 // GetByteCount returns the size of the new objects.
@@ -77,10 +92,8 @@ func (s *Stage) ReadTree(ctx context.Context, id object.ID) (entries []object.Tr
 
 // ReadSize returns the size of a new or stored object.
 func (s *Stage) ReadSize(ctx context.Context, id object.ID) (int64, error) {
-	if staged, isAdded := s.added[id]; staged.source != nil {
-		return staged.source.Size(), nil
-	} else if isAdded {
-		return int64(len(staged.content)), nil
+	if staged, isAdded := s.added[id]; isAdded {
+		return staged.getSize(), nil
 	}
 	infos, err := s.stored.Lookup(ctx, []object.ID{id})
 	if err != nil {
@@ -97,7 +110,7 @@ func (s *Stage) ReadBlob(ctx context.Context, id object.ID) ([]byte, error) {
 	return s.stored.ReadTypedObject(ctx, id, object.TypeBlob)
 }
 
-// WritePack writes a self-contained pack of the new objects that tip reaches.
+// WritePack writes a pack of the new objects that tip reaches. It is thin after encodeDeltas.
 func (s *Stage) WritePack(ctx context.Context, output io.Writer, tip object.ID) error {
 	reachable, err := s.listReachable(tip)
 	if err != nil {

@@ -167,7 +167,7 @@ func newBuiltCommitRequest(key string, parent maintenancetest.Commit) request {
 		})
 		var encodedPack bytes.Buffer
 		if err == nil {
-			err = built.WritePack(ctx, &encodedPack)
+			err = built.WritePack(ctx, &encodedPack, 0)
 		}
 		if err != nil {
 			return err

@@ -12,15 +12,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// An API commit stores its files whole, and only a repack computes deltas between them.
 func TestCloneAfterManyAPICommitsIsNearTheSizeOfGit(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		p, random := importHistory(t, importedCommit), rand.New(rand.NewPCG(1, 1))
 		lines := make([]string, 500)
@@ -43,9 +45,20 @@ func TestCloneAfterManyAPICommitsIsNearTheSizeOfGit(t *testing.T) {
 		var clone bytes.Buffer
 		require.NoError(t, plan.Write(t.Context(), &clone))
 		p.git.Run(t, clone.String(), "index-pack", "--stdin")
-		if gitBytes := len(p.git.Run(t, state.GetHeadID().String()+"\n", "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--no-reuse-delta")); 2*clone.Len() > 3*gitBytes {
-			violation = fmt.Errorf("the clone has %d bytes, and git's %d", clone.Len(), gitBytes)
+		gitBytes := len(p.git.Run(t, state.GetHeadID().String()+"\n", "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--no-reuse-delta"))
+		require.LessOrEqual(t, float64(clone.Len()), 1.2*float64(gitBytes))
+	})
+}
+
+func TestCommitReplacesAFileAboveTheLimitOfADeltaBase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := ingest.Limits{Limits: pack.Limits{MaxDeltaBaseSize: 1000}}
+		instance := maintenancetest.StartInstanceWithOptions(t, objstore.NewMemory(), node.Options{Ingest: ingest.Options{Limits: limits}})
+		instance.Push(testRepository, "main", maintenancetest.Commit{}, maintenancetest.NewCommit("base"))
+		for _, size := range []int{2000, 2001, 900} {
+			body := fmt.Sprintf(`{"ref": "main", "old": %q, "message": "m", "changes": [{"path": "data", "content": %q}]}`, instance.Sync(testRepository).GetHeadID(), strings.Repeat("x", size))
+			response := sendRequest(t.Context(), instance, http.MethodPost, "/commits", body)
+			require.Equal(t, http.StatusCreated, response.Code, response.Body)
 		}
 	})
-	knownbug.ExpectFailure(t, violation, `^the clone has \d+ bytes`)
 }

@@ -75,7 +75,7 @@ func createCommit(c *call) error {
 	update.New = built.ID
 	encodedPack := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
 	defer encodedPack.Close()
-	if err := built.WritePack(c.ctx, encodedPack); err != nil {
+	if err := built.WritePack(c.ctx, encodedPack, c.Ingester.GetLimits().MaxDeltaBaseSize); err != nil {
 		return err
 	}
 	_ = files.Close() // The push needs the disk space.
