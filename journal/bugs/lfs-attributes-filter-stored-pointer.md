@@ -10,6 +10,7 @@
   A merge makes the same comparison with both sides, and skips only that source, as a conflict with the paths.
 - **Rejected:** Comparing every commit of a push, which would read each of its trees again through its delta chain. Only tips are checked out, and a later commit can thus correct an earlier one.
   Letting the merge's push be rejected would have failed all sources of the call, and `dry_run` would not have shown it.
+- **Wrong guess:** That a push has the object format of the state. The first SHA-256 push after a Git LFS upload has not, and failed in `TestFirstPushWithLFSFilesChoosesTheObjectFormat`.
 - **Limits:** Beyond the limits of the search the push is accepted, as before. So is a ref that moves to a stored commit. A copy of such a file from a branch other
   than the default is refused without the push option, because it breaks a checkout that worked.
 - **Test:** `TestStoredPointerThatBecomesFilteredRequiresItsObject`, `TestLaterAttributesRequireTheObjectOfAStoredPointer`, `TestStoredPointerHasTheExemptionsOfANewOne`,

@@ -16,6 +16,8 @@ import (
 
 // CommitObjects reads the objects of commits that need not be stored.
 type CommitObjects struct {
+	// Format differs from that of Stored in the first push after a Git LFS upload.
+	Format     object.Format
 	Stored     *odb.Snapshot
 	IsUnstored func(object.ID) bool
 	// ReadObject reads an unstored or a stored commit or tree.
@@ -75,7 +77,6 @@ func (o CommitObjects) mentionLFSFilter(ctx context.Context, ids []object.ID) (h
 type filterComparison struct {
 	CommitObjects
 	attributeParser
-	format    object.Format
 	readBytes int64
 	isListed  map[attributedPair]bool
 	pending   []attributedPair
@@ -85,7 +86,7 @@ type filterComparison struct {
 type attributedPair struct{ old, new attributedDirectory }
 
 func newFilterComparison(objects CommitObjects) *filterComparison {
-	return &filterComparison{CommitObjects: objects, attributeParser: newAttributeParser(objects.readConfigBlob), format: objects.Stored.GetFormat()}
+	return &filterComparison{CommitObjects: objects, attributeParser: newAttributeParser(objects.readConfigBlob)}
 }
 
 // findMissingPointers returns the pointers whose objects state lacks, and that one of tips has at a
@@ -150,7 +151,7 @@ func (c *filterComparison) readLocalRoot(ctx context.Context, commit object.ID) 
 	if commit.IsZero() {
 		return object.ID{}, nil
 	}
-	root, hasURL, err := readRootAndServerURL(ctx, c.format, c.readMetered, c.readConfigBlob, commit)
+	root, hasURL, err := readRootAndServerURL(ctx, c.Format, c.readMetered, c.readConfigBlob, commit)
 	if hasURL {
 		return object.ID{}, err
 	}
@@ -188,12 +189,12 @@ func (c *filterComparison) readDirectory(ctx context.Context, directory *attribu
 	}
 	_, content, err := c.readMetered(ctx, directory.id)
 	if err == nil {
-		content, err = object.NormalizeTree(c.format, content)
+		content, err = object.NormalizeTree(c.Format, content)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if entry := object.FindTreeEntry(c.format, content, gitattributes.FileName); isBlobEntry(entry) {
+	if entry := object.FindTreeEntry(c.Format, content, gitattributes.FileName); isBlobEntry(entry) {
 		*directory, err = c.addAttributesFile(ctx, *directory, entry.ID)
 	}
 	return content, err
@@ -224,13 +225,13 @@ func (c *filterComparison) compareDirectory(ctx context.Context, pair attributed
 		}
 		return err == nil
 	}
-	scanErr := object.VisitTreeDifferences(c.format, oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) bool {
+	scanErr := object.VisitTreeDifferences(c.Format, oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) bool {
 		if pair.old.rules != pair.new.rules {
 			isChanged[string(newEntry.Name)] = true
 		}
 		return compareEntries(oldEntry, newEntry)
 	})
-	for scanner := object.NewTreeScanner(c.format, newTree); pair.old.rules != pair.new.rules && err == nil && scanner.Scan(); {
+	for scanner := object.NewTreeScanner(c.Format, newTree); pair.old.rules != pair.new.rules && err == nil && scanner.Scan(); {
 		if !isChanged[string(scanner.Entry.Name)] {
 			compareEntries(scanner.Entry, scanner.Entry)
 		}

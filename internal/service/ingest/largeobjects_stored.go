@@ -19,7 +19,7 @@ func (c largeObjectCheck) findMovedPointers(ctx context.Context) (*filterCompari
 		return nil, nil, nil
 	}
 	reader := c.newObjectReader()
-	objects := CommitObjects{Stored: c.basis.objects.Snapshot, IsUnstored: reader.isReceived, ReadObject: reader.readObject, ReadUnstoredBlob: reader.readConfigBlob}
+	objects := CommitObjects{Format: c.request.Format, Stored: c.basis.objects.Snapshot, IsUnstored: reader.isReceived, ReadObject: reader.readObject, ReadUnstoredBlob: reader.readConfigBlob}
 	if hasFilter, err := objects.mentionLFSFilter(ctx, slices.Collect(maps.Keys(c.graph.gitattributes))); !hasFilter {
 		return nil, nil, ignoreSearchLimit(err)
 	}
