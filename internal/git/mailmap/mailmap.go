@@ -2,12 +2,23 @@
 package mailmap
 
 import (
+	"bytes"
 	"cmp"
 	"strings"
 )
 
-// MemoryPerByte bounds the memory of a Map by the size of its file.
-const MemoryPerByte = 48
+const (
+	// memoryPerByte covers the file, its copy as a string, and the keys in lower case.
+	memoryPerByte = 5
+	// memoryPerEntry covers a slot of a growing map.
+	memoryPerEntry = 400
+)
+
+// EstimateMemory bounds the memory of content and of its Map. An entry needs a line with a ">".
+func EstimateMemory(content []byte) int64 {
+	entryCount := min(bytes.Count(content, []byte("\n"))+1, bytes.Count(content, []byte(">")))
+	return memoryPerByte*int64(len(content)) + memoryPerEntry*int64(entryCount)
+}
 
 // Map holds the entries of a .mailmap file. The zero value maps nothing.
 type Map struct {

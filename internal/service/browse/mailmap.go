@@ -21,7 +21,7 @@ func (r *Reader) ReadMailmap(ctx context.Context) (mailmap.Map, error) {
 	}
 	content, _, err := r.readText(ctx, file.ID)
 	if err == nil {
-		err = r.retainMemory(mailmap.MemoryPerByte * int64(len(content)))
+		err = r.retainMemory(mailmap.EstimateMemory(content))
 	}
 	if err != nil {
 		return mailmap.Map{}, err
