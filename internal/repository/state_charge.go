@@ -13,6 +13,10 @@ import (
 const (
 	// stateLoadMemory covers a checkpoint that holds its refs itself, and the slots that are read beside it.
 	stateLoadMemory = 4 << 20
+	// loadMemoryPerStoredByte covers a larger checkpoint or slot, its decoded form and the state.
+	loadMemoryPerStoredByte = 4
+	// Loads of unknown size are admitted while less than 1/unsizedLoadShare of admission.States is held, which is one per 256 MiB of the memory limit.
+	unsizedLoadShare = 8
 	// initialHeldBytes covers such refs until the size of the state is known.
 	initialHeldBytes = 2 << 20
 	// A state counts with at most 1/maxHeldShare of admission.Refs, so a few huge ones that are always in use block no load.
@@ -73,7 +77,7 @@ func (a *StateAccount) AdmitRead(ctx context.Context) (release func(), err error
 		return nil, err
 	}
 	charge, release := a.openCharge(ctx)
-	if charge != nil && !a.tryAdmitLoad(charge) {
+	if charge != nil && !a.tryAdmitUnsizedLoad(ctx, charge) {
 		if err := a.awaitLoadAdmission(ctx, charge); err != nil {
 			release()
 			return nil, err
@@ -106,16 +110,20 @@ func (a *StateAccount) openCharge(ctx context.Context) (_ *stateCharge, release 
 	return charge, func() { a.closeCharge(charge, shrinkCount) }
 }
 
-func (a *StateAccount) tryAdmitLoad(charge *stateCharge) bool {
+// tryAdmitUnsizedLoad reports whether the state needs no load, or its load may start without an estimate of its size.
+func (a *StateAccount) tryAdmitUnsizedLoad(ctx context.Context, charge *stateCharge) bool {
 	if !a.isCold() {
 		return true
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !charge.isLoadAdmitted && charge.refsLease.TryResize(initialHeldBytes) {
-		if charge.lease.TryResize(stateLoadMemory) {
+		isResized := charge.lease.TryResize(stateLoadMemory)
+		// The usage includes this lease, so that concurrent calls cannot pass the limit together.
+		if usage := admission.GetUsage(ctx, admission.States); isResized && usage.Held-stateLoadMemory < usage.Capacity/unsizedLoadShare {
 			charge.markLoadAdmitted()
 		} else {
+			charge.lease.TryResize(0)
 			charge.refsLease.TryResize(0)
 		}
 	}
@@ -124,7 +132,8 @@ func (a *StateAccount) tryAdmitLoad(charge *stateCharge) bool {
 
 // awaitLoadAdmission spends a listing, so that neither a small or absent repository nor the error of an outage waits in the queue.
 func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateCharge) error {
-	if size, err := a.log.Store.EstimateLoadSize(); err != nil || size <= maxUnadmittedLoadSize {
+	size, err := a.log.Store.EstimateLoadSize()
+	if err != nil || size <= maxUnadmittedLoadSize {
 		return err
 	}
 	select {
@@ -133,7 +142,7 @@ func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateChar
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if a.tryAdmitLoad(charge) {
+	if a.isLoadAdmitted(charge) {
 		return nil
 	}
 	ctx = admission.WithPriority(ctx, admission.High)
@@ -141,7 +150,7 @@ func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateChar
 	if err != nil {
 		return err
 	}
-	lease, err := admission.Reserve(ctx, admission.States, stateLoadMemory)
+	lease, err := admission.Reserve(ctx, admission.States, max(stateLoadMemory, loadMemoryPerStoredByte*size))
 	if err != nil {
 		refsLease.Release()
 		return err
@@ -152,6 +161,12 @@ func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateChar
 	charge.lease, charge.refsLease = lease, refsLease
 	charge.markLoadAdmitted()
 	return nil
+}
+
+func (a *StateAccount) isLoadAdmitted(charge *stateCharge) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return charge.isLoadAdmitted || !a.isCold()
 }
 
 func (c *stateCharge) markLoadAdmitted() {

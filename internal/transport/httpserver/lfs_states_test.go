@@ -98,6 +98,30 @@ func TestLoadReservesMemoryForAllLFSEntries(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "unreserved bytes")
 }
 
+func TestConcurrentLoadsAreAdmittedByTheirStoredSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 32 << 20
+		names := []reponame.Name{"acme/a", "acme/b", "acme/c", "acme/d"}
+		manager := startManager(t, createLFSRepositories(t, 40_000, names...), 0)
+		ctx, states := admissiontest.NewContext(t, admission.States, capacity)
+		admitted := make(chan func(), len(names))
+		for _, name := range names {
+			go func() {
+				release, err := manager.Open(name).Account.AdmitRead(admission.WithRepository(ctx, string(name)))
+				assert.NoError(t, err)
+				admitted <- release
+			}()
+		}
+		synctest.Wait()
+		assert.Len(t, admitted, 2, "one load of unknown size, and one of about 13 MB")
+		assert.Greater(t, states.GetUsage().Held, int64(capacity/2))
+		for range names {
+			(<-admitted)()
+		}
+		assert.Zero(t, states.GetUsage().Held)
+	})
+}
+
 func TestRunningRequestIsChargedForLFSEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := startManager(t, createLFSRepositories(t, 2000, "acme/a"), 0)
