@@ -14,6 +14,8 @@ const (
 	minQuotaReadRate    = 13
 	// A push takes about 40 reads. Above maxReadsPerAdmission, most come from work that needs no admission, such as the polls of event streams.
 	maxReadsPerAdmission = 80
+	// After earlyPeriodCount periods with deferrals, the baselines of all instances have raised the share of a real overload.
+	earlyPeriodCount = 5
 )
 
 // readCounts counts the attempts of reads.
@@ -33,6 +35,9 @@ func (c *readCounts) getThrottledShare() float64 { return c.throttled / max(c.to
 type futilityDetector struct {
 	ineffectivePeriodCount int
 	peakReadRate           float64
+	// deferringCount counts the consecutive periods with a deferral. minShare is the lowest throttled share of all but the first.
+	deferringCount int
+	minShare       float64
 
 	periodStart                time.Time
 	reads                      readCounts
@@ -54,8 +59,15 @@ func (d *futilityDetector) evaluatePeriod(now time.Time, hasHighBaseline bool) {
 	if d.peakReadRate = max(d.peakReadRate, readRate); !d.hasDeferred || d.hasQueuedRead {
 		d.peakReadRate = 0
 	}
+	if d.deferringCount = countConsecutive(d.deferringCount, d.hasDeferred); d.deferringCount <= 1 {
+		d.minShare = 1
+	} else {
+		d.minShare = min(d.minShare, d.reads.getThrottledShare())
+	}
+	hasRisen := d.deferringCount > earlyPeriodCount && d.reads.getThrottledShare() > d.minShare+spareThrottleShare
 	isBelowQuota := d.hasDeferred && readRate < max(minQuotaReadRate, d.peakReadRate*minQuotaShareOfPeak-minQuotaReadRate)
-	hasOtherCause := d.hasDeferred && d.reads.total-d.reads.throttled > maxReadsPerAdmission*max(d.admittedCount, 1)
+	// Under a raised share, an instance with a low baseline admits little, and its reads belong to the pushes that other instances admit.
+	hasOtherCause := !hasRisen && d.hasDeferred && d.reads.total-d.reads.throttled > maxReadsPerAdmission*max(d.admittedCount, 1)
 	// The slow drain of a backlog under such a baseline would otherwise last until a read queues by chance.
 	isServedAboveTarget := hasHighBaseline && !d.hasDeferred
 	isIneffective := (d.isFutile() || isBelowQuota || hasOtherCause || isServedAboveTarget) && !d.hasQueuedRead && d.reads.getThrottledShare() > spareThrottleShare

@@ -26,12 +26,16 @@ func (m *pushModel) startPolls(pollerCount int, duration time.Duration) {
 	}
 }
 
-func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64, waitLimit time.Duration) (violation error) {
+func checkWaitUnderRandomThrottling(t *testing.T, pollerCount int, share float64, waitLimit time.Duration) error {
+	return checkWaitUnderVaryingThrottling(t, pollerCount, func(time.Duration) float64 { return share }, waitLimit)
+}
+
+func checkWaitUnderVaryingThrottling(t *testing.T, pollerCount int, getShare func(elapsed time.Duration) float64, waitLimit time.Duration) (violation error) {
 	const seconds, onsetDuration = 130, 4 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		model := newPushModel(t, 1, func(model *pushModel, _ string) bool {
 			elapsed, draw := time.Since(model.start), model.drawFraction()
-			return elapsed < onsetDuration && draw < 0.5 || elapsed < seconds*time.Second && draw < share
+			return elapsed < onsetDuration && draw < 0.5 || elapsed < seconds*time.Second && draw < getShare(elapsed)
 		})
 		model.startPolls(pollerCount, seconds*time.Second)
 		model.startPushes(4, seconds)
@@ -63,6 +67,16 @@ func TestUnderestimatedBaselineDoesNotProlongTheBacklog(t *testing.T) {
 
 func TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, checkWaitUnderRandomThrottling(t, 2, 0.45, time.Minute), "a request waited for")
+}
+
+func TestRisingShareOfRandomThrottlingDelaysNoRequestForAMinute(t *testing.T) {
+	violation := checkWaitUnderVaryingThrottling(t, 0, func(elapsed time.Duration) float64 {
+		if elapsed < 16*time.Second {
+			return 0.15
+		}
+		return 0.35
+	}, time.Minute)
+	knownbug.ExpectIntermittentFailure(t, violation, "a request waited for")
 }
 
 // The model is a fifth of 500 instances on the initial quota of a bucket.

@@ -42,5 +42,15 @@ exceeded 3 s in 8 of 56 runs (at most 39 s), against 3 of 56 (14 s), and its med
 Random throttling of 40-50% without streams, which the detector used to end after 25-47 s, now takes up to 64 s. In 250 runs of a threefold overload of 10 instances, the lowest goodput was 82% of the quota; in 28 runs before, 96%.
 In one traced dip, an instance mistook its limit for futile, and the share, already at 50%, reached the 60% at which reads queue.
 
+**That dip** has [its own fix](overload-looks-futile-after-baseline.md).
+
+**Also open: a share that rises.** The baseline is a minimum, so it does not follow a share that rises during the backlog. After a step from 15% to 35%, requests waited for 130-240 s of a fault of 240 s.
+A sudden onset at 35% did the same in about one run of eight, because the first estimate includes reads from before it.
+
+| Failed attempt, from 30 s after the backlog began | Longest wait after that step | Why it failed |
+|---|---:|---|
+| The excess share is at most 2.5 times the share above 40% | 44 s | The equilibrium moves to 50%. A step from 25% to 50% then waited for a median of 240 s instead of 100, and a sudden onset at 50% for up to 227 s instead of 85. |
+| The baseline follows the average of 5 s while that is below 40% | 45 s | After a real threefold overload of 60 s, the median p99 of the next minute rose from 1.2 to 16 s, in 32 runs each |
+
 **Test.** `TestUnderestimatedBaselineDoesNotProlongTheBacklog`, `TestRandomThrottlingBesideManyEventStreamsDelaysNoRequestForAMinute` and `TestRandomThrottlingBesideFewEventStreamsDelaysNoRequestForAMinute`.
-`TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute` is an expected failure. So is `TestOverloadOfAVeryLargeFleetKeepsGoodput`, for the opposite mistake: a real overload that looks futile.
+`TestRandomThrottlingOfNearlyHalfOfTheReadsDelaysNoRequestForAMinute` and `TestRisingShareOfRandomThrottlingDelaysNoRequestForAMinute` are expected failures. So is `TestOverloadOfAVeryLargeFleetKeepsGoodput`, for the opposite mistake: a real overload that looks futile.
