@@ -80,7 +80,7 @@ func (l steadyLoad) runPushes(t *testing.T) (maxima [3]loadSample) {
 	return maxima
 }
 
-// The model is scaled down from 50 MiB a second, and a repack of 17 MiB a second.
+// The model is scaled down from 50 MiB a second, and a repack of 17 MiB a second. See journal/bugs/compaction-falls-behind.md.
 func TestUnoptimizedBytesStayBoundedAboveTheSpeedOfARepack(t *testing.T) {
 	load := steadyLoad{pushCount: 150, pushSize: 50 << 10, pushInterval: time.Second, compacts: true}
 	measureUnoptimizedShare := func(repackBytesPerSecond time.Duration) float64 {

@@ -9,14 +9,13 @@
 | MinIO keeps getting expired credentials after a failed renewal | [Its refusal invalidates them](minio-credential-expiry-fails-pushes.md). Read, not run. |
 | A stream's client that does not read delays the exit by 118 s | That is within `--drain-timeout`. Unchanged. |
 | Kubernetes restarts an instance that waits for the store every 60 s | True by the two documents. The start-up probe of the example now waits for a day. Not run on Kubernetes. |
-| Round-trip estimates include retries, and may explain [slow ref listings](ref-listings-delay-pushes.md) | Not followed |
+| Round-trip estimates include retries, and may explain [slow ref listings](ref-listings-delay-pushes.md) | No: without them, the slowest push of the model takes 36 s instead of 30 |
 | A pause above 60 s ends the retry period of a store request | True by reading. The request fails as "unavailable", which is no wrong answer. Unchanged. |
 | SSH, webhooks and event streams across an outage of the store | Not run |
 
 ## Limits of capacity
 
-Two known issues had no test. Both now have a model in virtual time, with real pushes and compaction, in which store requests stand for the work of one core. Each has a control that passes. No fix was tried: it needs
-either more throughput, or pushes that wait for compaction.
+Two known issues had no test. Both now have a model in virtual time, with real pushes and compaction, in which store requests stand for the work of one core. Each has a control that passes. [Attempts at a fix](compaction-falls-behind.md) failed.
 
 | Expected failure | Result |
 |---|---|

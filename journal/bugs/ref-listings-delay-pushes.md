@@ -7,6 +7,23 @@
 **Tried.** `commitload` got a quota for that prefix. At the benchmark's size and S3's rate, the slowest push took 0.4 s, so the model lacks a part of the real load.
 With 50 instances and 500 listings a second, it took 0.9 s at a quota of 700 reads a second, 27 s at 400, and 50 s at 200. That may be another cause of the same symptom.
 
+**Failed attempts.** In the model, the syncs of 50 instances ask for more reads than the quota has. Slowest push in seconds, on two seeds; the limit is 5:
+
+| Variant | Quota of 400 | Quota of 550 |
+|---|---|---|
+| Unchanged | 31, 29 | 21, 17 |
+| The round-trip estimate omits retried requests | 36, 37 | 21, 24 |
+| Narrow probes for 200 round trips after throttling, instead of 8 | 32, 26 | 16, 20 |
+| One round of syncs at a time, instead of 8 | 24, 16 | 4.5, 11 |
+| Deferred syncs wait 16 round trips, instead of 4 | 28, 28 | 3.6, 19 |
+| Also on instances with a recent upload | 26, 27 | 2.8, 2.6 |
+| And one round at a time | 18, 17 | 1.1, 1.3 |
+| Every sync, also that of a push, waits 16 round trips | 9.3, 9.3 | 3.3, 2.8 |
+| The same with 32 | 4.9, 7.3 | 5.1, 4.5 |
+
+The inflated round-trip estimate was a wrong guess: it slows the syncs, which helps. No variant meets the limit. Those that come closest make listings, or all requests, wait up to 0.9 or 1.8 s for a minute after
+any two throttled probes, also on a log that has room. One round at a time makes each sync wait for the preceding one. None was kept, or measured with real processes.
+
 **Test.** `TestPushesBesideRefListingsOnAThrottledLogTakeUnderFiveSeconds`, an expected failure at the quota of 400.
 
 **Cost.** None, since nothing was changed.
