@@ -50,14 +50,24 @@ func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, o
 
 // limitSearch returns the last slot up to horizon in which a copy may have added its objects.
 func (h CopyHints) limitSearch(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
-	if h.LacksSharedObject == nil || horizon <= state.ValidationFloor {
+	lossSlot := getLastObjectLossSlot(state)
+	if h.LacksSharedObject == nil || horizon <= lossSlot {
 		return horizon, nil
 	}
 	lacksSharedObject, err := h.LacksSharedObject(ctx, state)
-	if lacksSharedObject { // Whatever drops objects raises the validation floor.
-		horizon = state.ValidationFloor
+	if lacksSharedObject {
+		horizon = lossSlot
 	}
 	return horizon, err
+}
+
+// getLastObjectLossSlot returns a slot after which state has dropped no object. Whatever drops objects raises the validation
+// floor. So does the fence of an unfinished fork, but only up to the creation of the repository, which precedes its prunings.
+func getLastObjectLossSlot(state *repostate.State) uint64 {
+	if state.ValidationFloor > state.CreatedSlot {
+		return state.ValidationFloor
+	}
+	return min(state.ValidationFloor, max(state.DeletedSlot, state.LastReset.Slot))
 }
 
 // selectUpdates returns the hints for a copy of any one of updates.

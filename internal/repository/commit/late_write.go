@@ -124,7 +124,7 @@ func (w *Write) findChange(ctx context.Context, order *slotOrder, dependency rep
 // isRestorableAfter reports whether the last loss of objects up to past is a deletion after slot, which current still pins.
 func isRestorableAfter(current, past *repostate.State, slot uint64) bool {
 	isOfDeletion := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot == past.DeletedSlot }
-	return slot < past.DeletedSlot && past.ValidationFloor == past.DeletedSlot && slices.ContainsFunc(current.Pins, isOfDeletion)
+	return slot < past.DeletedSlot && getLastObjectLossSlot(past) == past.DeletedSlot && slices.ContainsFunc(current.Pins, isOfDeletion)
 }
 
 // CheckRecords is CheckOrder for a dependency that needs git objects, as that of a merge does. It calls isConflict,
