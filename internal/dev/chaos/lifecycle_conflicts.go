@@ -27,6 +27,7 @@ func isLifecycleChange(operation *historycheck.Operation) bool {
 
 // hasLifecycleConflict reports whether a change of the names of failed, or of the value that it writes, can have applied
 // between earliestChange and its return. One client sends all those changes in turn, and repeats each until it is acknowledged.
+// A rename that is recorded once it is visible changes only its former name afterwards, which the client does not use again.
 func hasLifecycleConflict(operations []*historycheck.Operation, failed *historycheck.Operation, earliestChange time.Duration) bool {
 	namePrefix, value := lifecyclePrefixPattern.FindString(failed.Repository), changedValues[failed.Kind]
 	hasUnansweredConflict, isNameFree := false, true
@@ -42,8 +43,6 @@ func hasLifecycleConflict(operations []*historycheck.Operation, failed *historyc
 		case other.Outcome != historycheck.OutcomeOK:
 			hasUnansweredConflict = hasUnansweredConflict || isConflict && !lateWritePattern.MatchString(other.Error)
 		case isConflict && other.Return >= earliestChange:
-			return true
-		case other.Kind == historycheck.KindRename: // It may be recorded once it is visible, and its last step has no deadline.
 			return true
 		default:
 			hasUnansweredConflict, isNameFree = false, other.Kind == historycheck.KindDelete

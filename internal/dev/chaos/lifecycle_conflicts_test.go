@@ -23,6 +23,7 @@ func TestRefusalOfALateLifecycleChangeNeedsAConflict(t *testing.T) {
 		{historycheck.KindDelete, historycheck.Operation{Kind: historycheck.KindDelete, Repository: name, Outcome: unknown, Return: old, Error: errStalled.Error()}, true},
 		{historycheck.KindRestoreRef, historycheck.Operation{Kind: historycheck.KindSequentialPush, Repository: name, Outcome: ok, Return: recent}, true},
 		{historycheck.KindDelete, historycheck.Operation{Kind: historycheck.KindRestore, Repository: name, Outcome: ok, Return: old}, false},
+		{historycheck.KindDelete, historycheck.Operation{Kind: historycheck.KindRename, Repository: name + "-7", Outcome: ok, Return: old}, false},
 		{historycheck.KindDelete, historycheck.Operation{Kind: historycheck.KindRestore, Repository: "chaos/lifecycle-def", Outcome: ok, Return: recent}, false},
 		{historycheck.KindDelete, historycheck.Operation{Kind: historycheck.KindSequentialPush, Repository: name, Outcome: ok, Return: recent}, false},
 		{historycheck.KindConfigure, historycheck.Operation{Kind: historycheck.KindSequentialPush, Repository: name, Outcome: ok, Return: recent}, false},

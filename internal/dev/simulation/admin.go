@@ -25,6 +25,9 @@ func (c *client) sendAdminRequest(ctx context.Context, description, kind string,
 		_, err := call(ctx, server.Admin.WithRequest(commit.Request{ID: c.requestID, Precondition: c.precondition}))
 		return err
 	})
+	if kind == "configure" {
+		request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newLifecycleRule(maxWriteDelay), c.repository)
+	}
 	c.checkWrite(request, kind, getRejection(request.err))
 }
 
@@ -109,13 +112,11 @@ func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 func (c *client) restoreRef(ctx context.Context) {
 	name, slot := drawElement(c.random, branchNames[:c.scenario.branchCount]...), c.drawSlot()
 	var restoration *repoadmin.RefRestoration
-	var cachedSequence uint64
 	request := c.sendRequest(ctx, fmt.Sprintf("restore %s to slot %d", name, slot), func(ctx context.Context, server *instance) (err error) {
-		cachedSequence = c.listKnownSequences(server, false)[c.repository]
 		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})
-	request.hasUnseenConflict = c.hasConflictAfter(cachedSequence, repostate.RefUpdate{Name: name})
+	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(0, repostate.RefUpdate{Name: name}), c.repository)
 	var expected *version
 	c.runLocked(func() { expected = c.getLog().slotVersions[slot] })
 	rejection := getRejection(request.err)
@@ -146,6 +147,7 @@ func (c *client) sendLargeObject(ctx context.Context, content string) {
 			Grant:   &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
 		})
 	})
+	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newLifecycleRule(maxWriteDelay), c.repository)
 	if request.err == nil {
 		if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.largeObjectKeys[oid] != "" }) {
 			c.recorder.reportViolation(checkVerdictInLog, "%s succeeded, but the object is not registered", request.description)

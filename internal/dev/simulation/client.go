@@ -93,6 +93,8 @@ type exchange struct {
 	isLost bool
 	// versions holds each version that the repository had during the request.
 	versions []*version
+	// arrival is nil if the instance crashed before it.
+	arrival *arrival
 	// hasUnseenConflict means that a write may conflict with a change that its instance had not cached when it arrived.
 	hasUnseenConflict bool
 }
@@ -119,13 +121,12 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 		result.err = server.waitWhilePaused(c.random)
 	}
 	if result.err = cmp.Or(result.err, server.ctx.Err()); result.err == nil {
-		startedAt, sequences := time.Now(), c.listKnownSequences(server, false)
+		var recordEnd func()
+		result.arrival, recordEnd = c.recordArrival(server)
 		result.err = serve(ctx, server)
-		isLate := time.Since(startedAt) >= commit.MinStallDuration || !c.precondition.PausedAt.IsZero()
-		// Ref updates replace this with the conflicts of their refs.
-		c.runLocked(func() {
-			result.hasUnseenConflict = isLate && c.model.hasLifecycleChangeAfter(sequences, c.repository, c.target)
-		})
+		recordEnd()
+		// A write that changes no name replaces this by its own rule.
+		result.hasUnseenConflict = c.hasUnseenConflict(result.arrival, newLifecycleRule(maxLifecycleDelay), c.repository, c.target)
 	}
 	if result.isLost = ctx.Err() != nil || server.ctx.Err() != nil; result.isLost {
 		c.recorder.incrementCount("reply: lost")

@@ -1,25 +1,16 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // minStallDuration is the shortest pause that a process detects. It exceeds the age from which a write is late.
 const minStallDuration = 3 * time.Second
-
-// maxUnorderedAge is how long before the arrival of a late write a change may still refuse it: the store's clock has whole seconds.
-const maxUnorderedAge = 4 * time.Second
-
-// maxClockSampleDelay is the age of the oldest reply that gives a sample of the store's clock. It widens the doubt of a push: see docs/known-issues.md.
-const maxClockSampleDelay = 10 * time.Second
 
 // lateWrite is a request that waits at a stalled instance, while other clients repeat and undo it.
 type lateWrite struct {
@@ -77,46 +68,6 @@ func (m *model) checkLateWrite(log *logModel, operation *repostate.Operation) {
 func isFirstStep(operation *repostate.Operation) bool {
 	return operation.Push != nil || operation.Configure != nil || operation.AddLargeObjects != nil ||
 		operation.Freeze != nil && operation.Freeze.Target != "" || operation.Delete != nil && operation.Delete.RedirectTo == ""
-}
-
-// getCachedSequence returns the number of operations on name that server can have applied before the request arrived.
-func (c *client) getCachedSequence(server *instance, name reponame.Name) uint64 {
-	if !c.precondition.PausedAt.IsZero() {
-		return 0
-	}
-	return server.Repositories.Open(name).Log.NewCursor().State.Sequence
-}
-
-// listKnownSequences is getCachedSequence for each name, but also counts the operations that precede the arrival by maxUnorderedAge plus the step of the store's clock.
-func (c *client) listKnownSequences(server *instance, isPush bool) map[reponame.Name]uint64 {
-	sequences, arrivedAt := map[reponame.Name]uint64{}, cmp.Or(c.precondition.PausedAt, time.Now())
-	for _, name := range repositoryNames {
-		sequences[name] = c.getCachedSequence(server, name)
-		if server.storeClock.GetMinStoreTime(arrivedAt).IsZero() { // A real instance has a sample from its probe.
-			continue
-		}
-		c.runLocked(func() {
-			operations, maxAge := c.model.logs[name].operations, maxUnorderedAge+c.storeClockStep.offset.Abs()
-			if isPush && !server.hasPromptClockSample.Load() {
-				maxAge += maxClockSampleDelay
-			}
-			earlierCount := sort.Search(len(operations), func(index int) bool { return arrivedAt.Sub(operations[index].acceptedAt) < maxAge })
-			sequences[name] = max(sequences[name], uint64(earlierCount))
-		})
-	}
-	return sequences
-}
-
-// hasLifecycleChangeAfter reports whether one of names or its settings changed after a result of listKnownSequences.
-func (m *model) hasLifecycleChangeAfter(sequences map[reponame.Name]uint64, names ...reponame.Name) bool {
-	for _, name := range repositoryNames {
-		if slices.Contains(names, name) && slices.ContainsFunc(m.logs[name].listOperationsAfter(sequences[name]), func(change acceptedOperation) bool {
-			return change.isCreation || change.Delete != nil || change.Configure != nil
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasNewCommit reports whether each of updates has a new value that the name never had, and no deletion or pruning could hide that.

@@ -170,7 +170,7 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 			m.checkPreconditions(log, decision)
 			m.checkLateWrite(log, operation)
 			next := m.applyOperation(log, record, operation)
-			log.operations = append(log.operations, acceptedOperation{operation, time.Now(), next.exists() && !log.getLatest().exists()})
+			log.operations = append(log.operations, acceptedOperation{operation, time.Now(), record.Time, next.exists() && !log.getLatest().exists()})
 			log.versions = append(log.versions, next)
 			m.checkVersion(log)
 		}

@@ -15,6 +15,8 @@ const maxObservationDelay = 5 * time.Second
 type acceptedOperation struct {
 	*repostate.Operation
 	acceptedAt time.Time
+	// timestamp is that of its slot, on the clock of the writer.
+	timestamp repostate.Timestamp
 	// isCreation means that the name held no repository before the operation, and one after it.
 	isCreation bool
 }
@@ -78,15 +80,6 @@ func (a acceptedOperation) invalidates(pending *repostate.Operation) bool {
 // listOperationsAfter allows for a sequence beyond the log, which the state of a mutated instance may have.
 func (l *logModel) listOperationsAfter(sequence uint64) []acceptedOperation {
 	return l.operations[min(sequence, uint64(len(l.operations))):]
-}
-
-// hasConflictAfter reports whether an operation after sequence changed a ref of updates or deleted the repository.
-func (c *client) hasConflictAfter(sequence uint64, updates ...repostate.RefUpdate) (hasConflict bool) {
-	push := &repostate.Operation{Push: &repostate.Push{Updates: updates}}
-	c.runLocked(func() {
-		hasConflict = slices.ContainsFunc(c.getLog().listOperationsAfter(sequence), func(change acceptedOperation) bool { return change.invalidates(push) })
-	})
-	return hasConflict
 }
 
 // checkRenamedOnce requires that no earlier repository under the name came from the same rename.

@@ -36,7 +36,6 @@ func (c *client) pushToOwnBranch(ctx context.Context) {
 func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 	data, required := plan.buildPack()
 	var verdict repostate.Verdict
-	var cachedSequence uint64
 	copyKind := ingest.SameUpdates
 	if c.seed%3 == 0 { // The server recognizes copies as it does for commits through the API.
 		copyKind = ingest.SameBlobs
@@ -47,14 +46,13 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 			push.Pack = bytes.NewReader(data)
 		}
 		repo := server.Repositories.Open(c.repository)
-		cachedSequence = c.listKnownSequences(server, true)[c.repository]
 		result, err := server.Ingester.Push(ctx, repo, push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}
 		}
 		return err
 	})
-	request.hasUnseenConflict = c.hasConflictAfter(cachedSequence, plan.updates...)
+	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(maxClockSampleDelay, plan.updates...), c.repository)
 	c.runLocked(func() {
 		request.hasUnseenConflict = request.hasUnseenConflict && (copyKind != ingest.SameUpdates || !c.getLog().hasNewCommit(c.objects, plan.updates))
 	})

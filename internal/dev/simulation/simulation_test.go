@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultSeedCount = 200
-	// otherProfileSeedCount further seeds run with each of otherProfiles.
+	// otherProfileSeedCount further seeds run with each of otherProfiles, and with a step of the store's clock.
 	otherProfileSeedCount = 40
 	seedsPerProcess       = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
@@ -74,11 +74,16 @@ func TestSeeds(t *testing.T) {
 	for _, profile := range otherProfiles {
 		checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: profile})
 	}
+	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasStoreClockStep: true})
 }
 
 func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, options simulation.Options) {
+	name := options.Profile.Name
+	if options.HasStoreClockStep {
+		name += "_with_clock_step"
+	}
 	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
-		t.Run(fmt.Sprint(options.Profile.Name, "_from_", seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(name, "_from_", seed), func(t *testing.T) {
 			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed), options) })
 		})
 	}

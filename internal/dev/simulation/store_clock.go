@@ -35,3 +35,12 @@ func (s storeClockStep) toStoreTime(instant time.Time) time.Time {
 	}
 	return instant.Add(s.offset)
 }
+
+// getOrderError returns how much later than changedAt a past step can make a change appear. After a backward step that
+// concerns the changes before it, and after a forward step those after it, until the instance has a new sample.
+func (s storeClockStep) getOrderError(changedAt time.Time) time.Duration {
+	if s.steppedAt.IsZero() || changedAt.After(s.steppedAt) != (s.offset > 0) {
+		return 0
+	}
+	return s.offset.Abs()
+}
