@@ -18,7 +18,7 @@ type connectionFlags struct {
 	S3Addressing string `name:"s3-addressing" default:"auto" help:"Where a URL has the bucket: path or virtual-hosted. auto selects path with an endpoint."`
 	S3Encryption string `name:"s3-encryption" placeholder:"MODE" help:"Encryption to request for each object: sse-s3 or sse-kms. The default is the bucket's."`
 	S3KMSKeyID   string `name:"s3-kms-key-id" placeholder:"ARN" help:"KMS key for sse-kms, which it implies."`
-	StoreProfile string `default:"auto" help:"Defects to defend against: aws, generic, minio, minio-patched, r2, unknown or versitygw. auto recognizes the store."`
+	StoreProfile string `default:"auto" help:"Defects to defend against: aws, ceph, generic, minio, minio-patched, r2, unknown or versitygw. auto recognizes the store."`
 }
 
 // completeOptions returns options with the values of f.

@@ -12,7 +12,7 @@ type Profile struct {
 	Name string
 	// MayLoseWrites: an acknowledged write may be absent or truncated after a restart of the store.
 	MayLoseWrites bool
-	// MayOverwrite: Create replaces an existing object if the store fails to read that object.
+	// MayOverwrite: Create replaces an existing object without a warning, as when the store fails to read that object.
 	MayOverwrite bool
 	// MayIgnoreConditions: its operator can change the store, or a proxy before it, so that every Create replaces an existing object.
 	MayIgnoreConditions bool
@@ -32,7 +32,9 @@ type Profile struct {
 var (
 	// AWSProfile has no defect.
 	AWSProfile = Profile{Name: "aws"}
-	// GenericProfile is for a store that enforces conditions and lists every key, such as Ceph or the embedded one.
+	// CephProfile has MayOverwrite, because Ceph ignores conditions from the instant at which versioning is enabled.
+	CephProfile = Profile{Name: "ceph", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOverwrite: true}
+	// GenericProfile is for a store that enforces conditions and lists every key, such as the embedded one.
 	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true}
 	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
@@ -46,7 +48,7 @@ var (
 // FindProfile returns the profile with name, in any letter case.
 func FindProfile(name string) (Profile, error) {
 	var names []string
-	for _, profile := range []Profile{AWSProfile, GenericProfile, MinIOProfile, PatchedMinIOProfile, R2Profile, UnknownProfile, VersityProfile} {
+	for _, profile := range []Profile{AWSProfile, CephProfile, GenericProfile, MinIOProfile, PatchedMinIOProfile, R2Profile, UnknownProfile, VersityProfile} {
 		if strings.EqualFold(strings.TrimSpace(name), profile.Name) {
 			return profile, nil
 		}

@@ -79,7 +79,7 @@ func TestCeph(t *testing.T) {
 
 	t.Run("conformance", func(t *testing.T) { runStoreConformance(t, cluster) })
 	t.Run("doctor", func(t *testing.T) {
-		require.Regexp(t, `profile +generic`, cluster.NewWorkspace(t).Run("", GetBinary(t), "doctor"))
+		require.Regexp(t, `profile +ceph`, cluster.NewWorkspace(t).Run("", GetBinary(t), "doctor"))
 	})
 	t.Run("burst", func(t *testing.T) { requireBurstIsStored(t, cluster) })
 	t.Run("shipped policy", func(t *testing.T) { requireShippedPolicySuffices(t, cluster, bucketURL) })

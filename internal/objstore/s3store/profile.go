@@ -54,7 +54,9 @@ func (r *profileResolver) observeResponse(header http.Header) {
 		r.recognized.CompareAndSwap(nil, &objstore.MinIOProfile)
 	case header.Get("Server") == "VERSITYGW":
 		r.recognized.CompareAndSwap(nil, &objstore.VersityProfile)
-	case header.Get("Server") == EmbeddedServerName, cephRequestIDSyntax.MatchString(header.Get("X-Amz-Request-Id")):
+	case cephRequestIDSyntax.MatchString(header.Get("X-Amz-Request-Id")):
+		r.recognized.CompareAndSwap(nil, &objstore.CephProfile)
+	case header.Get("Server") == EmbeddedServerName:
 		r.recognized.CompareAndSwap(nil, &objstore.GenericProfile)
 	}
 }

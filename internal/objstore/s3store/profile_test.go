@@ -17,7 +17,7 @@ func TestFirstResponseResolvesTheProfile(t *testing.T) {
 		"nginx":            objstore.MinIOProfile,
 		"VERSITYGW":        objstore.VersityProfile,
 		"AmazonS3":         objstore.UnknownProfile,
-		"":                 objstore.GenericProfile,
+		"":                 objstore.CephProfile,
 		EmbeddedServerName: objstore.GenericProfile,
 	} {
 		client := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
@@ -51,5 +51,5 @@ func TestNameAndHostPrecedeResponseHeaders(t *testing.T) {
 		c.profile.observeResponse(http.Header{"Server": {"MinIO"}})
 		assert.Equal(t, test.expected, c.GetProfile().Name, test)
 	}
-	assert.ErrorContains(t, new(profileResolver).configure("mino", ""), `unknown store profile "mino", expected one of aws, generic`)
+	assert.ErrorContains(t, new(profileResolver).configure("mino", ""), `unknown store profile "mino", expected one of aws, ceph, generic`)
 }

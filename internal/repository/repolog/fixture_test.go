@@ -24,7 +24,7 @@ const (
 
 // unsyncedProfiles have MayLoseWrites.
 var unsyncedProfiles = []objstore.Profile{
-	objstore.GenericProfile, objstore.R2Profile, objstore.MinIOProfile, objstore.PatchedMinIOProfile, objstore.VersityProfile, objstore.UnknownProfile,
+	objstore.CephProfile, objstore.GenericProfile, objstore.R2Profile, objstore.MinIOProfile, objstore.PatchedMinIOProfile, objstore.VersityProfile, objstore.UnknownProfile,
 }
 
 var testPackBytes = []byte("the log never reads these bytes")

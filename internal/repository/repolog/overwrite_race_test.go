@@ -88,6 +88,7 @@ func TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable(t *testing.
 	const seedCount = 40
 	for name, race := range map[string]overwriteRace{
 		"minio":                {objstore.MinIOProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 1},
+		"ceph":                 {objstore.CephProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 1},
 		"versitygw":            {objstore.VersityProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 1},
 		"slot with checkpoint": {objstore.MinIOProfile, 30 * time.Millisecond, 80 * time.Millisecond, 0, 7},
 		"lock of a fast minio": {objstore.MinIOProfile, 2 * time.Millisecond, 6 * time.Millisecond, 50 * time.Millisecond, 1},
