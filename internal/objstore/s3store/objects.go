@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -29,6 +30,11 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	result, err := c.send(ctx, r)
 	if isRanged && result.status == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil
+	}
+	if errors.Is(err, objstore.ErrNotFound) {
+		if err := c.checkDeleteMarker(ctx, result, key); err != nil {
+			return nil, c.describeError(r, err)
+		}
 	}
 	if err != nil {
 		return nil, err
