@@ -99,6 +99,11 @@ func (c *ReadChecks) ConfirmState(ctx context.Context, state *repostate.State) e
 	return c.evidence.verifier.confirmSlot(ctx, getAppliedSlot(state))
 }
 
+// ConfirmRecord reads the slot of record again, whose verdicts count although it is not applied.
+func (c *ReadChecks) ConfirmRecord(ctx context.Context, record *repostate.Record) error {
+	return c.evidence.verifier.confirmSlot(ctx, appliedSlot{slot: record.Slot, stamp: record.Stamp})
+}
+
 // CheckHeadNotLost fails the log if it ends at appliedSlot, and so before head. The known head never falls, so only a new reader accepts the shorter log.
 func (c *ReadChecks) CheckHeadNotLost(ctx context.Context, appliedSlot, head uint64) error {
 	if listing, err := c.log.listLog(ctx); err == nil && listing.Head == appliedSlot && listing.Head < head {

@@ -145,14 +145,18 @@ func (a *appliedLog) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (la
 		switch {
 		case lastRequiredSlot != 0 || checkpoint.Metadata.Slot <= a.current.State.Slot:
 		case checkpoint.CanApplyTo(a.current.State):
-			a.setStateLocked(a.current.State.ApplyCheckpoint(checkpoint), 0)
-			a.checks.HandleState(a.current.State, 0, true)
+			a.applyCheckpointLocked(checkpoint)
 		default:
 			lastRequiredSlot = checkpoint.Metadata.Slot
 		}
 	}
-	maps.DeleteFunc(a.unapplied, func(slot uint64, _ receivedRecord) bool { return slot <= a.current.State.Slot })
 	return lastRequiredSlot
+}
+
+func (a *appliedLog) applyCheckpointLocked(checkpoint *repostate.Checkpoint) {
+	a.setStateLocked(a.current.State.ApplyCheckpoint(checkpoint), 0)
+	a.checks.HandleState(a.current.State, 0, true)
+	maps.DeleteFunc(a.unapplied, func(slot uint64, _ receivedRecord) bool { return slot <= a.current.State.Slot })
 }
 
 // applyRecordsAndUnlock applies the records that follow the state without a

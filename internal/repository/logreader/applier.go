@@ -44,7 +44,9 @@ func (a *recordApplier) skipLostTable(ctx context.Context, lostSlot uint64) erro
 	awaitConfirmation := a.checks.StartSkipCheck()
 	latest, err := a.history.Checkpoints.TryReadLatestCheckpoint(ctx)
 	if err == nil && awaitConfirmation(ctx) == nil {
-		a.applied.publishCheckpoint(latest)
+		if lastRequiredSlot := a.applied.publishCheckpoint(latest); lastRequiredSlot != 0 {
+			a.skipRequiredSlots(ctx, latest, lastRequiredSlot)
+		}
 	}
 	_, err = a.replaceLostTable(ctx, lostSlot)
 	return err

@@ -195,6 +195,7 @@ func (w *Writer) resolveLocked(announced *announcement, result Result, err error
 }
 
 // DeliverVerdicts resolves the announcements that record decides or outlives. It runs under the Log's mutex.
+// If HasOnlyPushes, previous may be nil, and state that of a later checkpoint without a Reset between them.
 func (w *Writer) DeliverVerdicts(previous *repostate.State, record *repostate.Record, state *repostate.State) {
 	w.lastBatchSize.Store(int64(len(record.Decisions)))
 	w.mutex.Lock()
@@ -236,6 +237,18 @@ func (w *Writer) FindLastRequiredSlot(state *repostate.State, target *repostate.
 		}
 	}
 	return lastRequiredSlot
+}
+
+// HasOnlyPushes reports whether every announcement is a push, whose author can do without the states around its slot.
+func (w *Writer) HasOnlyPushes() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, announced := range w.announcements {
+		if announced.proposal.Operation.Push == nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *Writer) describeBacklog() (backlog commitpolicy.Backlog) {

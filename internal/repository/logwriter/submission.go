@@ -43,6 +43,7 @@ func (r Result) GetStateAfterOperation() *repostate.State {
 
 // IsReplayed reports whether r is the result of an earlier copy of the request. It then has
 // no Previous, Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
+// It is also true for a push whose slot the Log has skipped. That has no Previous, and its State is any later one.
 func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
 
 // EndsRequest reports whether the log gives every copy of the request this verdict.
@@ -125,7 +126,7 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 	case result.Verdict.Code == repostate.Fenced:
 		s.fencedCount++
 	}
-	if onResult := w.client.options.OnResult; onResult != nil && err == nil && result.Verdict.Code != repostate.Fenced {
+	if onResult := w.client.options.OnResult; onResult != nil && err == nil && result.Verdict.Code != repostate.Fenced && !result.IsReplayed() {
 		onResult(w.name, result)
 	}
 	return result, err

@@ -38,6 +38,12 @@ func (s slotListener) FindLastRequiredSlot(state *repostate.State, target *repos
 	return s.log.Writer.FindLastRequiredSlot(state, target)
 }
 
+func (s slotListener) CanSkipRecords() bool { return s.log.Writer.HasOnlyPushes() }
+
+func (s slotListener) HandleSkippedRecord(record *repostate.Record, state *repostate.State) {
+	s.log.Writer.DeliverVerdicts(nil, record, state)
+}
+
 func (s slotListener) ExpectsSlotAfter(state *repostate.State) bool {
 	return !s.log.Writer.IsOwnSlot(state.Stamp) || state.Combining || s.log.Writer.CountAnnouncements() > 0
 }
