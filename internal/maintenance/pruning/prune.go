@@ -174,6 +174,7 @@ func (p *Pruner) executePrune(ctx context.Context, state *repostate.State, plan 
 		return err
 	}
 	condemn := &repostate.Condemn{Inputs: job.ListKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot, RetainedIDs: plan.retainedIDs}
+	condemn.KeepsObjects = len(plan.prunedObjects)+len(plan.unreadablePacks) == 0
 	condemn.SurveyedSegmentCount = state.StagedSegmentCount + uint64(len(staged))
 	content := segmentContent{ids: lastSegment, sources: p.listSources(plan), regrouping: repack.Regrouping{Role: plan.role}}
 	result, err := p.submitObjects(ctx, addPacksToView(state, staged...), repostate.Operation{Condemn: condemn}, content)

@@ -41,16 +41,15 @@ func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, o
 	if missingSlot == 0 {
 		return acceptedSlot, nil
 	}
-	horizon, err := w.request.CopyHints.limitSearch(ctx, state, missingSlot)
+	horizon, err := w.request.CopyHints.limitSearch(ctx, state, state.ValidationFloor, missingSlot)
 	if err != nil {
 		return 0, err
 	}
 	return w.committer.requests.findSlot(ctx, query, horizon)
 }
 
-// limitSearch returns the last slot up to horizon in which a copy may have added its objects.
-func (h CopyHints) limitSearch(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
-	lossSlot := getLastObjectLossSlot(state)
+// limitSearch returns the last slot up to horizon in which a copy may have added its objects. state has dropped none after lossSlot.
+func (h CopyHints) limitSearch(ctx context.Context, state *repostate.State, lossSlot, horizon uint64) (uint64, error) {
 	if h.LacksSharedObject == nil || horizon <= lossSlot {
 		return horizon, nil
 	}
@@ -59,15 +58,6 @@ func (h CopyHints) limitSearch(ctx context.Context, state *repostate.State, hori
 		horizon = lossSlot
 	}
 	return horizon, err
-}
-
-// getLastObjectLossSlot returns a slot after which state has dropped no object. Whatever drops objects raises the validation
-// floor. So does the fence of an unfinished fork, but only up to the creation of the repository, which precedes its prunings.
-func getLastObjectLossSlot(state *repostate.State) uint64 {
-	if state.ValidationFloor > state.CreatedSlot {
-		return state.ValidationFloor
-	}
-	return min(state.ValidationFloor, max(state.DeletedSlot, state.LastReset.Slot))
 }
 
 // selectUpdates returns the hints for a copy of any one of updates.

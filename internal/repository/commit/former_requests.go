@@ -70,7 +70,7 @@ func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.St
 		return nil, nil
 	}
 	maxSlotCount := math.MaxInt
-	if horizon, err := w.request.CopyHints.limitSearch(ctx, state, state.CreatedSlot); err != nil {
+	if horizon, err := w.request.CopyHints.limitSearch(ctx, state, state.ValidationFloor, state.CreatedSlot); err != nil {
 		return nil, err
 	} else if horizon < state.CreatedSlot {
 		maxSlotCount = minFormerSlotCount

@@ -89,21 +89,21 @@ func (w *Write) mayViolate(ctx context.Context, state *repostate.State, order *s
 	}
 	// A push of a commit that the repository never had repeats nothing, whatever happened to its ref.
 	hints := w.request.CopyHints.selectUpdates(dependency.Updates)
-	lastSlot, err := hints.limitSearch(ctx, state, changedSlot)
+	lastSlot, lossSlot, err := w.limitCopySearch(ctx, hints, state, order, changedSlot)
 	if err != nil || followsArrival && lastSlot == changedSlot {
 		return true, err
 	}
 	query := slotQuery{ids: hashEffects(dependency.CopyEffects), afterSlot: order.lastOldSlot}
 	for current := state; ; {
 		copySlot, err := w.committer.effects.findSlot(ctx, query, lastSlot)
-		if err != nil || copySlot == 0 || !isRestorableAfter(current, state, copySlot) || len(dependency.Updates) == 0 {
+		if err != nil || copySlot == 0 || copySlot >= lossSlot || lossSlot != state.DeletedSlot || !hasDeletionPin(current, lossSlot) || len(dependency.Updates) == 0 {
 			return copySlot > 0, err
 		}
 		// The slot belongs to a deleted repository, whose objects show whether it can hold a copy.
-		if state, err = w.log.History.LoadStateAt(ctx, state.DeletedSlot-1); err != nil {
+		if state, err = w.log.History.LoadStateAt(ctx, lossSlot-1); err != nil {
 			return false, err
 		}
-		if lastSlot, err = hints.limitSearch(ctx, state, copySlot); err != nil {
+		if lastSlot, lossSlot, err = w.limitCopySearch(ctx, hints, state, order, copySlot); err != nil {
 			return false, err
 		}
 	}
@@ -121,10 +121,22 @@ func (w *Write) findChange(ctx context.Context, order *slotOrder, dependency rep
 	return dependency.ChangedSlot, nil
 }
 
-// isRestorableAfter reports whether the last loss of objects up to past is a deletion after slot, which current still pins.
-func isRestorableAfter(current, past *repostate.State, slot uint64) bool {
-	isOfDeletion := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot == past.DeletedSlot }
-	return slot < past.DeletedSlot && getLastObjectLossSlot(past) == past.DeletedSlot && slices.ContainsFunc(current.Pins, isOfDeletion)
+// limitCopySearch is CopyHints.limitSearch after lossSlot, the last slot in which state may have dropped objects, or 0 if that precedes
+// every copy. Whatever drops objects raises the validation floor, but so do a split and the fence of an unfinished fork.
+func (w *Write) limitCopySearch(ctx context.Context, hints CopyHints, state *repostate.State, order *slotOrder, horizon uint64) (lastSlot, lossSlot uint64, err error) {
+	if hints.LacksSharedObject == nil {
+		return horizon, 0, nil
+	}
+	query := slotQuery{ids: []uint64{objectLossID}, afterSlot: order.lastOldSlot}
+	if lossSlot, err = w.committer.effects.findSlot(ctx, query, state.ValidationFloor); err == nil {
+		lastSlot, err = hints.limitSearch(ctx, state, lossSlot, horizon)
+	}
+	return lastSlot, lossSlot, err
+}
+
+// hasDeletionPin reports whether current still pins a repository that was deleted in slot.
+func hasDeletionPin(current *repostate.State, slot uint64) bool {
+	return slices.ContainsFunc(current.Pins, func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot == slot })
 }
 
 // CheckRecords is CheckOrder for a dependency that needs git objects, as that of a merge does. It calls isConflict,
@@ -241,6 +253,9 @@ func (w *Write) refuseLateWrite(ctx context.Context) error {
 
 var effectSeed = maphash.MakeSeed()
 
+// objectLossID marks the slots with an operation that may drop objects, in the index of effects.
+var objectLossID = maphash.String(effectSeed, "object loss")
+
 func hashEffect(effect repostate.Effect) uint64 { return maphash.Comparable(effectSeed, effect) }
 
 func hashEffects(effects []repostate.Effect) []uint64 {
@@ -254,6 +269,9 @@ func hashEffects(effects []repostate.Effect) []uint64 {
 func appendEffectHashes(hashes []uint64, operation *repostate.Operation) []uint64 {
 	for effect := range operation.IterateEffects() {
 		hashes = append(hashes, hashEffect(effect))
+	}
+	if operation.MayDropObjects() {
+		hashes = append(hashes, objectLossID)
 	}
 	return hashes
 }

@@ -23,7 +23,7 @@ func (w *Write) CheckNotResent(ctx context.Context, updates []repostate.RefUpdat
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
-	lastSlot, err := w.request.CopyHints.limitSearch(ctx, state, state.Slot)
+	lastSlot, err := w.request.CopyHints.limitSearch(ctx, state, state.ValidationFloor, state.Slot)
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}

@@ -79,6 +79,14 @@ type Condemn struct {
 	SegmentNumber uint64 `cbor:"4,keyasint,omitempty"`
 	// SurveyedSegmentCount is the last SegmentNumber that the pruning has searched or added.
 	SurveyedSegmentCount uint64 `cbor:"5,keyasint,omitempty"`
+	// KeepsObjects means that the repository loses no object, as in a split. It affects no verdict, and release 0.4.0 drops it.
+	KeepsObjects bool `cbor:"6,keyasint,omitempty"`
+}
+
+// MayDropObjects reports whether the repository may lack an object after o that it had before. A restore and `recover` end with a Fence of both floors.
+func (o *Operation) MayDropObjects() bool {
+	return o.Delete != nil || o.Reset != nil || o.Condemn != nil && len(o.Condemn.Inputs) > 0 && !o.Condemn.KeepsObjects ||
+		o.Fence != nil && o.Fence.Floor > 0 && o.Fence.ValidationFloor > 0
 }
 
 func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
