@@ -11,8 +11,25 @@ Profiles with a read-back do not wait, because the wait would age their proof of
 
 **Rejected.** A race on a new key takes three requests, cannot be hedged, and leaves the key if a command exits. A conditional PUT of the previous slot would restore that slot after an erasure.
 
-**What remains.** A change between the last check and the write (`TestGuardPreventsAnOverwriteDirectlyAfterItsCheck` is expected to fail). A check before each write would shorten that second to a round trip,
-and halve the rate of slots. It cannot close it: the write may arrive at any time after its check.
+**No check closes the last second.** Take a run in which a write follows its check, and a second run in which the store changes between them. The writer has the same replies in both when it sends the write,
+so it sends it in both, and it cannot recall it. If the slot was acknowledged meanwhile, that push is lost. The only other defense is to acknowledge no slot until the writes that race with it have arrived, which is the
+[read-back](minio-slot-overwritten.md). That leaves a write that is delayed for longer, which [nothing can prevent](../store-defects-status.md).
+
+**Second fix.** Ceph is the one tested store on which an operator's ordinary step, enabling versioning, has this effect. It now gets the profile `ceph`, which has the read-back.
+Every other store that packlog selects a profile for has it too, except AWS, R2 and the embedded store, which refuses versioning.
+
+**Failed attempt: a check before every write.** It leaves a round trip instead of a second, and lost more: the wait ages the writer's view of the log, so more writes aim at a slot that exists.
+
+Each trial enabled versioning on Ceph 16.2 under 8 instances, which pushed to 6 repositories at 30-80 ms per request. The machine was shared.
+
+| Defense | Trials | With a lost push or a damaged log | Acknowledged pushes | Push p50 | p99 |
+|---|---:|---:|---:|---:|---:|
+| A check within a second (`generic`) | 100 | 2 | 11,593 | 0.29 s | 0.46-0.52 s |
+| A check before every write | 100 | 8 | 10,742 | 0.36-0.38 s | 0.77-0.81 s |
+| Read-back (`ceph`) | 20 | 0 | 1,461 | 0.86 s | 1.45 s |
+
+**What remains.** `generic` and `minio-patched` have no read-back, which is their purpose. An operator selects them by name, and the embedded store can change only through a proxy that signs requests again
+(`TestGuardPreventsAnOverwriteDirectlyAfterItsCheck` is expected to fail).
 
 **Pools.** MinIO with pools of very unequal free space passes the probe (`TestProbeRefusesMinIOWithPoolsOfUnequalFreeSpace` is expected to fail). Two racing PUTs both win only if they reach different pools,
 so for any number of races some small pool passes. With the profile `minio` the read-back covers that like a read error. A second, equal pool was added under five running instances:
@@ -24,7 +41,8 @@ After three failed attempts, races on new keys now replace it for a minute, and 
 **A wrong guess.** The first proxy removed the header, which only broke the signature.
 
 **Test.** `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`, `TestConditionCheckOverlapsAnUploadAndDelaysNoBusyWriter`, `TestConditionCheckDependsOnTheProfile`, `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable`.
+For Ceph, `TestFirstResponseResolvesTheProfile` and `TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable`.
 
-**Cost.** One PUT for a push on a quiet instance, at most two a second per instance, and one empty object per bucket. A follower that takes over waits a round trip for it.
+**Cost.** On Ceph, a push takes about three times as long, as in the table. Otherwise one PUT for a push on a quiet instance, at most two a second per instance, and one empty object per bucket. A follower that takes over waits a round trip for it.
 In three alternating runs of `burst` on 20 instances and a shared machine, the median push took 727-836 ms on MinIO against 703-967 before, with a p99 of 941-1,140 against 912-1,350.
 On `minio-patched`, whose writers wait for the check, the quieter runs had a median of 330-366 ms against 277-336, and of 1.5-2.1 s against 1.1-1.4 s for 300 pushes at once. Four more pairs were all noise.
