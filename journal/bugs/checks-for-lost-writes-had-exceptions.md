@@ -35,6 +35,6 @@ and a pusher reads a slot again that no checkpoint has covered within 48 round t
 | Every request takes 300 ms | 31 | 33.9 ± 2.6 | 44.4 |
 | Stall of 2 s, whole push | 58 | 56.6 ± 2.2 | 65.3 |
 | Manifest reads take 0.5 s | 22 | 26.5 ± 1.5 | 32.5 |
-| Clones saturate the instances, at 1,000 pushes a second | 8 | 13.4 ± 4.8 | 32.5 |
+| Clones saturate the instances, at 1,000 pushes a second | 8 | 17.0 ± 4.3 over 24 seeds, of which the test's one gave 9.7 | 32.5; now 26.5 for a pool of 8 (17.7 ± 2.2), and 4.3 for its median (4.02 ± 0.04) |
 
 `TestCombinerOnAWSReadsNoUploadWhoseManifestIsInItsKey` keeps former limits for `aws`, on which the last two cases take 15.4 and 5.7.

@@ -15,6 +15,13 @@ That process must win the role while the push is undecided, although its start-u
 With a reply after 1.5 s and 50 ms per request, the model gives 11 s on `minio`, against 3 s if the process started before the upload; on `aws` and `generic`, 3.5-4 s against 1.7 s.
 The author cannot know of that start, and a short first window for every push would cost a second upload in each burst. `TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds` is an expected failure.
 
+Two attempts on that case were built, run and reverted.
+
+| Attempt | The push | Why it was reverted |
+|---|---:|---|
+| A combiner adopts a push of any age that relies only on its upload and its anchor | 3.6 s | A restore gives every upload a new modification time. The restored fleet then commits an abandoned push, also a ref deletion, long after its 5 minutes (`TestCombinerSkipsUploadsFromBeforeItsProcess` fails). |
+| An author stores a small upload again, under the same key, once a combiner has decided later ones | 5.6 s, or 5.9 s after two such slots | It misses the limit of 5 s. It also fired 42 times in the modelled bursts on MinIO, in which no process starts, and overwrites an object that may just have been committed. |
+
 **Test.** `TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds`.
 
 **Cost.** On those stores, one more upload of a manifest if another write takes the slot. If the author crashes, no other instance commits its first announcement after that slot.

@@ -16,3 +16,6 @@ The failure remains if the listing has no such ETag, as under SSE-KMS or with un
 **Test.** `TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds`, `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated`.
 
 **Cost.** None on an intact log.
+
+**Failed attempt: accept the checkpoint without a proof.** The push of the remaining case then succeeded. But if the store had also lost slot 3 and another history had reused it, the instance skipped to that history,
+and a push that pointed a ref at a commit of the lost slot was accepted in slot 51. Both cases give the instance the same replies, so it must discard its state in both. The attempt was reverted.

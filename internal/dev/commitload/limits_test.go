@@ -16,8 +16,8 @@ import (
 // limits holds what a scenario may not exceed. Zero means no limit.
 type limits struct {
 	// Latencies are in round trips.
-	p99, commitP99, tailP99 float64
-	drainSeconds            float64
+	p99, commitP50, commitP99, tailP99 float64
+	drainSeconds                       float64
 	// peakRate is the most pushes a second that the store admits. Goodput must reach minGoodputShare of it.
 	peakRate float64
 	// memoryKiB is the peak of the heap and the stacks per push, the store's copy included.
@@ -106,6 +106,7 @@ func (l limits) checkResults(t *testing.T, results ...result) {
 		return // Each run would be a new sample. The run without the race detector checks the limits.
 	}
 	checkLimit("p99", getPercentile(sum.latencies, 99), l.p99)
+	checkLimit("p50 from the upload", getPercentile(sum.commitLatencies, 50), l.commitP50)
 	checkLimit("p99 from the upload", getPercentile(sum.commitLatencies, 99), l.commitP99)
 	checkLimit("p99 of the tail", getPercentile(sum.tailLatencies, 99), l.tailP99)
 	checkLimit("seconds to drain", sum.drainTime.Seconds(), l.drainSeconds)
