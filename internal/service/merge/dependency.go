@@ -39,11 +39,11 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 	if err := r.readRefs(ctx, 0); err != nil {
 		return repostate.Verdict{}, err
 	}
-	search := rewriteSearch{sourceRepository: r, isShadowing: map[string]bool{}}
+	search := rewriteSearch{sourceRepository: r, isShadowing: map[string]bool{}, isCreated: map[string]bool{}, isSelectable: map[string]bool{}, shadowingRefs: map[string][]string{}}
 	var lastSlot uint64
 	for _, source := range sources {
 		candidates := listCandidateRefs(r.state, source.Label)
-		if source.Ref == "" {
+		if search.addCandidates(candidates, source.Ref); source.Ref == "" {
 			continue
 		}
 		lastSlot = max(lastSlot, r.refs[source.Ref].Slot)
@@ -88,6 +88,38 @@ type rewriteSearch struct {
 	// isShadowing holds the selected refs whose name also matches another existing ref, or abbreviates an ID.
 	isShadowing map[string]bool
 	usesHead    bool
+	// isSelectable holds the selected refs and those that would precede one. shadowingRefs maps each later candidate to the selected refs.
+	isSelectable  map[string]bool
+	shadowingRefs map[string][]string
+	// isCreated holds the refs whose creation the search has passed.
+	isCreated map[string]bool
+}
+
+func (s rewriteSearch) addCandidates(candidates []string, selected string) {
+	selectedIndex := slices.Index(candidates, selected)
+	for index, name := range candidates {
+		if selectedIndex < 0 || index <= selectedIndex {
+			s.isSelectable[name] = true
+		} else {
+			s.shadowingRefs[name] = append(s.shadowingRefs[name], selected)
+		}
+	}
+}
+
+// isChangedBy reports whether update, of one of s.refs, gives a source other commits. The deletion
+// of a later candidate does so only together with the creation of the selected ref.
+func (s rewriteSearch) isChangedBy(ctx context.Context, update *repostate.RefUpdate) (isChanged bool, _ error) {
+	if update.New.IsZero() && !update.Old.IsZero() {
+		for _, selected := range s.shadowingRefs[update.Name] {
+			s.isShadowing[selected], isChanged = true, isChanged || s.isCreated[selected]
+		}
+	}
+	if isChanged || !s.isSelectable[update.Name] {
+		return isChanged, nil
+	}
+	s.isCreated[update.Name] = s.isCreated[update.Name] || update.Old.IsZero()
+	isKept, err := s.keepsCommit(ctx, update, update.Old)
+	return !isKept || update.Old.IsZero() && s.isShadowing[update.Name], err
 }
 
 // findChangedRef returns one of s.refs that record deletes, updates by other than a fast-forward or creates in front of another, or "".
@@ -97,12 +129,14 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 			continue
 		}
 		if configure := decision.Operation.GetConfigure(); s.usesHead && configure != nil && configure.Head != "" {
-			return "HEAD", nil
+			if previous, err := s.Log.History.LoadPartialStateAt(ctx, record.Slot-1, func(repostate.RefView) {}); err != nil || previous.Head != configure.Head {
+				return "HEAD", ctx.Err()
+			}
 		}
 		for index, push := 0, decision.Operation.Push; push != nil && index < len(push.Updates); index++ {
 			update := &push.Updates[index]
 			if _, isCandidate := s.refs[update.Name]; isCandidate {
-				if isKept, err := s.keepsCommit(ctx, update, update.Old); err != nil || !isKept || update.Old.IsZero() && s.isShadowing[update.Name] {
+				if isChanged, err := s.isChangedBy(ctx, update); err != nil || isChanged {
 					return update.Name, err
 				}
 			}

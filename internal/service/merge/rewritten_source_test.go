@@ -160,3 +160,43 @@ func TestNewBranchIsMergedUnlessItShadowsAnAbbreviatedID(t *testing.T) {
 		assert.NoError(t, sendAfterCreation("20270109"))
 	})
 }
+
+func TestSameDefaultBranchDoesNotMakeTheSourceHEADStale(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	for head, expected := range map[string]repostate.VerdictCode{"refs/heads/0": repostate.Accepted, "refs/heads/1": repostate.Stale} {
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, newStore(t))
+			configureRepository(instance, repostate.Configure{Head: "refs/heads/0"})
+			request := newRequest(instance, repostate.BySquash, "HEAD")
+			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+			configureRepository(instance, repostate.Configure{Head: head})
+			_, err := sendRequest(t.Context(), instance, request)
+			assert.Equal(t, expected, getVerdictCode(err), head)
+		})
+	}
+}
+
+func TestDeletedTagMakesOnlyABranchStaleThatHasReplacedIt(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	for branch, expected := range map[string]repostate.VerdictCode{"0": repostate.Accepted, "new": repostate.Stale} {
+		for _, deletesFirst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				instance := maintenancetest.StartInstance(t, newStore(t))
+				tag := repostate.RefUpdate{Name: "refs/tags/" + branch, New: readBranch(t, instance, "1").ID}
+				instance.Submit(testRepository, repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{tag}}})
+				request := newRequest(instance, repostate.BySquash, branch)
+				request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
+				for _, isDeletion := range []bool{deletesFirst, !deletesFirst} {
+					if isDeletion {
+						deletion := &repostate.Push{Updates: []repostate.RefUpdate{{Name: tag.Name, Old: tag.New}}}
+						instance.Submit(testRepository, repostate.Operation{ValidatedAt: instance.Sync(testRepository).Slot, Push: deletion})
+					} else {
+						instance.Push(testRepository, branch, readBranch(t, instance, branch), readBranch(t, instance, "descendant"))
+					}
+				}
+				_, err := sendRequest(t.Context(), instance, request)
+				assert.Equal(t, expected, getVerdictCode(err), "%s: %v", branch, err)
+			})
+		}
+	}
+}
