@@ -7,6 +7,8 @@
 - **What failed.** Also decoding one large slot at a time: 253 and 294 MiB.
   Adopting no large manifest gave 188 MiB in one run, and was then built for those above 256 KiB. It peaked at 295 MiB with 24 repositories and at 245 with 60, against 245 and 357 without it.
   And a large push never won a slot against the combiner: `TestSmallPushesDoNotStarveALargeManifest` timed out.
+  Reserving working memory, 16 times the stored size, before a large slot is decoded and applied: 260 to 355 MiB in five runs with 24 repositories, against 250 to 355 without it.
+  Decoding and applying one large slot at a time in the whole process: 312 to 363 MiB in four runs, and the slowest small push took up to 4.7 s in place of 2.3.
 - **Why.** Three quarters of the live heap were refs that slots had changed since the loaded table, not manifests. An instance needs those to decide its own next push, whoever wrote the slot.
 - **Test.** `TestQueuesOfOneClientShareALimitOnLargeManifests`; `TestCommitWaitsForTheMemoryOfLargeSlotsOfOtherInstances` is an expected failure.
 - **Cost.** A push of many refs may wait for those of other repositories, or until its own instance commits it.

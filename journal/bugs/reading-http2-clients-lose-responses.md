@@ -10,5 +10,5 @@
   Removing `Content-Length` after `WriteHeader` had copied it, which Node reported as a protocol error.
 - **Test.** `TestHTTP2ResponsesAboveTheShareAreChargedToTheirTenants`, `TestErrorOfAnAdmittedWriteIsNotReset`, `TestAuthenticatedErrorsAboveTheShareKeepTheirStatus`, `TestLargeHTTP2ResponsesWithoutATokenAreLimited`.
 - **Cost.** 25,000 unread advertisements take 173 MiB in place of 148. For 100,000 on an overloaded machine, runs took 257 to 324 MiB, and 216 to 302 MiB before: a running advertisement is still not charged.
-- **Open.** Reads are still reset if the common share and that of their tenant both fill while they run. `TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets` is expected to fail.
-  [Charging them on arrival](running-advertisements-exceed-memory-limit.md) served fewer clients.
+- **Remainder, fixed later.** Reads were still reset if the common share and that of their tenant both filled while they ran. They are now [charged on arrival](running-advertisements-exceed-memory-limit.md),
+  and an admitted read is never reset: `TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets`.
