@@ -19,8 +19,10 @@ const (
 	unsizedLoadShare = 8
 	// initialHeldBytes covers such refs until the size of the state is known.
 	initialHeldBytes = 2 << 20
-	// A state counts with at most 1/maxHeldShare of admission.Refs, so a few huge ones that are always in use block no load.
-	maxHeldShare = 16
+	// A state counts with at most 1/maxHeldShare of admission.Refs, so three huge ones that are always in use block no load.
+	maxHeldShare = 4
+	// Above 1/maxForcedShare it counts only within the share of its namespace, so that it blocks no other namespace.
+	maxForcedShare = 16
 	// maxStreamedFraction of admission.Refs is where AdmitStream refuses, so streams alone block no load.
 	maxStreamedFraction = 9.0 / 16
 	// A streamed state is admitted again when it has grown by streamedGrowthFactor.
@@ -199,7 +201,7 @@ func (a *StateAccount) chargeStateLocked(charge *stateCharge) {
 	if state := a.log.NewCursor().State; isLargeState(state) {
 		charge.heldBytes = min(max(estimateTableSize(state), charge.retainedBytes), charge.capacity/maxHeldShare)
 	}
-	charge.refsLease.ForceResize(charge.heldBytes)
+	charge.refsLease.ResizeWithinShare(min(charge.heldBytes, charge.capacity/maxForcedShare), charge.heldBytes)
 }
 
 // retainCharge precedes the replacement of the cached state by a smaller one. Its size stays charged until the running requests have ended.

@@ -1,6 +1,9 @@
 package admission
 
-import "container/list"
+import (
+	"container/list"
+	"sort"
+)
 
 // Lease is an amount that is held of a Pool. A nil *Lease belongs to no Pool and has no limit.
 type Lease struct {
@@ -65,6 +68,26 @@ func (l *Lease) ForceResize(amount int64) {
 		l.addOvertakingAmount(min(amount-l.amount, 0))
 		l.setAmountLocked(amount)
 	}
+}
+
+// ResizeWithinShare is ForceResize to maxAmount, but above a positive minAmount it takes only what the shares of the lease's repository and namespace allow.
+func (l *Lease) ResizeWithinShare(minAmount, maxAmount int64) {
+	if l == nil {
+		return
+	}
+	p := l.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if l.repository == nil {
+		return
+	}
+	previousAmount := l.amount
+	p.addHeld(l.repository, minAmount-previousAmount) // No waiter is granted before the second step.
+	l.amount = minAmount
+	free := p.getFree(l.priority)
+	increase := sort.Search(int(maxAmount-minAmount), func(index int) bool { return !l.repository.isWithinShare(int64(index)+1, free, nil) })
+	l.addOvertakingAmount(min(minAmount+int64(increase)-previousAmount, 0))
+	l.setAmountLocked(minAmount + int64(increase))
 }
 
 // tryResize ignores waiting leases unless respectsClaim is set.

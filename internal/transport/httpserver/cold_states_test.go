@@ -140,7 +140,7 @@ func TestRepositoryInUseIsChargedUpToItsShare(t *testing.T) {
 		_, err := instance.Node.Ingester.Push(t.Context(), instance.Open("acme/huge"), request)
 		require.NoError(t, err)
 		time.Sleep(time.Minute) // The checkpoints are written in the background.
-		for capacity, expectedBytes := range map[int64]int64{1 << 30: instance.Sync("acme/huge").Refs.EstimateSize(), 32 << 20: 2 << 20} {
+		for capacity, expectedBytes := range map[int64]int64{1 << 30: instance.Sync("acme/huge").Refs.EstimateSize(), 8 << 20: 2 << 20} {
 			ctx := newContextWithHeldRefs(t, capacity, 0)
 			release, err := instance.Open("acme/huge").Account.AdmitRead(ctx)
 			require.NoError(t, err)

@@ -19,15 +19,16 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-func TestRefsOfSlowClientsStayWithinTheMemoryLimit(t *testing.T) {
-	const memoryLimit, repositoryCount = 16 << 20, 8
+// holdStates stalls a read of each repository that is admitted, and returns the violation of the memory limit.
+func holdStates(t *testing.T, repositoryCount, refCount int) (violation error) {
+	const memoryLimit = 16 << 20
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		writer, reader := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
 		ctx, heldBytes := newContextWithHeldRefs(t, memoryLimit/2, 0), int64(0)
 		for repositoryIndex := range repositoryCount {
 			name, request := reponame.Name(fmt.Sprint("acme/app-", repositoryIndex)), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
-			for index := range 13_000 {
+			for index := range refCount {
 				request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d-%0160d", index, 0), New: baseCommit.ID})
 			}
 			_, err := writer.Node.Ingester.Push(t.Context(), writer.Open(name), request)
@@ -47,10 +48,17 @@ func TestRefsOfSlowClientsStayWithinTheMemoryLimit(t *testing.T) {
 			require.NoError(t, err)
 			heldBytes += state.Refs.EstimateSize()
 		}
-		var violation error
 		if heldBytes > memoryLimit {
 			violation = fmt.Errorf("admitted reads hold %d bytes of refs under a limit of %d", heldBytes, memoryLimit)
 		}
-		knownbug.ExpectFailure(t, violation, "admitted reads hold")
 	})
+	return violation
+}
+
+func TestRefsOfSlowClientsStayWithinTheMemoryLimit(t *testing.T) {
+	require.NoError(t, holdStates(t, 8, 13_000))
+}
+
+func TestRefsAboveAnEighthOfTheMemoryLimitStayWithinIt(t *testing.T) {
+	knownbug.ExpectFailure(t, holdStates(t, 3, 33_000), "admitted reads hold")
 }
