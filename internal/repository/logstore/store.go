@@ -78,7 +78,10 @@ func (s *Store) ReadResetRecord(ctx context.Context, slot uint64) (*repostate.Re
 	return record, err
 }
 
-// EstimateLoadSize returns the size of the largest of the newest checkpoints and slots. Concurrent calls share one listing.
+// maxTableLoadSize stands for a larger ref table, whose blocks are loaded on demand.
+const maxTableLoadSize = 1 << 20
+
+// EstimateLoadSize returns the size of the largest of the newest checkpoints, ref tables and slots. Concurrent calls share one listing.
 func (s *Store) EstimateLoadSize() (int64, error) {
 	prefix := keys.GetPrefix(keys.LogRoot, s.Name)
 	size, err, _ := s.reads.Do(prefix, func() (any, error) { return s.findLargestObjectSize(s.runtime.GetContext(), prefix) })
@@ -91,9 +94,10 @@ func (s *Store) EstimateLoadSize() (int64, error) {
 func (s *Store) findLargestObjectSize(ctx context.Context, prefix string) (size int64, _ error) {
 	page, err := s.Bucket.List(ctx, objstore.ListQuery{Prefix: prefix, MaxKeys: ListingPageSize})
 	for _, info := range page.Objects {
-		if _, isTable := keys.ParseRefTableKey(info.Key); !isTable { // Its blocks are loaded on demand.
-			size = max(size, info.Size)
+		if _, isTable := keys.ParseRefTableKey(info.Key); isTable {
+			info.Size = min(info.Size, maxTableLoadSize)
 		}
+		size = max(size, info.Size)
 	}
 	return size, err
 }

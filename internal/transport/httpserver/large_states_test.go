@@ -62,3 +62,25 @@ func TestRefsOfSlowClientsStayWithinTheMemoryLimit(t *testing.T) {
 func TestRefsAboveAnEighthOfTheMemoryLimitStayWithinIt(t *testing.T) {
 	knownbug.ExpectFailure(t, holdStates(t, 3, 33_000), "admitted reads hold")
 }
+
+func TestStateWithARefTableAndSmallSlotsWaitsForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, request := objstore.NewMemory(), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
+		writer := maintenancetest.StartInstance(t, store)
+		for index := range 17_000 {
+			request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/", index), New: baseCommit.ID})
+		}
+		_, err := writer.Node.Ingester.Push(t.Context(), writer.Open("acme/app"), request)
+		require.NoError(t, err)
+		for index := range 40 { // The large slot leaves the first page of the listing.
+			time.Sleep(time.Second)
+			writer.Push("acme/app", fmt.Sprint("topic-", index), maintenancetest.Commit{}, baseCommit)
+		}
+		ctx, cancel := context.WithTimeout(newContextWithHeldRefs(t, 64<<20, 64<<20), time.Minute)
+		defer cancel()
+
+		_, err = maintenancetest.StartInstance(t, store).Open("acme/app").Account.AdmitRead(ctx)
+
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
