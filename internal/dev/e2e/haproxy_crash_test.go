@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -39,4 +40,24 @@ func TestHAProxySendsAFatalRequestToFewInstances(t *testing.T) {
 		violation = fmt.Errorf("the request had %d attempts", attemptCount)
 	}
 	knownbug.ExpectFailure(t, violation, "had 11 attempts")
+}
+
+func TestHAProxyRetriesEveryAPIWriteWithOneKey(t *testing.T) {
+	t.Parallel()
+	var seenKeys sync.Map
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, request *http.Request) {
+		if _, isCopy := seenKeys.LoadOrStore(request.Method+request.URL.Path+request.Header.Get("Idempotency-Key"), true); !isCopy {
+			panic(http.ErrAbortHandler)
+		}
+		writeOK(response, request)
+	}))
+	const repository = "/repositories/acme/app"
+	for method, paths := range map[string][]string{"PATCH": {repository}, "DELETE": {repository}, "POST": {
+		"/revocations", "/repositories", repository + "/fork", repository + "/rename", repository + "/restore",
+		repository + "/restore-ref", repository + "/refs", repository + "/commits", repository + "/merges",
+	}} {
+		for _, path := range paths {
+			assert.Equal(t, "ok", sendHTTPRequest(t, method, url+"/api/v1"+path, "", "{}").body, "%s %s", method, path)
+		}
+	}
 }
