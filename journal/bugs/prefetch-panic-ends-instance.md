@@ -16,9 +16,12 @@
 | The caches' disk writes, evictions and timers | Shared state |
 | SSH connections and sessions outside their command; the sender of a slow client's output; keepalives | They hold the state of a connection. The command, which parses git's input, recovers |
 
+**Failed attempt.** A `recover` around every task of the log, with a panic injected into one of its first eight store requests. The process, which otherwise ends in all eight cases, survived. But in four of them
+a push then waited for its whole timeout of 5 minutes, where a crash gets it retried on another instance at once.
+
 **An unloaded ref block.** `RefMap` panics in place of reporting its refs as absent. Decisions and the replay of slots go through `ReadRefs` and
 `TryApply`, which record the miss. In a request's own goroutine the panic fails that request.
 
 **HAProxy.** It would send a request that ends its instance up to 11 times. It sees the same closed connection whether or not the request caused
 the crash, so a lower limit for the one case also fails a push that meets several unrelated failures, and the manual promises 10 retries for that.
-No setting was tried. No promise is broken while no request can end an instance, so there is no expected-failure test.
+[A limit was tried](haproxy-repeats-fatal-request.md), and failed.

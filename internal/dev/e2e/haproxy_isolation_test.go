@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
@@ -166,4 +167,28 @@ func TestHAProxyForwardsRequestsBesideHundredsOfStalledRepositories(t *testing.T
 	waitUntil(t, "the instances have both requests of each further repository", func() bool { return otherCount.Load() == 200 })
 	sendAdvertisementRequests(t, url, "burst", 1, 200)
 	waitUntil(t, "the instances have every request of the burst", func() bool { return otherCount.Load() == 400 })
+}
+
+// Requests that have only just arrived do not show that their repository is stalled.
+func TestHAProxyForwardsABurstBesideRepositoriesThatStallAtOnce(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, burstSize = 40, 8
+	var burstCount atomic.Int64
+	released := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(_ http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/burst/") {
+			burstCount.Add(1)
+		}
+		<-released
+	}), append([]string{"le 600", "le 20"}, scaleConnectionLimits(connectionLimit)...)...)
+	defer close(released)
+	sendAdvertisementRequests(t, url, "stalled", 8, connectionLimit)
+	time.Sleep(time.Second)
+	sendAdvertisementRequests(t, url, "burst", 1, burstSize)
+	time.Sleep(2 * time.Second)
+	var violation error
+	if count := burstCount.Load(); count < burstSize {
+		violation = fmt.Errorf("the instances have %d of %d requests", count, burstSize)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation, "the instances have")
 }
