@@ -15,7 +15,6 @@ import (
 func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
 	for _, targets := range [][]reponame.Name{{renamed}, {renamed, fork}} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
-			time.Sleep(time.Hour) // In a younger bucket, the slots do not show that the modification times are original.
 			lastSlots, name := map[reponame.Name]uint64{project: c.Push(project, "topic", noCommit, topicCommit).Slot}, project
 			for _, target := range targets {
 				renameRepository(c, name, target)

@@ -33,11 +33,14 @@ The advice above was thus wrong for such a fork: the run that printed it had alr
 A pin dates a holder without any slot. Anything else is damage, until the operator copies the log or passes `--discard-missing-logs`. That flag discards all such names at once, so it cannot take a source's packs from a fork that is still to be decided,
 and no key is deleted by hand any more. The same times date the uploads of slots that are missing from the end of a log.
 
+**Wrong guess.** The first version doubted the times of every bucket without an origin whose logs were all under a minute old, and reported damage in a new bucket. There they now count if every first slot was stored within a second.
+The replicas of two seeded tests had new times, unlike real ones, and 5 of their seeds reported damage. They now keep the times.
+
 **Rejected.** Moving the keys to another prefix would keep exit code 0 for a copy that lacks an old repository, and hide objects from purges.
 
 **Limit.** If a copy has lost the times, and lacks only the end of a log and all its checkpoints, nothing distinguishes that from lag. `recover` then prints and deletes the uploads of those slots.
 
-**Cost.** One GET for each such key. A copy without original times that was taken during a first push gets exit code 5, and needs a second run with the flag.
+**Cost.** One GET for each such key. A copy without original times that was taken during a first push gets exit code 5, and needs a second run with the flag. So does any such copy of a bucket that was once restored from a backup.
 
 **Tests.** `TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys`, `TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource`, `TestOldUploadsOfMissingSlotsAreKept`,
 `TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown`, `TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew`.

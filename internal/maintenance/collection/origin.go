@@ -49,13 +49,10 @@ func (l locationListing) hasRecordedOriginTime() bool {
 	})
 }
 
-// ReadOriginTime returns the time since which no copy has replaced the modification times of the bucket, or zero if that is unknown.
-func ReadOriginTime(ctx context.Context, store objstore.Store) (time.Time, error) {
+// ReadOriginTime returns the modification time of keys.OriginKey, or zero if that is absent, and whether a copy has replaced it.
+func ReadOriginTime(ctx context.Context, store objstore.Store) (_ time.Time, isReplaced bool, _ error) {
 	listed, err := listLocation(ctx, store)
-	if err != nil || !listed.hasRecordedOriginTime() {
-		return time.Time{}, err
-	}
-	return listed.originTime, nil
+	return listed.originTime, !listed.originTime.IsZero() && !listed.hasRecordedOriginTime(), err
 }
 
 // checkOrigin returns ErrNeedsRecovery if keys.OriginKey was copied from another bucket.

@@ -15,6 +15,9 @@ import (
 // maxSlotWriteDelay bounds the difference between the time that a slot states and the modification time of its original key.
 const maxSlotWriteDelay = time.Minute
 
+// usualSlotWriteDelay is less than the time that it takes to start a copy.
+const usualSlotWriteDelay = time.Second
+
 // timedSlot compares the modification time of the key of a slot with the time that its content states.
 type timedSlot struct {
 	objstore.ObjectInfo
@@ -56,9 +59,15 @@ func (p *planner) keepUndatedPacks(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	originTime, err := collection.ReadOriginTime(ctx, p.Store)
+	originTime, isOriginReplaced, err := collection.ReadOriginTime(ctx, p.Store)
 	if err != nil {
 		return err
+	}
+	isWrittenInPlace := func(writtenAt time.Time) bool {
+		if originTime.IsZero() {
+			return p.mostDelayedSlot.getWriteDelay() < usualSlotWriteDelay
+		}
+		return !isOriginReplaced && writtenAt.After(originTime)
 	}
 	isProtected := p.listProtectedKeys()
 	err = runConcurrently(ctx, p.Concurrency, p.listUndamagedDrafts(), func(ctx context.Context, d *draft) error {
@@ -68,7 +77,7 @@ func (p *planner) keepUndatedPacks(ctx context.Context) (err error) {
 		for _, key := range d.listUndecidedKeys() {
 			if !mayHoldObjects(key) || isProtected[getProtectionKey(key)] {
 				continue
-			} else if isRecent, err := p.isProvablyRecent(ctx, d.content[key], originTime); err != nil {
+			} else if isRecent, err := p.isProvablyRecent(ctx, d.content[key], isWrittenInPlace); err != nil {
 				return err
 			} else if !isRecent {
 				return p.markLogMissing(ctx, d, key+" may be old")
@@ -118,13 +127,13 @@ func mayHoldObjects(key string) bool {
 }
 
 // isProvablyRecent reports whether the original of info was written within MaxLag. The first slots show whether a copy has
-// replaced the modification times, unless all are younger than maxSlotWriteDelay. originTime is that of collection.ReadOriginTime.
-func (p *planner) isProvablyRecent(ctx context.Context, info objstore.ObjectInfo, originTime time.Time) (bool, error) {
+// replaced the modification times, unless all are younger than maxSlotWriteDelay. Then isWrittenInPlace decides.
+func (p *planner) isProvablyRecent(ctx context.Context, info objstore.ObjectInfo, isWrittenInPlace func(time.Time) bool) (bool, error) {
 	if p.oldestSlotTime.IsZero() || p.mostDelayedSlot.getWriteDelay() > maxSlotWriteDelay {
 		return false, nil
 	}
 	writtenAt, err := p.readOriginalTime(ctx, info)
 	isOriginal := writtenAt.Sub(p.oldestSlotTime) > maxSlotWriteDelay || !writtenAt.After(p.newestSlotTime) ||
-		!writtenAt.Equal(info.ModifiedAt) || !originTime.IsZero() && writtenAt.After(originTime)
+		!writtenAt.Equal(info.ModifiedAt) || isWrittenInPlace(writtenAt)
 	return isOriginal && !p.exceedsMaxLag(writtenAt), err
 }
