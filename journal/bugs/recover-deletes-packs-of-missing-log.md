@@ -36,6 +36,9 @@ and no key is deleted by hand any more. The same times date the uploads of slots
 **Wrong guess.** The first version doubted the times of every bucket without an origin whose logs were all under a minute old, and reported damage in a new bucket. There they now count if every first slot was stored within a second.
 The replicas of two seeded tests had new times, unlike real ones, and 5 of their seeds reported damage. They now keep the times.
 
+**Regressions.** An independent model test of this fix found two in rclone copies, which the code before it had reported as damage. An old repository that was repacked within a day had only recent keys, so a repack now counts as recent only beside a recent first upload.
+And any key after the newest remaining slot counted as recent; it must now be within `--max-lag` of that slot, or of the present. That test also found that packs which a fork shares were never dated. `TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent` has all three.
+
 **Rejected.** Moving the keys to another prefix would keep exit code 0 for a copy that lacks an old repository, and hide objects from purges.
 
 **Limit.** If a copy has lost the times, and lacks only the end of a log and all its checkpoints, nothing distinguishes that from lag. `recover` then prints and deletes the uploads of those slots.

@@ -26,6 +26,12 @@ func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
 	source.RunGit("push", "origin", "main")
 	source.CommitFile("pull.bin", "on a pull request")
 	source.RunGit("push", "origin", "HEAD:refs/pull/1/head")
+	source.CommitFile("replaced.bin", "replaced")
+	source.RunGit("rm", "replaced.bin")
+	source.CommitFile("README", "text")
+	source.RunGit("push", "origin", "HEAD:refs/heads/grafted")
+	source.RunGit("replace", "--graft", "HEAD")
+	source.RunGit("push", "origin", "refs/replace/*")
 	source.CommitFile("secret.bin", "secret")
 	source.RunGit("push", "origin", "HEAD:refs/heads/leak")
 	source.RunGit("push", "origin", ":refs/heads/leak")
@@ -43,7 +49,7 @@ func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
 			require.Zero(t, result.ExitCode, result.Stderr)
 		}
 		fetchedPaths := operator.Run("", "find", "check.git/lfs/objects", "-type", "f")
-		for content, isExpected := range map[string]bool{"on main": true, "on a pull request": true, "secret": false} {
+		for content, isExpected := range map[string]bool{"on main": true, "on a pull request": true, "replaced": true, "secret": false} {
 			require.Equal(t, isExpected, strings.Contains(fetchedPaths, fmt.Sprintf("%x", sha256.Sum256([]byte(content)))), content)
 		}
 	}

@@ -30,13 +30,14 @@ func RequireRecover(t testing.TB, store objstore.Store, options recovery.Options
 	return reports
 }
 
-// ListModificationTimes returns the modification time of each key of store.
+// ListModificationTimes returns the original modification time of each key of store.
 func ListModificationTimes(t testing.TB, store objstore.Store) map[string]time.Time {
 	t.Helper()
 	times := make(map[string]time.Time)
 	for info, err := range objstore.ListAll(t.Context(), store, objstore.ListQuery{}) {
 		require.NoError(t, err)
-		times[info.Key] = info.ModifiedAt
+		times[info.Key], err = objstore.ReadOriginalTime(t.Context(), store, info)
+		require.NoError(t, err)
 	}
 	return times
 }

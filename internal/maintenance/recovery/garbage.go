@@ -40,7 +40,7 @@ func (d *draft) planGarbage(isProtected map[string]bool) (err error) {
 	}
 	for key := range d.content { // Collection takes a key from beyond the end of the log as the sign of a copy.
 		if isProtected[getProtectionKey(key)] {
-			err = cmp.Or(err, d.extendTo(parseBaseSlot(key)))
+			err = cmp.Or(err, d.extendTo(max(parseBaseSlot(key), 1)))
 		}
 	}
 	if err != nil || len(d.garbageKeys) == 0 {

@@ -22,7 +22,11 @@ func TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept(t *testing.T) {
 		runWithFixture(t, description, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")
 			f.pushBranch(web, "topic")
-			f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+			policy := maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true}
+			if age < month {
+				policy.Grace = maintenance.DefaultGrace // Only the first upload shows that the repack has no older objects.
+			}
+			f.RequireCollect(web, policy)
 			packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
 			require.NotEmpty(t, packKeys)
 			time.Sleep(age)
@@ -276,5 +280,46 @@ func TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew(t *testing.T) {
 				require.Equal(t, method == "without times", isDamaged)
 			}
 		})
+	}
+}
+
+func TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent(t *testing.T) {
+	repack := func(f *fixture) {
+		f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+	}
+	for description, continueHistory := range map[string]func(*fixture){
+		"a recent repack": func(f *fixture) {
+			time.Sleep(month)
+			f.pushBranch(web, "later")
+			repack(f)
+			f.pushBranch(other, "later")
+		},
+		"only older logs": func(f *fixture) {
+			time.Sleep(month)
+		},
+		"a fork that shares every pack": func(f *fixture) {
+			repack(f)
+			f.Fork(web, site)
+			time.Sleep(month)
+			f.pushBranch(other, "later")
+		},
+	} {
+		for method, copyBucket := range copyMethods {
+			runWithFixture(t, description+", "+method, func(t *testing.T, f *fixture) {
+				f.pushBranch(other, "main")
+				time.Sleep(month)
+				f.pushBranch(web, "main")
+				f.pushBranch(web, "topic")
+				continueHistory(f)
+				f.removeLog(web)
+				copyBucket(f)
+
+				damagedNames, _ := f.recoverBucket()
+
+				require.Equal(t, []reponame.Name{web}, damagedNames)
+				require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.GetPrefix(keys.LogRoot, web)))
+				f.discardMissingLogs()
+			})
+		}
 	}
 }

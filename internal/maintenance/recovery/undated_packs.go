@@ -74,21 +74,41 @@ func (p *planner) keepUndatedPacks(ctx context.Context) (err error) {
 		if !d.lacksWholeLog() {
 			return nil
 		}
-		for _, key := range d.listUndecidedKeys() {
-			if !mayHoldObjects(key) || isProtected[getProtectionKey(key)] {
-				continue
-			} else if isRecent, err := p.isProvablyRecent(ctx, d.content[key], isWrittenInPlace); err != nil {
-				return err
-			} else if !isRecent {
-				return p.markLogMissing(ctx, d, key+" may be old")
-			}
+		key, err := p.findUndatedKey(ctx, d, isProtected, isWrittenInPlace)
+		if err != nil || key == "" {
+			return err
 		}
-		return nil
+		return p.markLogMissing(ctx, d, key+" may hold old data")
 	})
 	if err != nil {
 		return err
 	}
 	return p.keepOldPins(ctx)
+}
+
+// findUndatedKey returns a key of d, which lacks its whole log, that may hold objects from before MaxLag, or "".
+// A repack stores old objects under a new key, so it is dated only by a recent upload from before the name's first slot.
+func (p *planner) findUndatedKey(ctx context.Context, d *draft, isProtected map[string]bool, isWrittenInPlace func(time.Time) bool) (string, error) {
+	repackKey, hasRecentStart := "", false
+	for _, key := range d.listUndecidedKeys() {
+		upload, isUpload := keys.ParseUploadKey(key)
+		isFirstUpload := isUpload && upload.Base == 0
+		if isProtected[getProtectionKey(key)] && len(d.slots) > 0 || !mayHoldObjects(key) && !isFirstUpload { // An earlier run has left the first to a fork.
+			continue
+		}
+		isRecent, err := p.isProvablyRecent(ctx, d.content[key], isWrittenInPlace)
+		if err != nil || !isRecent && mayHoldObjects(key) {
+			return key, err
+		}
+		hasRecentStart = hasRecentStart || isFirstUpload && isRecent
+		if base, isPack := keys.ParsePackKey(key); isPack && base > 0 {
+			repackKey = key
+		}
+	}
+	if hasRecentStart {
+		return "", nil
+	}
+	return repackKey, nil
 }
 
 // keepOldPins marks as damaged each name without a slot that has an old pin. A fork needs no key but its log.
@@ -135,5 +155,7 @@ func (p *planner) isProvablyRecent(ctx context.Context, info objstore.ObjectInfo
 	writtenAt, err := p.readOriginalTime(ctx, info)
 	isOriginal := writtenAt.Sub(p.oldestSlotTime) > maxSlotWriteDelay || !writtenAt.After(p.newestSlotTime) ||
 		!writtenAt.Equal(info.ModifiedAt) || isWrittenInPlace(writtenAt)
-	return isOriginal && !p.exceedsMaxLag(writtenAt), err
+	// A copy that lacks many logs may have no slot from its own time.
+	isNearCopy := writtenAt.Sub(p.newestSlotTime) <= p.MaxLag || p.Clock.ReadTime().Sub(writtenAt) <= p.MaxLag
+	return isOriginal && isNearCopy && !p.exceedsMaxLag(writtenAt), err
 }
