@@ -129,6 +129,7 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 
 // admitPush applies the write rate, except to a copy that has a verdict.
 func (s *Service) admitPush(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request) error {
+	defer pusher.Precondition.WatchWait()()
 	rateErr := s.ingester.GetRateLimiter().AdmitPush(ctx, pusher.Policy)
 	if rateErr == nil {
 		return nil

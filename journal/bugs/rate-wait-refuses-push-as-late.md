@@ -1,0 +1,8 @@
+# A push that had waited for the write rate was refused as late
+
+- **Found by:** an independent model test of changes.
+- **Symptom:** A sequential client created a branch, deleted it and created it again, through a round-robin balancer. After a wait of 2 s or more for the rate that the instances share, the last push got "could undo a change".
+- **Cause:** The push read no head of the log during that wait, so it looked like one on a paused instance, and the client's own deletion like a concurrent change.
+- **Fix:** A push and an API write read their first head while they wait for the rate, as they do in every other wait.
+- **Test:** `TestPushThatWaitsForTheWriteRateIsNotLate`. An API write waits only for the store there, and has no test.
+- **Cost:** One sync more if that wait lasts a round trip.
