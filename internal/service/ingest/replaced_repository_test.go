@@ -32,3 +32,16 @@ func TestPushThatBuildsOnAReplacedRepositoryIsNotInvalid(t *testing.T) {
 		}
 	})
 }
+
+func TestThinPushToADeletedRepositoryIsNotInvalid(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		admin, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
+		observedSlot := admin.updateRef(mainBranch, zeroID, base[0].id, base...).Slot
+		admin.submitOperation(repostate.Operation{Delete: &repostate.Delete{}})
+		child := newSnapshot("base and more", base[0])
+		request := newRequest(t, topicBranch, zeroID, child[0].id, child[0], child[1], child[2].withDeltaBase(base[2]))
+		request.Precondition = commit.AtSlot(observedSlot)
+		verdict := admin.push(request).Verdict
+		assert.Equal(t, repostate.NotFound, verdict.Code, verdict)
+	})
+}

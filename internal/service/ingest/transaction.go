@@ -48,7 +48,7 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	defer t.phases.startPhase(ctx, trace.PhaseOther)
 	ctx, err := t.indexer.admitAndIndex(ctx)
 	if err != nil {
-		return repolog.Result{}, err
+		return repolog.Result{}, t.preferDeletion(err)
 	}
 	if t.isProbableCreation() {
 		t.basis.assumeAbsence()
