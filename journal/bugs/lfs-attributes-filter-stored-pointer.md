@@ -10,11 +10,13 @@
   A merge makes the same comparison with both sides, and skips only that source, as a conflict with the paths.
 - **Rejected:** Comparing every commit of a push, which would read each of its trees again through its delta chain. Only tips are checked out, and a later commit can thus correct an earlier one.
   Letting the merge's push be rejected would have failed all sources of the call, and `dry_run` would not have shown it.
+- **Second fix:** An independent model test removed the URL while only an unchanged subdirectory had the rule. The comparison now also runs if a received or replaced tree names `.lfsconfig`.
+  Validation has read the replaced root already, as a delta base or for the depth of its subtrees (`TestMergeWithoutAServerURLRequiresTheObjectsOfTheOtherSide`, and two cases of the first test below).
 - **Wrong guess:** That a push has the object format of the state. The first SHA-256 push after a Git LFS upload has not, and failed in `TestFirstPushWithLFSFilesChoosesTheObjectFormat`.
 - **Limits:** Beyond the limits of the search the push is accepted, as before. So is a ref that moves to a stored commit. A copy of such a file from a branch other
   than the default is refused without the push option, because it breaks a checkout that worked.
 - **Test:** `TestStoredPointerThatBecomesFilteredRequiresItsObject`, `TestLaterAttributesRequireTheObjectOfAStoredPointer`, `TestStoredPointerHasTheExemptionsOfANewOne`,
   `TestCommitRequiresTheObjectOfAStoredPointerThatItFilters`, `TestMergePutsNoPointerWithoutItsObjectUnderTheFilter`. For valid writes: `TestHistoryWithAMissingObjectCanBeMergedAndRewritten`, `TestMergeKeepsAFilteredPointerOfEitherSide`.
-- **Cost:** None without a `.gitattributes` in a changed directory or above it. Otherwise a write reads those files, which is one more store request if they are not cached.
+- **Cost:** None without a `.lfsconfig`, or a `.gitattributes` in a changed directory or above it. Otherwise a write reads those files, which is one more store request if they are not cached.
   With `filter=lfs` it also reads the changed directories of its parent, and all directories below a changed `.gitattributes`.
   A one-file push to a repacked repository of about 9,800 files, at a store latency of 200 ms, took 1.0 s on a cold instance and 0.8 s on a warm one, before and after, with `* text=auto` and with `filter=lfs` (4 runs each).

@@ -41,7 +41,7 @@ func (c largeObjectCheck) checkLargeObjects(ctx context.Context) error {
 	if len(missingOIDs) == 0 || !c.request.RequiresLargeObjects || slices.Contains(c.request.Options, AllowMissingLFSOption) {
 		return nil
 	}
-	return newRejection("", "missing Git LFS objects, such as %s; %s, and push again; if they are stored elsewhere or lost, "+
+	return newRejection("", "missing Git LFS objects, such as %s; %s with any ref that is no branch or tag, and push again; if they are stored elsewhere or lost, "+
 		"push with '-o %s', or set the repository's missing_lfs_objects to 'allow'",
 		missingOIDs[0], UploadLFSObjectsAdvice, AllowMissingLFSOption)
 }
@@ -84,7 +84,7 @@ func (p MissingPointers) listFilteredOIDs() (oids []string) {
 
 // listMissingLargeObjects returns the sorted OIDs of the pointers that a checkout would fail to resolve at this repository because of the push.
 func (c largeObjectCheck) listMissingLargeObjects(ctx context.Context) ([]string, error) {
-	if len(c.graph.gitattributes) == 0 { // Every tree above a new blob or a changed path is a received one.
+	if len(c.graph.gitattributes) == 0 && !c.graph.trees.mayHaveLFSConfig.Load() { // Every tree above a new blob or a changed path is a received one.
 		return nil, nil
 	}
 	pointers, err := c.findMissingPointers(ctx, c.basis.selectNewObjects)

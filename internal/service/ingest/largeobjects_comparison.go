@@ -64,8 +64,11 @@ func (o CommitObjects) readConfigBlob(ctx context.Context, id object.ID) (conten
 	return content, err
 }
 
-// mentionLFSFilter reports whether one of the .gitattributes blobs ids may set filter=lfs.
-func (o CommitObjects) mentionLFSFilter(ctx context.Context, ids []object.ID) (hasFilter bool, _ error) {
+// mayUseLFS reports whether one of the .gitattributes blobs ids may set filter=lfs. The removal of a .lfsconfig concerns the rules of unchanged directories too.
+func (o CommitObjects) mayUseLFS(ctx context.Context, ids []object.ID, hasLFSConfig bool) (hasFilter bool, _ error) {
+	if hasLFSConfig {
+		return true, nil
+	}
 	err := o.visitBlobs(ctx, ids, maxConfigSize, func(_ object.ID, content []byte) {
 		hasFilter = hasFilter || bytes.Contains(content, []byte("filter=lfs"))
 	})

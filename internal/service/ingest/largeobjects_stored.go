@@ -20,7 +20,7 @@ func (c largeObjectCheck) findMovedPointers(ctx context.Context) (*filterCompari
 	}
 	reader := c.newObjectReader()
 	objects := CommitObjects{Format: c.request.Format, Stored: c.basis.objects.Snapshot, IsUnstored: reader.isReceived, ReadObject: reader.readObject, ReadUnstoredBlob: reader.readConfigBlob}
-	if hasFilter, err := objects.mentionLFSFilter(ctx, slices.Collect(maps.Keys(c.graph.gitattributes))); !hasFilter {
+	if usesLFS, err := objects.mayUseLFS(ctx, slices.Collect(maps.Keys(c.graph.gitattributes)), c.graph.trees.mayHaveLFSConfig.Load()); !usesLFS {
 		return nil, nil, ignoreSearchLimit(err)
 	}
 	_, commits, err := c.listLocalTipsAndCommits(ctx)
@@ -70,6 +70,8 @@ type MergedCommit struct {
 	OldTip, Source, NewTip object.ID
 	// Gitattributes holds the blobs that the unstored trees name .gitattributes.
 	Gitattributes []object.ID
+	// HasLFSConfig means that one of the merged trees names a .lfsconfig.
+	HasLFSConfig bool
 }
 
 // ListMissingPointerPaths returns a path for each Git LFS pointer without an object that merged.NewTip has
@@ -78,7 +80,7 @@ func ListMissingPointerPaths(ctx context.Context, repo *repository.Repository, s
 	if state.MissingLFSObjects == repostate.AllowMissingLFS {
 		return nil, nil
 	}
-	if hasFilter, err := merged.mentionLFSFilter(ctx, merged.Gitattributes); !hasFilter {
+	if usesLFS, err := merged.mayUseLFS(ctx, merged.Gitattributes, merged.HasLFSConfig); !usesLFS {
 		return nil, err
 	}
 	comparison, tips := newFilterComparison(merged.CommitObjects), []object.ID{merged.NewTip}

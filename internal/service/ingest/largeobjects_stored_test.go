@@ -61,31 +61,37 @@ func TestStoredPointerThatBecomesFilteredRequiresItsObject(t *testing.T) {
 		before, after fileMap
 		isRejected    bool
 	}{
-		"new attributes":     {fileMap{"a/b/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/b/m.bin": pointer}, true},
-		"nested attributes":  {fileMap{"a/b/m.bin": pointer}, fileMap{"a/.gitattributes": lfsAttributes, "a/b/m.bin": pointer}, true},
-		"defined macro":      {fileMap{"a/.gitattributes": "*.bin big", "a/m.bin": pointer}, fileMap{".gitattributes": "[attr]big filter=lfs", "a/.gitattributes": "*.bin big", "a/m.bin": pointer}, true},
-		"deleted exception":  {fileMap{".gitattributes": lfsAttributes, "a/.gitattributes": "* -filter", "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
-		"renamed file":       {fileMap{".gitattributes": lfsAttributes, "a/m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
-		"copied file":        {fileMap{".gitattributes": lfsAttributes, "m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "m.txt": pointer, "m.bin": pointer}, true},
-		"renamed directory":  {fileMap{".gitattributes": "b/** filter=lfs", "a/c/m": pointer}, fileMap{".gitattributes": "b/** filter=lfs", "b/c/m": pointer}, true},
-		"deleted server URL": {fileMap{".gitattributes": lfsAttributes, ".lfsconfig": serverConfig, "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
-		"other pattern":      {fileMap{"m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "m.txt": pointer}, false},
-		"no pointer":         {fileMap{"m.bin": "text"}, fileMap{".gitattributes": lfsAttributes, "m.bin": "text"}, false},
-		"server URL":         {fileMap{"m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, ".lfsconfig": serverConfig, "m.bin": pointer}, false},
-		"filtered, kept":     {fileMap{".gitattributes": lfsAttributes, "m.bin": pointer}, fileMap{".gitattributes": lfsAttributes + "* text", "m.bin": pointer}, false},
-		"filtered, renamed":  {fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "b/n.bin": pointer}, false},
+		"new attributes":                        {fileMap{"a/b/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/b/m.bin": pointer}, true},
+		"nested attributes":                     {fileMap{"a/b/m.bin": pointer}, fileMap{"a/.gitattributes": lfsAttributes, "a/b/m.bin": pointer}, true},
+		"defined macro":                         {fileMap{"a/.gitattributes": "*.bin big", "a/m.bin": pointer}, fileMap{".gitattributes": "[attr]big filter=lfs", "a/.gitattributes": "*.bin big", "a/m.bin": pointer}, true},
+		"deleted exception":                     {fileMap{".gitattributes": lfsAttributes, "a/.gitattributes": "* -filter", "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
+		"renamed file":                          {fileMap{".gitattributes": lfsAttributes, "a/m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
+		"copied file":                           {fileMap{".gitattributes": lfsAttributes, "m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "m.txt": pointer, "m.bin": pointer}, true},
+		"renamed directory":                     {fileMap{".gitattributes": "b/** filter=lfs", "a/c/m": pointer}, fileMap{".gitattributes": "b/** filter=lfs", "b/c/m": pointer}, true},
+		"deleted server URL":                    {fileMap{".gitattributes": lfsAttributes, ".lfsconfig": serverConfig, "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
+		"deleted server URL, nested attributes": {fileMap{".lfsconfig": serverConfig, "a/.gitattributes": lfsAttributes, "a/m.bin": pointer}, fileMap{"a/.gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
+		"emptied server URL, nested attributes": {fileMap{".lfsconfig": serverConfig, "a/.gitattributes": lfsAttributes, "a/m.bin": pointer}, fileMap{".lfsconfig": "[lfs]", "a/.gitattributes": lfsAttributes, "a/m.bin": pointer}, true},
+		"other pattern":                         {fileMap{"m.txt": pointer}, fileMap{".gitattributes": lfsAttributes, "m.txt": pointer}, false},
+		"no pointer":                            {fileMap{"m.bin": "text"}, fileMap{".gitattributes": lfsAttributes, "m.bin": "text"}, false},
+		"server URL":                            {fileMap{"m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, ".lfsconfig": serverConfig, "m.bin": pointer}, false},
+		"filtered, kept":                        {fileMap{".gitattributes": lfsAttributes, "m.bin": pointer}, fileMap{".gitattributes": lfsAttributes + "* text", "m.bin": pointer}, false},
+		"filtered, renamed":                     {fileMap{".gitattributes": lfsAttributes, "a/m.bin": pointer}, fileMap{".gitattributes": lfsAttributes, "b/n.bin": pointer}, false},
 	} {
-		for _, resendsObjects := range []bool{false, true} {
+		for _, form := range []string{"whole", "thin", "resent"} {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
 				server, base := startInstance(t, store, ingest.Options{}), newNestedSnapshot(test.before, nil)
 				server.updateRef(topicBranch, zeroID, base[0].id, base...)
 				objects := newNestedSnapshot(test.after, base, base[0])
-				if resendsObjects {
+				oldRoot, newRoot := newNestedTree(test.before)[0], newNestedTree(test.after)[0]
+				switch form {
+				case "thin":
+					objects[slices.IndexFunc(objects, func(sent testObject) bool { return sent.id == newRoot.id })] = newRoot.withDeltaBase(oldRoot)
+				case "resent":
 					objects = append(objects, base...)
 				}
 				if message := server.createCheckedRef("refs/tags/v1", objects); !test.isRejected {
 					assert.Empty(t, message, name)
-				} else if assert.Contains(t, message, modelOID, name) {
+				} else if assert.Contains(t, message, modelOID, "%s, %s", name, form) {
 					startInstance(t, store, ingest.Options{}).registerLargeObject(modelOID)
 					assert.Empty(t, server.createCheckedRef("refs/tags/v1", objects), name)
 				}

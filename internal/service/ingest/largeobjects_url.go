@@ -11,6 +11,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
+// LFSConfigName is the file of the root directory that can name another Git LFS server.
+const LFSConfigName = ".lfsconfig"
+
 // lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl, unless the value is empty.
 var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=[ \t"]*[^\s"#;]`)
 
@@ -88,7 +91,7 @@ func readRootAndServerURL(ctx context.Context, format object.Format, readObject 
 		return root, false, err
 	}
 	_, tree, err := readObject(ctx, commit.Tree)
-	entry := object.FindTreeEntry(format, tree, ".lfsconfig")
+	entry := object.FindTreeEntry(format, tree, LFSConfigName)
 	if err != nil || !isBlobEntry(entry) {
 		return commit.Tree, false, err
 	}

@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -29,6 +31,8 @@ type treeGraph struct {
 	nodes   []treeNode
 	// definitions is in insertion order, in which a base precedes its deltas.
 	definitions []treeDefinition
+	// mayHaveLFSConfig is set if a tree names a .lfsconfig. The stored trees include each replaced root with a subtree that the push keeps.
+	mayHaveLFSConfig atomic.Bool
 }
 
 type treeNode struct {
@@ -51,6 +55,9 @@ func newTreeGraph(format object.Format) *treeGraph {
 // addTree records a well-formed tree, and returns the memory that this takes.
 // baseID is zero, or names a tree that was added before. It is safe for concurrent use.
 func (g *treeGraph) addTree(origin treeOrigin, id object.ID, content []byte, baseID object.ID, baseContent []byte) (byteCount int64) {
+	if bytes.Contains(content, []byte(" "+LFSConfigName+"\x00")) {
+		g.mayHaveLFSConfig.Store(true)
+	}
 	if len(baseContent) > 2*len(content) { // The difference would be larger than the tree.
 		baseID, baseContent = object.ID{}, nil
 	}

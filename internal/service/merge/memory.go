@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/git/gitattributes"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // memoryPerTreeByte covers a tree's content, its parsed entries and their join with the other sides.
@@ -97,7 +99,9 @@ type meteredStage struct {
 	tableBytes int64
 	// gitattributes holds the blobs that the new trees name .gitattributes.
 	gitattributes map[object.ID]bool
-	format        object.Format
+	// hasLFSConfig means that a tree which was read names a .lfsconfig.
+	hasLFSConfig bool
+	format       object.Format
 }
 
 func newMeteredStage(objects *odb.Snapshot, memory *memoryAccount) *meteredStage {
@@ -122,7 +126,9 @@ func (s *meteredStage) ReadTree(ctx context.Context, id object.ID) ([]object.Tre
 	if err := s.updateCharge(); err != nil {
 		return nil, err
 	}
-	return s.Stage.ReadTree(ctx, id)
+	entries, err := s.Stage.ReadTree(ctx, id)
+	s.hasLFSConfig = s.hasLFSConfig || slices.ContainsFunc(entries, func(entry object.TreeEntry) bool { return string(entry.Name) == ingest.LFSConfigName })
+	return entries, err
 }
 
 func (s *meteredStage) ReadBlob(ctx context.Context, id object.ID, maxSize int64) (content []byte, isWithinLimit bool, err error) {

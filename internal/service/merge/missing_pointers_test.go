@@ -1,11 +1,14 @@
 package merge_test
 
 import (
+	"maps"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -42,4 +45,18 @@ func TestMergeKeepsAFilteredPointerOfEitherSide(t *testing.T) {
 			assert.Empty(t, f.mergeCommits(unlimitedPolicy, method, "main", f.pushCommit(unlimitedPolicy, "topic", test.theirs, root)), name, method)
 		}
 	}
+}
+
+func TestMergeWithoutAServerURLRequiresTheObjectsOfTheOtherSide(t *testing.T) {
+	base := files{".lfsconfig": "100644:[lfs]\nurl = https://lfs.example.com\n", "a/.gitattributes": lfsAttributes}
+	history, withPointer := &historyWriter{}, maps.Clone(base)
+	withPointer["a/model.bin"] = "100644:" + formatPointer("model")
+	history.addCommit("base", base)
+	history.addCommit("main", withPointer, "base")
+	history.addCommit("0", files{"a/.gitattributes": lfsAttributes}, "base")
+	newStore := exportBranches(t, history.createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		assert.Equal(t, []string{"a/model.bin"}, requireResults(t, instance, newRequest(instance, repostate.ByMergeCommit, "0"))[0].Paths)
+	})
 }
