@@ -1,4 +1,4 @@
-# Pushes beyond about 8,000 at once per GiB, or 3,700 over SSH, are refused (partly fixed)
+# Pushes beyond about 4,000 concurrent transfers per GiB, or 2,300 over SSH, are refused (open)
 
 - **Found by** the model that fixed [the lower limit of SSH](ssh-admits-fewer-pushes.md).
 - **Symptom.** At `--memory-limit 256MiB`, 109 of 450 pushes whose packs arrived at once for one repository got `server overloaded`, and were not delayed.
@@ -15,22 +15,20 @@
   A prototype that accepted no connection while 700 requests ran refused none, but `/readyz` got no answer in 5 s: one tenant could stop the instance. Not kept.
 - **Fix behind HAProxy.** It counts a repository's unbuffered writes, and queues those beyond 1,000. None was refused, `/readyz` took 13 ms, and the peak was 244 MiB.
   `maxconn` on each server was not used: event streams never end, and would fill it. SSH and other balancers keep the limit.
-- **Queue.** A push over HTTP/1.1 now waits before its body is read, and one over SSH before its advertisement, when its client has sent nothing that SSH could buffer. It keeps its admission until its report.
+- **A queue, built and undone.** A push over HTTP/1.1 waited before its body was read, and one over SSH before its advertisement, so that SSH buffered nothing. It kept its admission until its report.
   At 256 MiB, with packs of 270 KB and one run each:
 
-  | Pushes to one repository | Before | With the queue |
-  |---|---|---|
-  | HTTP, stalled in their bodies | 1,023 of 1,500 accepted, 241 MiB | 2,047 of 2,100, 242 MiB |
-  | SSH, stalled | 596 of 1,500, 242 MiB | 930 of 930, 244 MiB |
-  | HTTP, not stalled | 2,500 of 2,500, **393 MiB** | 2,040 of 2,040, 244 MiB |
+  | Pushes to one repository | No queue | Queue without a bound | Queue of a quarter of the limit |
+  |---|---|---|---|
+  | HTTP, stalled in their bodies | 1,023 of 1,500 accepted, 241 MiB | all 3,000, 272 MiB | 2,047 of 2,100, 242 MiB |
+  | SSH, stalled | 596 of 1,500, 242 MiB | all 1,500, 245 MiB | all 930, 244 MiB |
+  | HTTP, not stalled | all 2,500, 393 MiB | | all 2,040, 244 MiB |
 
-  Another namespace's push took 0.3 s meanwhile. Real git waited behind stalled pushes, over both transports, and succeeded.
-  The third row was a further bug: a received push was charged nothing while it waited for memory or for the log.
-- **What failed.** A queue without a bound refused nothing, but 3,000 pushes took 272 MiB, and 484 MiB if the admission ended with the body. A bound of 2,730 took 279 MiB.
-- **Why no queue removes the limit.** A waiting push holds about 32 KiB over HTTP and 72 KiB over SSH, and a file descriptor. So some count exceeds any memory, unless the instance refuses it or stops accepting from all tenants.
-  A push over HTTP/2 does not wait: its unread body would fill the connection's window, which the bodies of admitted pushes need. It keeps the limit of 4,000 per GiB, and is not charged after its body.
-- **Test.** `TestPushesBeyondTheRequestMemoryAreDelayed`, `TestQueuedPushReadsNoInputAndUndoesNoRollback`, `TestQueuedPushWaitsBeforeItsAdvertisement`, `TestEachTransportAdmitsTheDocumentedPushCount`,
-  `TestOnlyWritesAreReceivedWithoutRequestMemory`, `TestCopyWithoutRequestMemoryEndsAtTheChecksum`; `TestPushesBeyondTheMemoryOfTheQueueAreDelayed` is an expected failure.
-- **Cost.** Without buffers: writes of 4 KiB, and a damaged pack over SSH is reported only once its client has closed the input, as git does.
-  One repository runs 2,048 pushes at once per GiB, or 1,024 over SSH, where a push also counts during its pre-push hook. Further ones wait, over HTTP without keepalives, so a proxy may time out.
-  A burst above the queue's bound is refused even if its bodies arrive at once; it was accepted before, far above the memory limit.
+  If the admission ended with the body, 3,000 pushes took 484 MiB. A waiting push holds about 32 KiB over HTTP and 72 KiB over SSH, so the bounded queue only doubled the limit.
+  A tester of changes (a model) then found two faults in plain use, both below the old limit. 270 pushes over SSH whose pre-push hook also pushes deadlocked for good.
+  And behind 520 slow uploads a small push got 504 from HAProxy after 107 s, in place of 0.3 s: HTTP has no keepalive before the body is read. Both are worse than a refusal that says "retry later".
+  HTTP/2 was left out, because the unread body of a waiting push would fill the window that the connection's other pushes need.
+- **Found on the way, open.** The third row: a push whose pack has arrived is charged nothing while it waits for memory or for the log. The queue fixed that. A plain charge would refuse more pushes.
+- **Test.** `TestEachTransportAdmitsTheDocumentedPushCount`, `TestOnlyWritesAreReceivedWithoutRequestMemory`, `TestCopyWithoutRequestMemoryEndsAtTheChecksum`;
+  `TestPushesBeyondTheRequestMemoryAreDelayed` and `TestReceivedPushIsChargedWhileItWaits` are expected failures.
+- **Cost.** Only for pushes that were refused before: writes of 4 KiB, and a damaged pack over SSH is reported only once its client has closed the input, as git does.

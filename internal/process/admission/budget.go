@@ -29,10 +29,6 @@ const (
 	Overflow Resource = "overflow"
 	// Streams is the bytes of the running git and Git LFS reads that share an HTTP/2 connection.
 	Streams Resource = "stream"
-	// RunningPushes is the bytes of the pushes between AdmitPush and their report.
-	RunningPushes Resource = "running_push"
-	// QueuedPushes is the bytes of the connections that wait in AdmitPush.
-	QueuedPushes Resource = "queued_push"
 )
 
 // These count the requests that are working, and not waiting for their client.

@@ -48,7 +48,6 @@ func receiveConcurrentPacks(t *testing.T, receivePack packReceiver, pushCount in
 	synctest.Test(t, func(t *testing.T) {
 		ctx := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
 			admission.Requests: {Capacity: 256 << 20 / 6}, admission.Overflow: {Capacity: 256 << 20 / 6},
-			admission.RunningPushes: {Capacity: 256 << 20 / 6}, admission.QueuedPushes: {Capacity: 256 << 20 / 4},
 		}}).NewContext(t.Context(), "acme/app", admission.High)
 		stalledReader, stalledWriter := io.Pipe()
 		var pushes errgroup.Group
@@ -87,36 +86,10 @@ func TestOnlyWritesAreReceivedWithoutRequestMemory(t *testing.T) {
 	require.ErrorIs(t, err, admission.ErrOverloaded)
 }
 
-// queuePacks returns receivePack behind the queue of its transport.
-func queuePacks(receivePack packReceiver, footprint admission.PushFootprint) packReceiver {
-	return func(ctx context.Context, spoolDirectory string, source io.Reader) error {
-		lease, err := admission.AdmitPush(ctx, footprint)
-		if err != nil {
-			return err
-		}
-		defer lease.Release()
-		return receivePack(ctx, spoolDirectory, source)
-	}
-}
-
-var queuedReceivers = map[string]packReceiver{
-	"HTTP": queuePacks(packReceivers["HTTP"], admission.HTTPPushFootprint),
-	"SSH":  queuePacks(packReceivers["SSH"], admission.SSHPushFootprint),
-}
-
 func TestPushesBeyondTheRequestMemoryAreDelayed(t *testing.T) {
-	for transport, pushCount := range map[string]int{"HTTP": 2040, "SSH": 930} {
-		require.NoError(t, receiveConcurrentPacks(t, queuedReceivers[transport], pushCount), transport)
-	}
-}
-
-func TestPushesBeyondTheMemoryOfTheQueueAreDelayed(t *testing.T) {
-	for transport, receivePack := range queuedReceivers {
+	for transport, receivePack := range packReceivers {
 		t.Run(transport, func(t *testing.T) {
-			knownbug.ExpectFailure(t, receiveConcurrentPacks(t, receivePack, 2100), "share of the memory for queued pushes is in use")
+			knownbug.ExpectFailure(t, receiveConcurrentPacks(t, receivePack, 1100), "share of the memory for waiting requests is in use")
 		})
 	}
-	t.Run("HTTP/2", func(t *testing.T) {
-		knownbug.ExpectFailure(t, receiveConcurrentPacks(t, packReceivers["HTTP"], 1100), "share of the memory for waiting requests is in use")
-	})
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
-	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
@@ -109,21 +108,9 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 	return h.UploadPack.ServeStateless(request.Context(), request.repository, fetch, body, response)
 }
 
-// maxRefusedBodySize bounds what is read of a push that has no room in the queue.
-const maxRefusedBodySize = 64 << 20
-
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
 	precondition := request.repository.Committer.Observe(request.Context(), request.arrival)
 	request.Body = precondition.WatchBody(request.Body)
-	// In HTTP/2, the unread body of a waiting push would use up the window that the connection's other streams need.
-	if request.ProtoMajor == 1 && !isProbe(request.Request) {
-		lease, err := admission.AdmitPush(request.Context(), admission.HTTPPushFootprint)
-		if err != nil {
-			_, _ = io.CopyN(io.Discard, request.Body, maxRefusedBodySize) // Git reads the status only after it has sent its body.
-			return err
-		}
-		defer lease.Release()
-	}
 	body, err := startServiceRequest(response, request.Request, receivePackService)
 	if err != nil {
 		return err

@@ -121,12 +121,6 @@ func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name 
 }
 
 func (s *session) servePush(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
-	// The client sends nothing before the advertisement, so SSH buffers no input of a waiting push.
-	lease, err := admission.AdmitPush(ctx, admission.SSHPushFootprint)
-	if err != nil {
-		return s.reportError(err)
-	}
-	defer lease.Release()
 	target := s.options.Repositories.Open(name)
 	release, err := target.Account.AdmitRead(ctx)
 	if err != nil {
