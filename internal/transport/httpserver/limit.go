@@ -17,7 +17,7 @@ const maxHTTP2FrameBytes = 16 << 10
 const (
 	successStreamBytes     = 16 << 10
 	errorStreamBytes       = 32 << 10
-	readStreamBytes        = 32 << 10
+	readStreamBytes        = 16 << 10
 	runningStreamBytes     = 64 << 10
 	operationalStreamBytes = 128 << 10
 )

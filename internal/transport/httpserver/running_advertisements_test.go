@@ -87,7 +87,7 @@ func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay, logDelay time
 			violation = fmt.Errorf("%d running advertisements of %d bytes each exceed MemoryLimit %d", runningCount, runningStreamBytes, memoryLimit)
 		}
 		clients.Wait()
-		assert.GreaterOrEqual(t, successCount.Load(), int64(48+15), "3/4 of Streams and of Requests")
+		assert.GreaterOrEqual(t, successCount.Load(), int64(96+15), "3/4 of Streams and of Requests")
 	})
 	return violation, errors.Join(clientErrors...)
 }
