@@ -152,7 +152,7 @@ func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateChar
 	if err != nil {
 		return err
 	}
-	lease, err := admission.Reserve(ctx, admission.States, max(stateLoadMemory, loadMemoryPerStoredByte*size))
+	lease, err := reserveLoadMemory(ctx, max(stateLoadMemory, loadMemoryPerStoredByte*size))
 	if err != nil {
 		refsLease.Release()
 		return err
@@ -163,6 +163,18 @@ func (a *StateAccount) awaitLoadAdmission(ctx context.Context, charge *stateChar
 	charge.lease, charge.refsLease = lease, refsLease
 	charge.markLoadAdmitted()
 	return nil
+}
+
+// reserveLoadMemory waits for byteCount only if not even stateLoadMemory is free. A namespace always
+// leaves that much, so its loads delay no other namespace, however long the store takes to answer them.
+func reserveLoadMemory(ctx context.Context, byteCount int64) (*admission.Lease, error) {
+	lease := admission.OpenEmptyLease(ctx, admission.States)
+	if lease.TryResize(stateLoadMemory) {
+		lease.ResizeWithinShare(stateLoadMemory, byteCount)
+		return lease, nil
+	}
+	lease.Release()
+	return admission.Reserve(ctx, admission.States, byteCount)
 }
 
 func (a *StateAccount) isLoadAdmitted(charge *stateCharge) bool {

@@ -102,7 +102,7 @@ func TestConcurrentLoadsAreAdmittedByTheirStoredSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 32 << 20
 		names := []reponame.Name{"acme/a", "acme/b", "acme/c", "acme/d"}
-		manager := startManager(t, createLFSRepositories(t, 40_000, names...), 0)
+		manager := startManager(t, createLFSRepositories(t, 70_000, names...), 0)
 		ctx, states := admissiontest.NewContext(t, admission.States, capacity)
 		admitted := make(chan func(), len(names))
 		for _, name := range names {
@@ -111,9 +111,9 @@ func TestConcurrentLoadsAreAdmittedByTheirStoredSize(t *testing.T) {
 				assert.NoError(t, err)
 				admitted <- release
 			}()
+			synctest.Wait()
 		}
-		synctest.Wait()
-		assert.Len(t, admitted, 2, "one load of unknown size, and one of about 13 MB")
+		assert.Len(t, admitted, 2, "one load of unknown size, and one that fills the namespace's share")
 		assert.Greater(t, states.GetUsage().Held, int64(capacity/2))
 		for range names {
 			(<-admitted)()
@@ -183,5 +183,20 @@ func checkListBesideABusyOne(t *testing.T, busyNameFormat string) {
 		require.Eventually(t, func() bool { return budget.GetPools()[admission.States].GetUsage().WaitingCount > 40 }, time.Minute, time.Millisecond)
 		quietDuration := measureList("quiet/")
 		assert.Less(t, quietDuration, <-busyDuration/4)
+	})
+}
+
+func TestStalledLoadsOfOneNamespaceDelayNoLoadOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		names := []reponame.Name{"acme/a", "acme/b", "other/a"}
+		manager := startManager(t, createLFSRepositories(t, 70_000, names...), 0)
+		ctx, _ := admissiontest.NewContext(t, admission.States, 32<<20)
+		ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond) // An admission without a load ends after a second.
+		defer cancel()
+		for _, name := range names {
+			release, err := manager.Open(name).Account.AdmitRead(admission.WithRepository(ctx, string(name)))
+			require.NoError(t, err, name)
+			defer release()
+		}
 	})
 }
