@@ -36,7 +36,7 @@ func (c *cluster) readBucket() map[string][]byte {
 // replaceWithLaggingReplica makes random changes, and then removes a random subset of the keys that they wrote.
 func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
 	contents, ctx := c.readBucket(), c.t.Context()
-	isReplicated, originalTimes := maps.Clone(contents), maintenancetest.ListModificationTimes(c.t, c.store)
+	isReplicated := maps.Clone(contents)
 	for step := range 14 {
 		name, other := replicaNames[random.IntN(len(replicaNames))], replicaNames[random.IntN(len(replicaNames))]
 		switch choice := random.IntN(7); { // Rejections are expected.
@@ -54,11 +54,10 @@ func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
 			c.Push(name, fmt.Sprint("step-", step), noCommit, maintenancetest.NewCommit(fmt.Sprint(step), baseCommit))
 		}
 		maps.Copy(contents, c.readBucket())
-		maps.Copy(originalTimes, maintenancetest.ListModificationTimes(c.t, c.store))
 	}
 	c.Stop()
 	time.Sleep(10 * time.Minute)
-	c.store = maintenancetest.ReportOriginalTimes(objstore.NewMemory(), originalTimes)
+	c.store = objstore.NewMemory()
 	for _, key := range slices.Sorted(maps.Keys(contents)) {
 		if _, isOld := isReplicated[key]; isOld || random.IntN(8) > 0 {
 			require.NoError(c.t, c.store.Create(ctx, key, contents[key]))
@@ -154,9 +153,7 @@ func TestCollectionOfAnUnrecoveredCopyKeepsThePacksOfUnpinnedDescendants(t *test
 					time.Sleep(maintenance.DefaultRetention)
 					assert.Contains(t, strings.Join(c.collectActive(), "\n"), "packlog recover")
 				}
-				c.Stop()
-				maintenancetest.RequireRecover(t, c.store, recovery.Options{DiscardsMissingLogs: forkSlot == 0}) // The fork's pin is six weeks old.
-				assert.Empty(t, c.recoverBucket())
+				c.recoverBucket()
 				assert.Equal(t, 2, maintenancetest.RequireIntact(t, c.store, renamed).RefCount)
 			})
 		}

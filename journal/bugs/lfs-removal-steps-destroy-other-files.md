@@ -12,7 +12,8 @@ A second use of the steps purged the whole repository: the first had left the co
 **Fix.** The steps create the copy first, set both URLs in the clone, push the objects of every ref by their IDs, and check the copy by downloading all of them from it. The mirror stays until the end.
 
 **Later finds** of a second test. A ref under `refs/replace/` hid a part of the history from the copy and its check; the clones now ignore such refs.
-A pointer whose object the original lacks stopped the steps; the manual now says how to continue, which no test runs.
+A pointer whose object the original lacks stopped the steps for good.
+Both showed that the check relied on the same scan by git-lfs as the copy. It now finds the pointers among all blobs with git alone, compares the refs, and runs the deletion only on success. The operator names each lost object.
 
 **Cost.** One more download of the files.
 

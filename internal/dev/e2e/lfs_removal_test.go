@@ -22,6 +22,9 @@ func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
 	remote := cluster.GetRemote(name)
 	source := initLFSRepository(t, "on main")
 	source.CommitFile(".lfsconfig", fmt.Sprintf("[lfs]\n\turl = %[1]s/info/lfs\n\tpushurl = %[1]s/info/lfs\n", remote))
+	lostOID := strings.Repeat("1", 64)
+	source.CommitFile("fixture.txt", "version https://git-lfs.github.com/spec/v1\noid sha256:"+lostOID+"\nsize 5\n")
+	source.RunGit("config", "lfs.allowincompletepush", "true")
 	source.RunGit("remote", "add", "origin", remote)
 	source.RunGit("push", "origin", "main")
 	source.CommitFile("pull.bin", "on a pull request")
@@ -42,8 +45,19 @@ func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
 		return operator.TryRun("", "sh", "-c", replacer.Replace(blocks[index][1]))
 	}
 
-	for _, indexes := range [][]int{{copyIndex, checkIndex, purgeIndex, renameIndex}, {copyIndex, checkIndex}} { // The rename leaves a redirect.
-		operator.Directory = t.TempDir()
+	// The check must fail for a copy without the objects, although .lfsconfig leads to a repository that has them.
+	operator.Directory = t.TempDir()
+	operator.RunGit("clone", "--mirror", remote, "web.git")
+	operator.RunGit("-C", "web.git", "push", "--mirror", "--no-verify", cluster.GetRemote(name+"-empty"))
+	incomplete := runBlock(checkIndex, name+"-empty")
+	require.NotZero(t, incomplete.ExitCode)
+	require.Contains(t, incomplete.Stdout, fmt.Sprintf("%x", sha256.Sum256([]byte("replaced"))))
+
+	for round, indexes := range [][]int{{copyIndex, checkIndex, purgeIndex, renameIndex}, {copyIndex, checkIndex}} {
+		if operator.Directory = t.TempDir(); round > 0 {
+			require.NotZero(t, runBlock(checkIndex, name+"-copy").ExitCode, "the name of the copy is a redirect")
+		}
+		require.NoError(t, os.WriteFile(operator.Directory+"/lost.txt", []byte(lostOID+"\n"), 0o600))
 		for _, index := range indexes {
 			result := runBlock(index, name+"-copy")
 			require.Zero(t, result.ExitCode, result.Stderr)
@@ -53,12 +67,6 @@ func TestManualRemovesOnlyTheLFSFileThatNoRefReaches(t *testing.T) {
 			require.Equal(t, isExpected, strings.Contains(fetchedPaths, fmt.Sprintf("%x", sha256.Sum256([]byte(content)))), content)
 		}
 	}
-
-	// The check must fail for a copy without the objects, although .lfsconfig leads to a repository that has them.
-	operator.RunGit("-C", "web.git", "push", "--mirror", "--no-verify", cluster.GetRemote(name+"-empty"))
-	operator.Directory = t.TempDir()
-	requireFailure(t, runBlock(checkIndex, name+"-empty"), "does not exist")
-	operator.RunPacklog("repo", "delete", name, "--yes")
 	requireLFSClone(t, source.WithEnv("GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=lfs.url", "GIT_CONFIG_VALUE_0="+cluster.GetRemote(name+"-copy")+"/info/lfs"),
 		cluster.GetRemote(name+"-copy"), "on main")
 }

@@ -47,8 +47,6 @@ type scenario struct {
 	*fixture
 	random       *rand.Rand
 	contentCount int
-	// isRestored means that the slots have new modification times, so that `recover` can date no key.
-	isRestored bool
 }
 
 // startInstance replaces the instance with a cold one on source.
@@ -211,7 +209,7 @@ func (s *scenario) loseFile() {
 
 func (s *scenario) recoverBucket(source objstore.Store) {
 	time.Sleep(10 * time.Minute)
-	for _, report := range maintenancetest.RequireRecover(s.t, source, recovery.Options{MaxLag: 365 * 24 * time.Hour, DiscardsMissingLogs: s.isRestored}) {
+	for _, report := range maintenancetest.RequireRecover(s.t, source, recovery.Options{MaxLag: 365 * 24 * time.Hour}) {
 		s.t.Logf("recover %s: keeps %d of %d, lacks %v: %v", report.Repository, report.KeptSlot, report.LastKnownSlot, report.MissingKeys, report.Actions)
 		require.Empty(s.t, report.Damage)
 	}
@@ -222,7 +220,6 @@ func (s *scenario) recoverBucket(source objstore.Store) {
 // failOver continues on a replica that lacks some of the recent keys, and that a backup may have overtaken.
 func (s *scenario) failOver() {
 	replica, earlier := cloneStore(s.t, s.source), s.readContents(nil)
-	originalTimes := maintenancetest.ListModificationTimes(s.t, s.source)
 	hasDeleted := s.applyChanges()
 	if s.random.IntN(2) == 0 {
 		s.checkSnapshot(s.readContents(nil))
@@ -232,8 +229,7 @@ func (s *scenario) failOver() {
 			require.NoError(s.t, replica.Put(s.t.Context(), key, objstore.NewBody(readObject(s.t, s.source, key))))
 		}
 	}
-	maps.Copy(originalTimes, maintenancetest.ListModificationTimes(s.t, s.source))
-	s.recoverBucket(maintenancetest.ReportOriginalTimes(replica, originalTimes))
+	s.recoverBucket(replica)
 	_, err := s.tryCreate(replica, func(options *capture.Options) { options.Rescan = true })
 	require.NoError(s.t, err)
 	if !hasDeleted {
@@ -258,7 +254,6 @@ func (s *scenario) restoreBucket() {
 	s.t.Logf("restore")
 	target, _ := s.restoreDamagedSnapshot(0)
 	s.startInstance(target)
-	s.isRestored = true
 }
 
 func (s *scenario) collectBucket() {

@@ -42,25 +42,16 @@ func listLocation(ctx context.Context, store objstore.Store) (listed locationLis
 
 func (l locationListing) hasOrigin() bool { return !l.originTime.IsZero() && len(l.originTimeKeys) > 0 }
 
-func (l locationListing) hasRecordedOriginTime() bool {
-	return slices.ContainsFunc(l.originTimeKeys, func(key string) bool {
-		recorded, _ := keys.ParseOriginTimeKey(key)
-		return l.originTime.Sub(recorded).Abs() < maxOriginTimeError
-	})
-}
-
-// ReadOriginTime returns the modification time of keys.OriginKey, or zero if that is absent, and whether a copy has replaced it.
-func ReadOriginTime(ctx context.Context, store objstore.Store) (_ time.Time, isReplaced bool, _ error) {
-	listed, err := listLocation(ctx, store)
-	return listed.originTime, !listed.originTime.IsZero() && !listed.hasRecordedOriginTime(), err
-}
-
 // checkOrigin returns ErrNeedsRecovery if keys.OriginKey was copied from another bucket.
 func (l locationListing) checkOrigin(ctx context.Context, store objstore.Store) error {
 	if !l.hasOrigin() {
 		return nil
 	}
-	if !l.hasRecordedOriginTime() {
+	isRecorded := slices.ContainsFunc(l.originTimeKeys, func(key string) bool {
+		recorded, _ := keys.ParseOriginTimeKey(key)
+		return l.originTime.Sub(recorded).Abs() < maxOriginTimeError
+	})
+	if !isRecorded {
 		return newRecoveryError("%s was written again at %s", keys.OriginKey, l.originTime.UTC().Format(time.RFC3339))
 	}
 	switch isReplica, err := objstore.IsReplica(ctx, store, keys.OriginKey); {
