@@ -132,6 +132,14 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 	policy.SkipsSources = true // searchRelatives collects them.
 	observer := p.observer
 	observer.OnPruned = func(state *repostate.State) { target.isPruned = isSameRepository(target.initial.State, state) }
+	if p.observer.OnReport != nil {
+		observer.OnReport = func(report job.Report, err error) {
+			if errors.Is(err, job.ErrSuperseded) { // removeObjects may repeat the collection, and otherwise this is the error of target.
+				err = nil
+			}
+			p.observer.OnReport(report, err)
+		}
+	}
 	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, observer)
 	if target.AbortedUploadCount += abortedCount; collection.MayUploadRemain(err) { // searchRelatives reports that.
 		return nil
