@@ -7,7 +7,7 @@
 **Cause.** It reported a rename after that read, and finished one that was under way, but assumed that the target of an earlier one was listed.
 
 **Fix.** After the deletions it lists the names again. It reports each new one that a rename has created from a state that it has observed, and exits with 1; a repetition deletes it.
-Following the redirect would not suffice, since the old name may already be used again.
+Following the redirect would not suffice, since the old name may already be used again. The first version looked only at the last former name, and missed a rename through another namespace.
 
 **Cost.** One more listing of the namespace, and a read of each new log.
 

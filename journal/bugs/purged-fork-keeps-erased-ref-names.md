@@ -14,7 +14,7 @@ A record beyond the end of a recovered log is ignored; before, it failed every e
 **Lost pins.** A pin in a lost slot names no holder. So the command also follows the links, which are never deleted. If a slot of the repository is lost, it reads the creations in every log of the bucket: `TestErasureFindsAPurgedForkWhosePinIsLost`.
 
 **Limit.** Nothing in the tenant's keys shows a fork that was already purged when `recover` or `repair` closed the log without its pin, or a fork of a log that an earlier release has erased.
-Finding those would take a read of every log in every erasure.
+Finding those would take a read of every log in every erasure, since that log equals one that never had a fork. `TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin` is expected to fail.
 
 **Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied`, `TestErasureIgnoresAnotherRepositoryUnderTheNameOfAPinHolder`, `TestErasureIgnoresARecordBeyondTheEndOfARecoveredLog`.
 

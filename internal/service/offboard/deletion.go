@@ -78,12 +78,22 @@ func (p Purger) listUnlistedRenames(ctx context.Context, listedNames []reponame.
 			return newRemainder(name, err)
 		}
 		incarnations, err := repo.NameHistory.LoadRepositoryIDs(ctx, repo.State)
+		if err != nil {
+			return newRemainder(name, err)
+		}
 		for _, incarnation := range incarnations {
-			if source := incarnation.Source; incarnation.IsRenameTarget && states[source.Name] != nil && source.PinID <= states[source.Name].Sequence {
-				err = fmt.Errorf("the repository was renamed from %s after the names were listed; run the command again", source.Name)
+			formerNames, _, err := lineage.LoadAncestry(ctx, p.Maintainer.Environment, incarnation)
+			if err != nil {
+				return newRemainder(name, err)
+			}
+			for _, former := range formerNames {
+				if state := states[former.Name]; state != nil && incarnation.Source.PinID <= state.Sequence {
+					return newRemainder(name, fmt.Errorf("the repository was renamed from %s after the names were listed; run the command again", former.Name))
+				}
+				incarnation = former.Incarnation
 			}
 		}
-		return newRemainder(name, err)
+		return nil
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -47,4 +48,25 @@ func TestErasureFindsAPurgedForkWhosePinIsLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		lastSlot := server.Sync(erasedName).Slot
+		server.Fork(erasedName, "initech/app")
+		deleteAndPurge(t, server, "initech/app")
+		lostKeys := append(maintenancetest.ListKeys(t, store, keys.DerivedRoot), keys.GetLatestKey(erasedName))
+		for slot := server.Sync(erasedName).Slot; slot > lastSlot; slot-- {
+			lostKeys = append(lostKeys, keys.GetSlotKey(erasedName, slot))
+		}
+		server.Stop()
+		time.Sleep(10 * time.Minute)
+		require.NoError(t, store.Delete(t.Context(), lostKeys...))
+		maintenancetest.RequireRecover(t, store, recovery.Options{})
+		if len(purgeNamespace(t, maintenancetest.StartInstance(t, store), true)) == 0 {
+			violation = checkNoKeyHasPersonalText(t, store)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "log/initech/app/slots")
 }

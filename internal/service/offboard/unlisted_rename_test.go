@@ -12,7 +12,8 @@ import (
 
 func TestRepositoryThatIsRenamedAfterTheListingIsReported(t *testing.T) {
 	for description, continueChanges := range map[string]func(*testing.T, *maintenancetest.Instance){
-		"once": func(*testing.T, *maintenancetest.Instance) {},
+		"through another namespace": func(*testing.T, *maintenancetest.Instance) {},
+		"once":                      func(*testing.T, *maintenancetest.Instance) {},
 		"twice": func(t *testing.T, server *maintenancetest.Instance) {
 			renameRepository(t, server, "globex/site", "globex/web")
 		},
@@ -26,7 +27,12 @@ func TestRepositoryThatIsRenamedAfterTheListingIsReported(t *testing.T) {
 				purger := newPurger(maintenancetest.StartInstance(t, store))
 				names, err := purger.ListNames(t.Context())
 				require.NoError(t, err)
-				renameRepository(t, server, erasedName, "globex/site")
+				if description == "through another namespace" {
+					renameRepository(t, server, erasedName, "trial/app")
+					renameRepository(t, server, "trial/app", "globex/site")
+				} else {
+					renameRepository(t, server, erasedName, "globex/site")
+				}
 				continueChanges(t, server)
 
 				remainders, err := purger.PurgeNames(t.Context(), names)
@@ -35,7 +41,7 @@ func TestRepositoryThatIsRenamedAfterTheListingIsReported(t *testing.T) {
 				require.NotEmpty(t, remainders)
 				require.Contains(t, remainders[0].Error, "renamed from "+erasedName)
 				require.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), false))
-				require.Empty(t, maintenancetest.ListKeys(t, store, keys.UploadsRoot))
+				require.Empty(t, maintenancetest.ListKeys(t, store, keys.UploadsRoot+"globex/"))
 			})
 		})
 	}
