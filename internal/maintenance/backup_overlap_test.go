@@ -49,7 +49,7 @@ func (c *cluster) restoreCopy(lastSlots map[reponame.Name]uint64) {
 // recoverBucket runs `packlog recover`, requires that a second run finds nothing, and restarts the instance.
 func (c *cluster) recoverBucket() []recovery.Report {
 	c.Stop()
-	reports := maintenancetest.RequireRecover(c.t, c.store, recovery.Options{})
+	reports := maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DiscardsMissingLogs: true})
 	require.Empty(c.t, maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DryRun: true}))
 	c.Instance = c.startInstance()
 	return reports

@@ -92,7 +92,7 @@ func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
 					}
 					return send(ctx)
 				})
-				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), recovery.Options{})
+				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), recovery.Options{DiscardsMissingLogs: true})
 
 				c.recoverBucket()
 				c.requireReplicaIsWhole()

@@ -29,21 +29,19 @@ The advice above was thus wrong for such a fork: the run that printed it had alr
 
 **Cause.** Keys without a date counted as recent by their kind. Those kinds do not prove it: collection leaves the uploads of a repository whose log is lost.
 
-**Fix.** Only a time shows that a key is recent. That is its modification time, or the one that rclone records as `X-Amz-Meta-Mtime`, and only if first slots or the bucket's origin show that such times are original.
-A pin dates a holder without any slot. Anything else is damage, until the operator copies the log or passes `--discard-missing-logs`. That flag discards all such names at once, so it cannot take a source's packs from a fork that is still to be decided,
-and no key is deleted by hand any more. The same times date the uploads of slots that are missing from the end of a log.
+**Failed attempt.** I deleted such keys unasked if a time showed them to be recent: the modification time, or the one that rclone records, if first slots or the bucket's origin showed that times were original.
+It recovered six real rclone copies under load without a report. But an independent model test made it delete old data in three ways: after a repack within a day, when every remaining log was older, and for the recent push of an old fork whose source's log was missing too.
+The first two were regressions. A time dates a key, and never the log.
 
-**Wrong guess.** The first version doubted the times of every bucket without an origin whose logs were all under a minute old, and reported damage in a new bucket. There they now count if every first slot was stored within a second.
-The replicas of two seeded tests had new times, unlike real ones, and 5 of their seeds reported damage. They now keep the times.
-
-**Regressions.** An independent model test of this fix found two in rclone copies, which the code before it had reported as damage. An old repository that was repacked within a day had only recent keys, so a repack now counts as recent only beside a recent first upload.
-And any key after the newest remaining slot counted as recent; it must now be within `--max-lag` of that slot, or of the present. That test also found that packs which a fork shares were never dated. `TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent` has all three.
+**Fix.** A name without a slot is damage if any key of it remains, or if it has an old pin. `recover` changes nothing of it until the operator copies the log or passes `--discard-missing-logs`.
+That flag discards all such names at once, so it cannot take a source's packs from a fork that is still to be decided, and no key is deleted by hand any more. It keeps their objects while a damaged name has an unknown state, which may be that of a fork.
+Times, also rclone's `X-Amz-Meta-Mtime`, now only prevent a deletion: they date the uploads of slots that are missing from the end of a log.
 
 **Rejected.** Moving the keys to another prefix would keep exit code 0 for a copy that lacks an old repository, and hide objects from purges.
 
-**Limit.** If a copy has lost the times, and lacks only the end of a log and all its checkpoints, nothing distinguishes that from lag. `recover` then prints and deletes the uploads of those slots.
+**What remains.** If a copy has lost the times, and lacks the end of a log and all its checkpoints, its keys equal those of a lagging copy, which must be recovered. `recover` then prints and deletes the uploads of those slots.
 
-**Cost.** One GET for each such key. A copy without original times that was taken during a first push gets exit code 5, and needs a second run with the flag. So does any such copy of a bucket that was once restored from a backup.
+**Cost.** A copy during which a repository was created, which is usual on a busy bucket, gets exit code 5, and needs a second run with the flag. One GET for each upload of a missing slot.
 
-**Tests.** `TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys`, `TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource`, `TestOldUploadsOfMissingSlotsAreKept`,
-`TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown`, `TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew`.
+**Tests.** `TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys`, `TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent`, `TestFirstPushDuringACopyIsDiscardedOnlyOnRequest`, `TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource`,
+`TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown`, `TestOldUploadsOfMissingSlotsAreKept`. `TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes` is expected to fail.

@@ -34,8 +34,6 @@ type history struct {
 	erasedGaps []uint64
 	// lastServedAt is the time of the last operation that recovery did not append.
 	lastServedAt time.Time
-	// firstSlotTime is the time that slot 1 states.
-	firstSlotTime time.Time
 }
 
 type departure struct {
@@ -158,9 +156,7 @@ func (h *history) addKeyTimes(operation *repostate.Operation) {
 
 func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {
 	previous := h.state
-	if h.state = previous.Apply(record); record.Slot == 1 {
-		h.firstSlotTime = record.Time.ToTime()
-	}
+	h.state = previous.Apply(record)
 	h.addRestores(record)
 	h.arrivals = append(h.arrivals, listArrivals(record)...)
 	sequence := previous.Sequence

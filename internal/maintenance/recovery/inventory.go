@@ -36,8 +36,6 @@ type listing struct {
 	name reponame.Name
 	// slots is ascending, and may have gaps.
 	slots []uint64
-	// firstSlotInfo describes the key of slot 1.
-	firstSlotInfo objstore.ObjectInfo
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
@@ -81,9 +79,7 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	isFixedKey := info.Key == keys.GetLatestKey(l.name) || slices.Contains(keys.ListHintKeys(l.name), info.Key)
 	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
 	case isSlot:
-		if l.slots = append(l.slots, slot); slot == 1 {
-			l.firstSlotInfo = info
-		}
+		l.slots = append(l.slots, slot)
 	case isDerived || isFixedKey || parseDerivedSlot(info.Key) > 0:
 		l.derivedKeys = append(l.derivedKeys, info.Key)
 	case keys.IsContentKey(info.Key):

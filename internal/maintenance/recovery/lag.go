@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -84,8 +85,8 @@ func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft, isProte
 		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.getLastSlot() || isProtected[getProtectionKey(key)] {
 			continue
 		}
-		writtenAt, err := p.readOriginalTime(ctx, d.content[key])
-		if err != nil {
+		writtenAt, err := objstore.ReadOriginalTime(ctx, p.Store, d.content[key])
+		if err != nil && !isMissingOrDamaged(err) && !isUnreadable(err) {
 			return nil, err
 		}
 		defects = append(defects, defect{key, writtenAt})

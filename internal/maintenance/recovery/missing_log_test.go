@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/maintenance/collection"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -22,24 +23,15 @@ func TestOldPacksWhoseSlotsAreAllMissingAreReportedAndKept(t *testing.T) {
 		runWithFixture(t, description, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")
 			f.pushBranch(web, "topic")
-			policy := maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true}
-			if age < month {
-				policy.Grace = maintenance.DefaultGrace // Only the first upload shows that the repack has no older objects.
-			}
-			f.RequireCollect(web, policy)
+			f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
 			packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
 			require.NotEmpty(t, packKeys)
 			time.Sleep(age)
 			f.pushBranch(other, "main")
 			f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
 			damagedNames, _ := f.recoverBucket()
-			if storedKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot); age == month {
-				require.Equal(t, []reponame.Name{web}, damagedNames)
-				require.ElementsMatch(t, packKeys, storedKeys)
-			} else {
-				require.Empty(t, damagedNames)
-				require.Empty(t, storedKeys)
-			}
+			require.Equal(t, []reponame.Name{web}, damagedNames)
+			require.ElementsMatch(t, packKeys, maintenancetest.ListKeys(t, f.store, keys.PacksRoot))
 		})
 	}
 }
@@ -83,11 +75,11 @@ func TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered(
 		f.pushBranch(web, "topic")
 		f.RequireCollect(web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention, Exhaustive: true})
 		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
-		f.copyWithRclone()
+		f.renewModificationTimes(t, "")
 		packKeys := maintenancetest.ListKeys(t, f.store, keys.PacksRoot)
 		require.NotEmpty(t, packKeys)
 
-		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true})
 
 		require.Len(t, reports, 1)
 		require.Empty(t, reports[0].Damage)
@@ -195,7 +187,7 @@ func TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys(t *testing.T) {
 	}
 }
 
-func TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown(t *testing.T) {
+func TestFirstPushDuringACopyIsDiscardedOnlyOnRequest(t *testing.T) {
 	for method, copyBucket := range copyMethods {
 		runWithFixture(t, method, func(t *testing.T, f *fixture) {
 			f.pushBranch(other, "main")
@@ -205,10 +197,10 @@ func TestFirstPushDuringACopyIsDiscardedUnaskedOnlyIfItsTimeIsKnown(t *testing.T
 			copyBucket(f)
 
 			damagedNames, _ := f.recoverBucket()
-			if require.Equal(t, method == "without times", len(damagedNames) > 0); len(damagedNames) > 0 {
-				require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, key))
-				f.discardMissingLogs()
-			}
+			require.Equal(t, []reponame.Name{web}, damagedNames)
+			require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, key))
+
+			f.discardMissingLogs()
 
 			require.Empty(t, maintenancetest.ListKeys(t, f.store, key))
 		})
@@ -264,25 +256,6 @@ func TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource(t *testing.T) {
 	}
 }
 
-func TestOriginDatesAFirstPushInABucketWhoseLogsAreAllNew(t *testing.T) {
-	for method, copyBucket := range copyMethods {
-		runWithFixture(t, method, func(t *testing.T, f *fixture) {
-			require.NoError(t, collection.ReplaceLocation(t.Context(), f.store, "s3://bucket"))
-			f.pushBranch(other, "main")
-			time.Sleep(5 * time.Second)
-			f.pushBranch(web, "main")
-			f.removeLog(web)
-			copyBucket(f)
-			f.Stop()
-			for range 2 { // The first run creates another origin.
-				reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{Location: "s3://bucket"})
-				isDamaged := slices.ContainsFunc(reports, func(report recovery.Report) bool { return report.Damage != "" })
-				require.Equal(t, method == "without times", isDamaged)
-			}
-		})
-	}
-}
-
 func TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent(t *testing.T) {
 	repack := func(f *fixture) {
 		f.RequireCollect(web, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
@@ -294,7 +267,7 @@ func TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent(t *testing.T) {
 			repack(f)
 			f.pushBranch(other, "later")
 		},
-		"only older logs": func(f *fixture) {
+		"only older logs": func(*fixture) {
 			time.Sleep(month)
 		},
 		"a fork that shares every pack": func(f *fixture) {
@@ -322,4 +295,37 @@ func TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown(t *testing.T) {
+	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
+		key := f.pushBranch(web, "main")
+		f.Fork(web, site)
+		f.pushBranch(site, "own")
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.deleteKeys(keys.GetPrefix(keys.LogRoot, web), keys.GetSlotKey(site, 1), keys.GetCheckpointsPrefix(site), keys.GetLatestKey(site))
+		f.Stop()
+
+		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true})
+
+		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, key))
+	})
+}
+
+func TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes(t *testing.T) {
+	var violation error
+	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		key := f.pushBranch(web, "later")
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+		f.renewModificationTimes(t, "")
+		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
+			violation = errors.New("the old upload was deleted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
 }

@@ -38,7 +38,7 @@ type Options struct {
 	// MaxLag bounds how much older than the bucket's newest slot a discarded change, or the missing key that causes that, may be.
 	// An older defect is damage rather than lag, so its repository is reported and left unchanged.
 	MaxLag time.Duration
-	// DiscardsMissingLogs deletes the keys of a name whose whole log is missing, and releases its pins, whatever their age.
+	// DiscardsMissingLogs deletes the keys of a name whose whole log is missing, and releases its old pins.
 	DiscardsMissingLogs bool
 	// Concurrency is the number of names that are read or written at once.
 	Concurrency int
@@ -63,9 +63,6 @@ type planner struct {
 	// slotTimes holds the time of the newest slot of each name, and newestSlotTime approximates the time of the copy.
 	slotTimes      map[reponame.Name]time.Time
 	newestSlotTime time.Time
-	// oldestSlotTime is the earliest time that a first slot states, and mostDelayedSlot the first slot that was stored longest after its time.
-	oldestSlotTime  time.Time
-	mostDelayedSlot timedSlot
 }
 
 // Run recovers the whole bucket, and returns the count of its names. After a crash, a second call finishes the work.
@@ -118,7 +115,6 @@ func (p *planner) draftNames(ctx context.Context, names []reponame.Name) error {
 		if p.slotTimes[name] = slotTime; slotTime.After(p.newestSlotTime) {
 			p.newestSlotTime = slotTime
 		}
-		p.addFirstSlot(scanned)
 		if !scanned.isSettled() {
 			p.drafts[name] = scanned
 		}
