@@ -13,5 +13,11 @@ dulwich names them, but does not expect the section `shallow-info` without a dep
 
 **Cost.** go-git gets reverted or copied content again, as from a git server without bitmaps.
 
-**Still open.** go-git lacks the parent of a fetched branch that starts below its boundary. It sends a limited number of `have` lines, so the request of a complete clone can be the same,
-and only sending every such clone the whole history would be safe. `TestShallowLibraryCloneGetsTheParentOfABranchFromBelowItsBoundary` is expected to fail for it.
+**Second fix.** go-git also lacked the parent of a fetched branch that starts below its boundary. I first took that request for ambiguous in every case. But version 5 lists the history of a ref until 100 commits,
+an advertised commit or an absent parent. Fewer than 100 haves, none of which is the value of a ref, are therefore all that it has, and now count as shallow commits
+(`TestShallowLibraryCloneGetsTheParentOfABranchFromBelowItsBoundary`, `TestGoGitGetsTheHistoryBelowItsHavesOnlyIfItCannotHaveMore`).
+Such a fetch scans the refs, and syncs once if none matches. If the only matching ref moves between the advertisement and the request, a complete clone gets the history below an older branch again.
+
+**Still open, and no server can fix it within the bound on bytes.** If a commit of the shallow clone is still the value of a ref, a complete clone stops there too, and sends the same request. So it does after 100 haves.
+One response must serve both: the shallow clone needs the whole history below the branch, and the complete one none of it.
+**Failed attempt:** Treating those haves as shallow too. `TestShallowLibraryCloneOfAnAdvertisedCommitGetsTheParentOfAnOlderBranch`, which is expected to fail, then passed, but the complete clone of the other test got its history again.

@@ -23,6 +23,8 @@ type fetch struct {
 	// wasReady is the last result of isReady, for the first testedHaveCount haves.
 	wasReady        bool
 	testedHaveCount int
+	// receivedHaveCount includes the haves that the repository lacks.
+	receivedHaveCount int
 }
 
 // openFetch resolves the wants and shallow commits of request. Any object of
@@ -85,7 +87,7 @@ func (f *fetch) resolveShallow(ctx context.Context) error {
 // The last round needs fresh state: it repeats the haves that another
 // instance, which may be ahead of this one, has acknowledged.
 func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState bool) (common []object.ID, err error) {
-	if len(haves) > 0 {
+	if f.receivedHaveCount += len(haves); len(haves) > 0 {
 		f.preferHistory(ctx)
 	}
 	var infos []odb.Info

@@ -24,6 +24,9 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 			return err
 		}
 	}
+	if err := fetch.inferOmittedShallow(ctx); err != nil {
+		return err
+	}
 	if err := s.writePending(); err != nil {
 		return err
 	}

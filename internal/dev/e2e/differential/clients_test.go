@@ -58,9 +58,18 @@ func TestShallowLibraryCloneGetsContentFromBelowItsBoundary(t *testing.T) {
 	})
 }
 
+const mergeOlderBranch = "git checkout -b topic main~ && git commit --allow-empty --message topic && git checkout main && git merge --no-edit topic"
+
 func TestShallowLibraryCloneGetsTheParentOfABranchFromBelowItsBoundary(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, _ string, c *comparison) {
+		require.NoError(t, fetchIntoShallowClone(c, mergeOlderBranch))
+	})
+}
+
+// A complete clone of go-git sends the same request. See journal/bugs/library-corrupts-shallow-clone.md.
+func TestShallowLibraryCloneOfAnAdvertisedCommitGetsTheParentOfAnOlderBranch(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, library string, c *comparison) {
-		violation := fetchIntoShallowClone(c, "git checkout -b topic main~ && git commit --allow-empty --message topic && git checkout main && git merge --no-edit topic")
+		violation := fetchIntoShallowClone(c, `git push "$REMOTE" main:refs/heads/kept && `+mergeOlderBranch)
 		if library == "go-git" {
 			knownbug.ExpectFailure(t, violation, "missing commit")
 		}
