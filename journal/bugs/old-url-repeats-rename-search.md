@@ -11,3 +11,5 @@
   `TestRedirectFollowsARenameToANameThatItHasAlreadyRead` check that the answer is fresh.
 - **Cost.** Two cache entries per rename while the repository is in memory. The first request on an instance still searches, and each distinct name still takes a sync.
 - **Open.** That first request takes about 34 store requests per rename. `TestFirstRedirectDoesNotSearchTheLogForEachRename` is expected to fail.
+- **Failed attempts.** 18 renames add 612 requests, and the test allows 180. Switching to the cached scan of the whole log once the searches have read as many slots as it has gave 405, and at a sixteenth of that 334.
+  Also taking each creation from that scan gave 235, but that version cached no result, and failed `TestRepeatedRedirectTakesFewerRequestsThanRenames`. The scan alone reads every slot of both names, so it costs more the more pushes lie between the renames. None was kept.
