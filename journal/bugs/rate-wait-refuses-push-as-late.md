@@ -3,6 +3,6 @@
 - **Found by:** an independent model test of changes.
 - **Symptom:** A sequential client created a branch, deleted it and created it again, through a round-robin balancer. After a wait of 2 s or more for the rate that the instances share, the last push got "could undo a change".
 - **Cause:** The push read no head of the log during that wait, so it looked like one on a paused instance, and the client's own deletion like a concurrent change.
-- **Fix:** A push and an API write read their first head while they wait for the rate, as they do in every other wait.
-- **Test:** `TestPushThatWaitsForTheWriteRateIsNotLate`. An API write waits only for the store there, and has no test.
+- **Fix:** A push, an API write and a Git LFS upload read their first head while they wait for the rate, as they do in every other wait.
+- **Test:** `TestPushThatWaitsForTheWriteRateIsNotLate`. The other two wait only for the store there, and have no test.
 - **Cost:** One sync more if that wait lasts a round trip.

@@ -27,16 +27,16 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
 		return err
 	}
-	if err := h.options.WriteRates.AdmitUpload(request.Context(), request.Grant.GetWritePolicy()); err != nil {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	precondition := request.Repository.Committer.Observe(ctx, request.Arrival)
+	body := precondition.WatchBody(request.Body) // It also covers the wait for the write rate.
+	if err := h.options.WriteRates.AdmitUpload(ctx, request.Grant.GetWritePolicy()); err != nil {
 		return err
 	}
 	if err := h.checkSize(request.Grant.Limits, oid, request.ContentLength); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	precondition := request.Repository.Committer.Observe(ctx, request.Arrival)
-	body := precondition.WatchBody(request.Body)
 	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
 	if err := h.copyVerified(spool, body, oid, request.Grant.Limits); err != nil {
