@@ -11,8 +11,10 @@
   admitted before their size is known, so it bounds no peak. It also shrinks the concurrency of a queue in which a fetch gets 503 after 50 s.
 - **Second fix.** That reservation is back, and only one load per 256 MiB of the limit now starts before its size is known. Concurrent reads of 16 uncached repositories
   with 250,000 objects each took 240 MiB in place of 657, and 4.6 s in place of 5.9. With 120,000 objects: 183 MiB in place of 240, but 3.3 s in place of 0.9. One run each.
+- **Its regression.** A tester of changes (a model) throttled a load that had reserved 3/4 of the share, and another tenant's load waited 21 s. A load now starts if 4 MiB are free, and takes as much more as its namespace may.
+  The peak stayed at 236 to 242 MiB in three runs.
 - **Still open.** That one load reserves 4 MiB whatever its size, and a write's load nothing. Knowing the size takes a listing before every cold read. `TestLoadReservesMemoryForAllLFSEntries` is expected to fail. After the load, [its entries are charged](refs-of-slow-clients-memory.md).
-- **Test.** `TestConcurrentLoadsAreAdmittedByTheirStoredSize`, `TestStatesWithManyLFSObjectsAreEvictedAfterTheirRequests`, `TestListWaitsForMemoryAndThenEndsItsPage`,
+- **Test.** `TestStalledLoadsOfOneNamespaceDelayNoLoadOfAnother`, `TestConcurrentLoadsAreAdmittedByTheirStoredSize`, `TestStatesWithManyLFSObjectsAreEvictedAfterTheirRequests`, `TestListWaitsForMemoryAndThenEndsItsPage`,
   `TestRepositoryIsNotEvictedBetweenItsAdmissionAndItsLoad`.
 - **Cost.** One more LIST and round trip for each uncached name of a page, beyond about 24 per GiB of the limit. Large states load
   that many at a time. States with many Git LFS objects are loaded again more often once they exceed twice `--state-cache-size`.

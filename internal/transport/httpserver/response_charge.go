@@ -102,12 +102,12 @@ func (e *exchange) AdmitResponse() error {
 	return nil
 }
 
-// admitRead charges admission.Streams, and above the tenant's share of that admission.Requests.
+// admitRead charges admission.Streams. Above the tenant's share of that, or if the handler will probably wait for its client, it charges admission.Requests.
 // It does not wait, because a waiting handler takes as much memory as a running one.
 func (e *exchange) admitRead(connection *connlimit.Connection, request *http.Request) error {
 	if connection.IsMultiplexed() {
 		meter := admission.NewStreamMeter(e.newTenantContext(request))
-		if meter.SetSize(readStreamBytes+estimateURLBytes(request)) == nil {
+		if !connection.MayRefuseResponse(successStreamBytes+estimateURLBytes(request)) && meter.SetSize(readStreamBytes+estimateURLBytes(request)) == nil {
 			e.charge.tenantMeter = meter
 		} else {
 			meter.Close()
