@@ -26,6 +26,12 @@
   A withdrawal whose instance dies between its slot and the fence gets no answer, but is visible, and stops only the next attempt; a copy with its idempotency key runs the fence.
   `TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged` is expected to fail.
 - **Failed attempt:** A second fence before the withdrawal's commit. That test still landed the source, because an attempt that starts between that fence and the slot reads the ref unchanged.
+- **Failed attempt:** Repeating the fence until the target answers. The source no longer landed, but an outage of the target's log of 2 minutes held the fork's push for those 2 minutes, beyond a proxy's timeout. Its client then leaves without a verdict.
+- **Failed attempt:** An intent in the fork, stored before that second fence, for which an attempt waits up to 15 s. A withdrawal that was killed after a delay of 1 s then stopped the merge, after 15 s. After a delay of 20 s the source still landed.
+  Every deletion and forced push took 500 ms instead of 300-350 ms at the tests' latency. And an amendment that keeps the source fenced its merge, since the new commits are not stored yet
+  (`TestUpdateThatKeepsTheSourceOfAForkCostsNoAttempt` failed), so repeated amendments would starve that merge. Without the 15 s, one killed push would block the merges of its ref for good.
+- **Why the rest stays:** Any instance decides a merge's upload from the target's log alone, and the withdrawal from the fork's. A write cannot be in both logs at once. So either the withdrawal waits for the target,
+  or the merge for a withdrawal that may be dead, or a timeout leaves a window. Only a write of the merge into the fork's log could end such a withdrawal, and its caller may only read that fork.
 - **Kept:** While the target is unavailable, the notice of a killed attempt delays every forced update that lacks its commit by 10 s, until collection deletes it. Skipping a notice whose commit the old value
   already lacked would acknowledge a deletion while the fence of the previous update is still missing.
 - **Test:** `TestReplacedSourceIsNotMergedAfterItsReplacement`, `TestDeletedSourceIsNotMerged`, `TestSourceThatItsForkWithdrawsIsNotMerged`,
