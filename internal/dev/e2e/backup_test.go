@@ -172,7 +172,8 @@ func TestRcloneCopyUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 	load.operator.Run("", "rclone", "copy", "backup", restored, "--exclude", "*.partial")
 	load.operator.Run("", "rclone", "copy", live, "backup", "--include", "/revocations/**")
 	load.operator.Run("", "rclone", "copy", "backup", restored, "--include", "/revocations/**")
-	runRecoverySteps(t, load.operator.WithEnv("PACKLOG_STORE=s3://"+devcluster.Bucket+"/restored"), "Use a copy of the bucket")
+	// The load creates names during the copy, whose logs that lacks.
+	runRecoverySteps(t, load.operator.WithEnv("PACKLOG_STORE=s3://"+devcluster.Bucket+"/restored", "PACKLOG_DISCARD_MISSING_LOGS=true"), "Use a copy of the bucket")
 	load.acknowledged = expected
 	load.startServers(cluster, "restored")
 	assert.NotZero(t, load.operator.TryRun("", "git", "ls-remote", FormatRemote(load.servers[0].URL, revokedToken, names[0])).ExitCode)
