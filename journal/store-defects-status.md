@@ -18,9 +18,9 @@ Three arguments recur.
 | A combiner commits the second announcement of a large damaged upload | Fixed, by the same change | `TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted` |
 | A read error and a delayed competing write overwrite a slot | [Fixed](bugs/inflated-round-trip-loses-push.md) for the waits in the instance that precede the sending of the write. Otherwise proven: late write. The hash chain makes readers report it if a slot follows. | `TestPushSurvivesAStoreThatOverwritesItsSlot`, expected to fail |
 | A combiner builds on a slot that is then overwritten | [Fixed](bugs/minio-combiner-builds-on-overwritten-slot.md) | `TestRacesOnAnOverwritingStoreLeaveEveryAcknowledgedPushReadable` |
-| Versioning is enabled on Ceph during a slot write | Proven: late write. Every later request is [withheld](store-guard.md). | `TestPushSurvivesAStoreThatOverwritesItsSlot`, expected to fail |
+| Versioning is enabled on Ceph during a slot write | [Fixed](bugs/store-stops-enforcing-conditions.md) by the read-back of the profile `ceph`. Otherwise proven: late write. Every later request is [withheld](store-guard.md). | `TestPushSurvivesAStoreThatOverwritesItsSlot`, expected to fail |
 | A proxy hides the store's headers | [Fixed](bugs/unrecognized-store-has-no-overwrite-defense.md) | `TestFirstResponseResolvesTheProfile` |
-| The store stops enforcing conditions unannounced | [Fixed](bugs/store-stops-enforcing-conditions.md) from a second after the change. Within a round trip, proven: late write. The rest of that second is a choice of cost. | `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`; `TestGuardPreventsAnOverwriteDirectlyAfterItsCheck`, expected to fail |
+| The store stops enforcing conditions unannounced | [Fixed](bugs/store-stops-enforcing-conditions.md) by the read-back, up to the late write, on every store that selects its own profile and can change. With `generic` and `minio-patched`, fixed from a second after the change: no check closes that second, and one before every write lost more. | `TestGuardPreventsAnOverwriteBetweenPeriodicRaces`; `TestGuardPreventsAnOverwriteDirectlyAfterItsCheck`, expected to fail |
 | MinIO with unequal pools passes the probe | No finite probe detects every small pool. The read-back of `minio` [kept every push](bugs/store-stops-enforcing-conditions.md) on two real pools; it leaves the late write. | `TestProbeRefusesMinIOWithPoolsOfUnequalFreeSpace`, expected to fail |
 | A silent loss under a busy writer loses pushes in flight, or damages the log | [Fixed](bugs/lost-slots-under-busy-instance.md) for pushes that begin afterwards. Otherwise proven: last request. A write in flight cannot be recalled, so it may follow a reused number; the hash chain then reports that. | `TestPushInFlightDuringASilentLossStaysReadable`, expected to fail |
 | An instance serves lost refs for 10 s | [Fixed](bugs/checks-for-lost-writes-had-exceptions.md) for every read that must be fresh. An idle event stream, which need not be, still notices within 10 s. | `TestFirstReadAfterASilentLossShowsALaterPush`, `TestReadOfAThrottledLogDetectsASilentLoss` |
@@ -28,3 +28,4 @@ Three arguments recur.
 | A push gets `ok` after a damaged slot above 1 MiB, or an uncached one on a log with 1,024 packs | [Fixed](bugs/checks-for-lost-writes-had-exceptions.md) | `TestPushCoversADamagedSlotAboveOneMebibyte`, `TestPushBesideACombinerCoversAnUncachedSlotOfALogWithManyPacks` |
 | A push gets `ok` after a slot that was just damaged | Proven: last request. [An attempt](bugs/push-follows-undetected-slot-damage.md) shortened the interval from 48 round trips to 12 for twice the GETs, and cannot close it. No data is lost: `repair` or the next checkpoint heals it. | `TestPushBesideACombinerCoversASlotThatWasJustDamaged`, expected to fail |
 | A push is validated on the latest checkpoint of a lost history | [Fixed](bugs/lost-latest-validates-push.md) | `TestLogThatLoadedALostLatestCheckpointFailsAndTheNextOneLoads` |
+| A read error of MinIO returns another key's object or delete marker | Fixed for [objects](bugs/minio-returns-other-object.md) and [markers](bugs/minio-returns-other-delete-marker.md) | `TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore`, `TestDeleteMarkerOfMinIOProvesAbsenceOnlyIfItIsListed` |

@@ -19,6 +19,7 @@ import (
 
 func TestSignerFollowsTheStoreAfterExpiredToken(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Server", s3store.EmbeddedServerName)
 		response.Header().Set("ETag", "tag")
 		if !strings.Contains(request.Header.Get("Authorization"), "Credential="+filepath.Base(request.URL.Path)) {
 			http.Error(response, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)

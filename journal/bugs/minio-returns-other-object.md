@@ -1,4 +1,4 @@
-# MinIO answered with another tenant's object (partly open)
+# MinIO answered with another tenant's object
 
 **Found by** an independent model test of the core, with read errors injected into a real MinIO.
 
@@ -13,5 +13,10 @@ A Git LFS download of up to 8 MiB is also hashed before its first byte, and ever
 
 **Cost.** One header per write. One SHA-256 per download of up to 8 MiB, and a range of such an object reads all of it. On those stores, an object that another program copies to a different key with its metadata is unreadable.
 
-**Still open.** If the object that MinIO returns instead was written by 0.4.0 or by a copying tool, it has no digest, and looks like the requested one. Refusing objects without a digest would make every released bucket unreadable,
-and a second read can get the same buffer. `TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` is expected to fail. A backup and restore rewrites every object.
+**Second fix.** An object of 0.4.0 or of a copying tool has no digest, and looked like the requested one. Refusing those would make every released bucket unreadable, and a second GET can get the same buffer.
+But MinIO reads the metadata for a listing on another path: while 152 of 509 GETs of an unreadable key returned another object, all 509 listings omitted the key.
+So an answer of up to 4 KiB without a digest now counts only if a listing shows that key with its size and, on a recognized MinIO, its ETag. Status 416 needs the listed size too, or a smaller foreign object would make a key look truncated.
+`TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` shows it. Behind a proxy that hides MinIO's headers, a foreign object of equal size passes if the read error ends before the listing.
+
+**Its cost.** On those stores, one LIST and one round trip for the first read of each such object by a process, and for each 416. On MinIO at 30-80 ms, also with its encryption, the first listing of refs that 0.4.0 had written took 0.54-0.67 s instead of 0.40-0.49 s.
+Beside four instances of 0.4.0, the median push took 0.78 s instead of 0.67 s (two runs of 15 s each). Objects of this release cost nothing more.

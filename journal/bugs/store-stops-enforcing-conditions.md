@@ -18,7 +18,7 @@ so it sends it in both, and it cannot recall it. If the slot was acknowledged me
 **Second fix.** Ceph is the one tested store on which an operator's ordinary step, enabling versioning, has this effect. It now gets the profile `ceph`, which has the read-back.
 Every other store that packlog selects a profile for has it too, except AWS, R2 and the embedded store, which refuses versioning.
 
-**Failed attempt: a check before every write.** It leaves a round trip instead of a second, and lost more: the wait ages the writer's view of the log, so more writes aim at a slot that exists.
+**Failed attempt: a check before every write.** It leaves a round trip instead of a second, and lost more, probably because the wait ages the writer's view of the log, so more writes aim at a slot that exists.
 
 Each trial enabled versioning on Ceph 16.2 under 8 instances, which pushed to 6 repositories at 30-80 ms per request. The machine was shared.
 
@@ -26,7 +26,9 @@ Each trial enabled versioning on Ceph 16.2 under 8 instances, which pushed to 6 
 |---|---:|---:|---:|---:|---:|
 | A check within a second (`generic`) | 100 | 2 | 11,593 | 0.29 s | 0.46-0.52 s |
 | A check before every write | 100 | 8 | 10,742 | 0.36-0.38 s | 0.77-0.81 s |
-| Read-back (`ceph`) | 20 | 0 | 1,461 | 0.86 s | 1.45 s |
+| Read-back (`ceph`) | 100 | 0 | 7,706 | 0.81-0.86 s | 1.26-1.45 s |
+
+The difference between the first and the last row is within the noise of so rare an event. The read-back rests on the argument above and on the Go test.
 
 **What remains.** `generic` and `minio-patched` have no read-back, which is their purpose. An operator selects them by name, and the embedded store can change only through a proxy that signs requests again
 (`TestGuardPreventsAnOverwriteDirectlyAfterItsCheck` is expected to fail).

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,8 +29,16 @@ func getTestOptions(endpoint string) Options {
 	}
 }
 
+// withKeyDigest makes every object look as if this release had written it.
+func withKeyDigest(handler http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(keyDigestHeader, getKeyDigest(strings.TrimPrefix(request.URL.Path, "/bucket/git/")))
+		handler(response, request)
+	}
+}
+
 func newTestClient(t testing.TB, handler http.HandlerFunc) *client {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(withKeyDigest(handler))
 	t.Cleanup(server.Close)
 	testClient, err := newClient(t.Context(), getTestOptions(server.URL))
 	require.NoError(t, err)
@@ -93,6 +102,7 @@ func TestSlowResponseThatMakesProgressDoesNotTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, err := newClient(t.Context(), getTestOptions("http://store.invalid"))
 		require.NoError(t, err)
+		store.profile.recognized.Store(&objstore.GenericProfile)
 		store.transport = slowTransport{byteCount: 100, interval: defaultStallTimeout / 2}
 		data, err := store.Get(t.Context(), "key", objstore.Range{})
 		require.NoError(t, err)

@@ -108,6 +108,7 @@ func TestGetReturnsOnlyTheRequestedRange(t *testing.T) {
 	} {
 		store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
 			response.Header().Set("ETag", "tag")
+			response.Header().Set("Server", EmbeddedServerName)
 			response.Header().Set("Content-Range", test.contentRange)
 			response.WriteHeader(test.status)
 			fmt.Fprint(response, test.body)

@@ -1,23 +1,24 @@
 package s3store
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
 // newConfusedStore returns a client of a store that answers every GET with the last written object, as MinIO may after a read error.
-func newConfusedStore(t *testing.T, serverName string, keepsMetadata bool) objstore.Store {
+func newConfusedStore(t *testing.T, serverName string) objstore.Store {
 	var mutex sync.Mutex
 	var content []byte
 	metadata := http.Header{}
@@ -29,7 +30,7 @@ func newConfusedStore(t *testing.T, serverName string, keepsMetadata bool) objst
 		if request.Method == http.MethodPut {
 			content, _ = io.ReadAll(request.Body)
 			metadata = request.Header.Clone()
-			maps.DeleteFunc(metadata, func(name string, _ []string) bool { return !keepsMetadata || !strings.HasPrefix(name, "X-Amz-Meta-") })
+			maps.DeleteFunc(metadata, func(name string, _ []string) bool { return !strings.HasPrefix(name, "X-Amz-Meta-") })
 			return
 		}
 		maps.Copy(response.Header(), metadata)
@@ -39,7 +40,7 @@ func newConfusedStore(t *testing.T, serverName string, keepsMetadata bool) objst
 
 func TestContentOfAnotherKeyIsAFailureOfTheStore(t *testing.T) {
 	for _, serverName := range []string{"MinIO", "proxy"} {
-		store := newConfusedStore(t, serverName, true)
+		store := newConfusedStore(t, serverName)
 		for _, write := range []func() error{
 			func() error { return store.Put(t.Context(), "other", objstore.NewBody([]byte("secret"))) },
 			func() error { return store.Create(t.Context(), "other", []byte("secret")) },
@@ -56,14 +57,45 @@ func TestContentOfAnotherKeyIsAFailureOfTheStore(t *testing.T) {
 	}
 }
 
+// The store answers a GET with a small object without a key digest. Its listing has listedContents.
 func TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore(t *testing.T) {
-	store := newConfusedStore(t, "MinIO", false)
-	require.NoError(t, store.Put(t.Context(), "other", objstore.NewBody([]byte("secret"))))
-	_, err := store.Get(t.Context(), "other", objstore.Range{})
-	require.NoError(t, err)
-	var violation error
-	if _, err := store.Get(t.Context(), "own", objstore.Range{}); err == nil {
-		violation = errors.New("Get returned the content of another key")
+	formatContents := func(key, etag string, size int) string {
+		return fmt.Sprintf("<Contents><Key>git/%s</Key><ETag>%q</ETag><Size>%d</Size><LastModified>2025-01-20T00:00:00Z</LastModified></Contents>", key, etag, size)
 	}
-	knownbug.ExpectFailure(t, violation, "another key")
+	for name, test := range map[string]struct {
+		serverName, listedContents string
+		expected                   error
+	}{
+		"own object":            {"MinIO", formatContents("own", "tag", 6), nil},
+		"unreadable key":        {"MinIO", "", objstore.ErrServerFailure},
+		"behind a proxy":        {"proxy", "", objstore.ErrServerFailure},
+		"only a longer key":     {"MinIO", formatContents("owner", "tag", 6), objstore.ErrServerFailure},
+		"key with other ETag":   {"MinIO", formatContents("own", "other", 6), objstore.ErrServerFailure},
+		"key with other size":   {"proxy", formatContents("own", "tag", 60), objstore.ErrServerFailure},
+		"unknown form of ETags": {"proxy", formatContents("own", "other", 6), nil},
+		"store without fault":   {EmbeddedServerName, "", nil},
+	} {
+		var listingCount atomic.Int64
+		store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+			response.Header().Set("Server", test.serverName)
+			if request.URL.Query().Has("list-type") {
+				listingCount.Add(1)
+				fmt.Fprintf(response, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", test.listedContents)
+				return
+			}
+			response.Header().Del(keyDigestHeader)
+			response.Header().Set("ETag", `"tag"`)
+			http.ServeContent(response, request, "", time.Time{}, strings.NewReader("secret"))
+		})
+		for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}} {
+			_, err := store.Get(t.Context(), "own", byteRange)
+			assert.ErrorIs(t, err, test.expected, name)
+		}
+		if test.expected == nil {
+			assert.LessOrEqual(t, listingCount.Load(), int64(1), name)
+		}
+		if _, err := store.Get(t.Context(), "own", objstore.Range{Offset: 10}); name != "key with other ETag" { // Status 416 has no ETag.
+			assert.ErrorIs(t, err, test.expected, name)
+		}
+	}
 }

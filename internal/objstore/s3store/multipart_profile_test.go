@@ -13,7 +13,7 @@ import (
 
 func TestNamedProfileFindsTheUploadsThatMinIOHasForgottenBehindAProxy(t *testing.T) {
 	server := &restartedMinIO{}
-	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	proxy := httptest.NewServer(withKeyDigest(func(response http.ResponseWriter, request *http.Request) {
 		recorder := httptest.NewRecorder()
 		server.ServeHTTP(recorder, request)
 		response.Header().Set("ETag", "etag")

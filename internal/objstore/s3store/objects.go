@@ -29,6 +29,9 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	}
 	result, err := c.send(ctx, r)
 	if isRanged && result.status == http.StatusRequestedRangeNotSatisfiable {
+		if err := c.checkUnsatisfiableRange(ctx, key, byteRange); err != nil {
+			return nil, c.describeError(r, err)
+		}
 		return nil, nil
 	}
 	if errors.Is(err, objstore.ErrNotFound) {
@@ -40,6 +43,9 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 		return nil, err
 	}
 	if err := c.checkKeyDigest(result, key); err != nil {
+		return nil, c.describeError(r, err)
+	}
+	if err := c.checkUnnamedObject(ctx, result, key); err != nil {
 		return nil, c.describeError(r, err)
 	}
 	if isRanged && objstore.IsRangeSupportRequired(ctx) && result.header.Get("Content-Range") == "" {

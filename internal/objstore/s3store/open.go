@@ -107,6 +107,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		credentials:      awsConfig.Credentials,
 		transport:        priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
 		stallTimeout:     defaultStallTimeout,
+		confirmedObjects: newConfirmedObjectCache(),
 		clock:            cmp.Or(options.Clock, new(objstore.Clock)),
 	}
 	return c, c.profile.configure(options.ProfileName, bucketURL.Hostname())

@@ -16,6 +16,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/smithy-go/encoding/httpbinding"
+	"github.com/maypok86/otter/v2"
 
 	"github.com/veltrane/packlog/internal/objstore"
 )
@@ -42,6 +43,7 @@ type client struct {
 	congestion       congestionDetector
 	retrier          objstore.Retrier
 	profile          profileResolver
+	confirmedObjects *otter.Cache[confirmedObject, struct{}]
 	// guard is nil with Options.DisableGuard.
 	guard *objstore.Guard
 	// hadCredentials means that a failure of the provider is no error of configuration.

@@ -31,7 +31,7 @@ func withETag(handler http.HandlerFunc) http.Handler {
 
 // startTLSStore returns a client that trusts a new server, and that server's connection count.
 func startTLSStore(t *testing.T, handler http.HandlerFunc) (*client, *atomic.Int64) {
-	server, connectionCount := httptest.NewUnstartedServer(withETag(handler)), new(atomic.Int64)
+	server, connectionCount := httptest.NewUnstartedServer(withETag(withKeyDigest(handler))), new(atomic.Int64)
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			connectionCount.Add(1)
