@@ -1,4 +1,4 @@
-# MinIO answered with another tenant's object
+# MinIO answered with another tenant's object (partly open)
 
 **Found by** an independent model test of the core, with read errors injected into a real MinIO.
 
@@ -16,7 +16,10 @@ A Git LFS download of up to 8 MiB is also hashed before its first byte, and ever
 **Second fix.** An object of 0.4.0 or of a copying tool has no digest, and looked like the requested one. Refusing those would make every released bucket unreadable, and a second GET can get the same buffer.
 But MinIO reads the metadata for a listing on another path: while 152 of 509 GETs of an unreadable key returned another object, all 509 listings omitted the key.
 So an answer of up to 4 KiB without a digest now counts only if a listing shows that key with its size and, on a recognized MinIO, its ETag. Status 416 needs the listed size too, or a smaller foreign object would make a key look truncated.
-`TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` shows it. Behind a proxy that hides MinIO's headers, a foreign object of equal size passes if the read error ends before the listing.
+`TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` shows it.
+
+**Still open.** With the profile `unknown`, a foreign object of equal size passes if the read error ends before the listing (`TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy` is expected to fail).
+Those replies equal the replies of a correct object behind a proxy that rewrites ETags, whose bucket a comparison would make unreadable. `--store-profile minio` selects the comparison.
 
 **Its cost.** On those stores, one LIST and one round trip for the first read of each such object by a process, and for each 416. On MinIO at 30-80 ms, also with its encryption, the first listing of refs that 0.4.0 had written took 0.54-0.67 s instead of 0.40-0.49 s.
 Beside four instances of 0.4.0, the median push took 0.78 s instead of 0.67 s (two runs of 15 s each). Objects of this release cost nothing more.

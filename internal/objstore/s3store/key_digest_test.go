@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
@@ -57,36 +59,41 @@ func TestContentOfAnotherKeyIsAFailureOfTheStore(t *testing.T) {
 	}
 }
 
-// The store answers a GET with a small object without a key digest. Its listing has listedContents.
+func formatContents(key, etag string, size int) string {
+	return fmt.Sprintf("<Contents><Key>git/%s</Key><ETag>%q</ETag><Size>%d</Size><LastModified>2025-01-20T00:00:00Z</LastModified></Contents>", key, etag, size)
+}
+
+// newStoreWithoutDigests answers each GET with 6 bytes, the ETag "tag" and no key digest, and each listing with listedContents.
+func newStoreWithoutDigests(t *testing.T, serverName, listedContents string) (_ objstore.Store, listingCount *atomic.Int64) {
+	listingCount = new(atomic.Int64)
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Server", serverName)
+		if request.URL.Query().Has("list-type") {
+			listingCount.Add(1)
+			fmt.Fprintf(response, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", listedContents)
+			return
+		}
+		response.Header().Del(keyDigestHeader)
+		response.Header().Set("ETag", `"tag"`)
+		http.ServeContent(response, request, "", time.Time{}, strings.NewReader("secret"))
+	})
+	return store, listingCount
+}
+
 func TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore(t *testing.T) {
-	formatContents := func(key, etag string, size int) string {
-		return fmt.Sprintf("<Contents><Key>git/%s</Key><ETag>%q</ETag><Size>%d</Size><LastModified>2025-01-20T00:00:00Z</LastModified></Contents>", key, etag, size)
-	}
 	for name, test := range map[string]struct {
 		serverName, listedContents string
 		expected                   error
 	}{
-		"own object":            {"MinIO", formatContents("own", "tag", 6), nil},
-		"unreadable key":        {"MinIO", "", objstore.ErrServerFailure},
-		"behind a proxy":        {"proxy", "", objstore.ErrServerFailure},
-		"only a longer key":     {"MinIO", formatContents("owner", "tag", 6), objstore.ErrServerFailure},
-		"key with other ETag":   {"MinIO", formatContents("own", "other", 6), objstore.ErrServerFailure},
-		"key with other size":   {"proxy", formatContents("own", "tag", 60), objstore.ErrServerFailure},
-		"unknown form of ETags": {"proxy", formatContents("own", "other", 6), nil},
-		"store without fault":   {EmbeddedServerName, "", nil},
+		"own object":          {"MinIO", formatContents("own", "tag", 6), nil},
+		"unreadable key":      {"MinIO", "", objstore.ErrServerFailure},
+		"behind a proxy":      {"proxy", "", objstore.ErrServerFailure},
+		"only a longer key":   {"MinIO", formatContents("owner", "tag", 6), objstore.ErrServerFailure},
+		"key with other ETag": {"MinIO", formatContents("own", "other", 6), objstore.ErrServerFailure},
+		"key with other size": {"proxy", formatContents("own", "tag", 60), objstore.ErrServerFailure},
+		"store without fault": {EmbeddedServerName, "", nil},
 	} {
-		var listingCount atomic.Int64
-		store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
-			response.Header().Set("Server", test.serverName)
-			if request.URL.Query().Has("list-type") {
-				listingCount.Add(1)
-				fmt.Fprintf(response, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", test.listedContents)
-				return
-			}
-			response.Header().Del(keyDigestHeader)
-			response.Header().Set("ETag", `"tag"`)
-			http.ServeContent(response, request, "", time.Time{}, strings.NewReader("secret"))
-		})
+		store, listingCount := newStoreWithoutDigests(t, test.serverName, test.listedContents)
 		for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}} {
 			_, err := store.Get(t.Context(), "own", byteRange)
 			assert.ErrorIs(t, err, test.expected, name)
@@ -98,4 +105,14 @@ func TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore(t *testing.
 			assert.ErrorIs(t, err, test.expected, name)
 		}
 	}
+}
+
+// The read error has ended before the listing, and the ETags of an unrecognized store are not compared.
+func TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy(t *testing.T) {
+	store, _ := newStoreWithoutDigests(t, "proxy", formatContents("own", "other", 6))
+	var violation error
+	if _, err := store.Get(t.Context(), "own", objstore.Range{}); err == nil {
+		violation = errors.New("Get returned the content of another key")
+	}
+	knownbug.ExpectFailure(t, violation, "another key")
 }

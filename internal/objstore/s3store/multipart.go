@@ -71,11 +71,8 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 	return err
 }
 
-// mayForgetUploads reports whether the store is MinIO, which lists no multipart upload from before its restart. A proxy may hide its headers.
-func (c *client) mayForgetUploads(header http.Header) bool {
-	name := c.GetProfile().Name
-	return name == objstore.MinIOProfile.Name || name == objstore.PatchedMinIOProfile.Name || isFromMinIO(header)
-}
+// mayForgetUploads reports whether the store is MinIO, which lists no multipart upload from before its restart.
+func (c *client) mayForgetUploads(header http.Header) bool { return c.isMinIO(header) }
 
 // finishMultipart stores body through the multipart upload with uploadID.
 func (c *client) finishMultipart(ctx context.Context, key, uploadID string, body *io.SectionReader) error {

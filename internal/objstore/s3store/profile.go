@@ -69,6 +69,12 @@ func (c *client) GetProfile() objstore.Profile {
 	return objstore.UnknownProfile
 }
 
+// isMinIO takes the header of a response. A proxy may hide that of MinIO, and the operator then names the profile.
+func (c *client) isMinIO(header http.Header) bool {
+	name := c.GetProfile().Name
+	return name == objstore.MinIOProfile.Name || name == objstore.PatchedMinIOProfile.Name || isFromMinIO(header)
+}
+
 func isFromMinIO(header http.Header) bool {
 	return strings.HasPrefix(header.Get("Server"), "MinIO") || minioHostIDSyntax.MatchString(header.Get("X-Amz-Id-2"))
 }

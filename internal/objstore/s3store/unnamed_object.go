@@ -47,7 +47,7 @@ func (c *client) checkUnnamedObject(ctx context.Context, result response, key st
 		return err
 	}
 	// Other stores need not list the ETag of a GET.
-	if listed.Size != size || isFromMinIO(result.header) && object.etag != "" && listed.ETag != object.etag {
+	if listed.Size != size || c.isMinIO(result.header) && object.etag != "" && listed.ETag != object.etag {
 		return errUnlistedObject
 	}
 	if object.etag != "" {
