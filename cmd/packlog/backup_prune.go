@@ -78,6 +78,9 @@ func (c *backupPruneCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return err
 	}
+	if len(result.KeptNumbers)+len(result.RemovedNumbers)+len(result.Problems) == 0 {
+		return withExitCode(exitcode.NotFound, errors.New("the backup has no snapshot; check --backup-store"))
+	}
 	format := "removed %d snapshots, kept %d, and deleted %d objects of %s"
 	if c.DryRun {
 		format = "would remove %d snapshots, keep %d, and delete %d objects of %s"

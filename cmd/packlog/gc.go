@@ -42,7 +42,7 @@ type gcCommand struct {
 	collectionFlags
 	Name      reponame.Name `arg:"" optional:"" placeholder:"NAMESPACE/NAME" help:"Repository. Without it, every recently active one."`
 	DryRun    bool          `help:"Print what would be done, and change nothing."`
-	ObjectIDs []string      `name:"object" placeholder:"ID" help:"Full ID of a git object that a purge must also search for, such as the secret's blob. Repeatable."`
+	ObjectIDs []string      `name:"object" sep:"none" placeholder:"ID" help:"Full ID of a git object that a purge must also search for, such as the secret's blob. Repeatable."`
 }
 
 func (*gcCommand) Help() string {
@@ -124,8 +124,12 @@ func (c *collectorFlags) runCollector(
 	return c.printSummary(output, name, summary)
 }
 
+// parseObjectIDs splits at commas itself, because the flag parser would drop an empty value.
 func parseObjectIDs(texts []string) (ids []object.ID, _ error) {
-	for _, text := range texts {
+	if len(texts) == 0 {
+		return nil, nil
+	}
+	for text := range strings.SplitSeq(strings.Join(texts, ","), ",") {
 		id, err := object.SHA1.ParseID(strings.ToLower(text))
 		if err != nil {
 			id, err = object.SHA256.ParseID(strings.ToLower(text))

@@ -18,7 +18,7 @@ type purgeCommand struct {
 	collectorFlags
 	maintenanceMemoryFlag
 	Name           reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
-	ObjectIDs      []string      `name:"object" xor:"objects" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
+	ObjectIDs      []string      `name:"object" sep:"none" xor:"objects" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
 	ObjectsOf      reponame.Name `xor:"objects" placeholder:"NAME" help:"Remove the objects for which a purge of NAME with --all-unreachable has found holders."`
 	DeletionSlots  []uint64      `name:"deletion" xor:"deletions" placeholder:"SLOT" help:"Remove for good the repository of that name that was deleted in SLOT. Repeatable."`
 	AllUnreachable bool          `xor:"objects,deletions" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`

@@ -35,3 +35,12 @@ func TestPurgeFailsForALargeObjectThatNoRefReaches(t *testing.T) {
 	require.ErrorIs(t, command.printSummary(output, command.Name, summary), purge.ErrLargeObjectRemains)
 	require.NoError(t, new(gcCommand).printSummary(output, command.Name, summary))
 }
+
+func TestPurgeRefusesAnEmptyObjectID(t *testing.T) {
+	id := strings.Repeat("a", 40)
+	for flags, isValid := range map[string]bool{"--object=" + id + "," + id: true, "--object=" + id + " --object=": false} {
+		command, _ := parseWithStderr[*purgeCommand](t, "purge acme/web --store s3://bucket "+flags)
+		_, err := parseObjectIDs(command.ObjectIDs)
+		assert.Equal(t, isValid, err == nil, flags)
+	}
+}
