@@ -142,8 +142,8 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 		logs := repolog.NewClient(server.Store, options)
 		defer logs.Close()
 		plan, err := repair.NewPlan(ctx, server.Store, logs, damagedName, nil)
-		var hasLostNewestSlots bool
-		if p.runLocked(func() { hasLostNewestSlots = p.bucket.lostHead > 0 }); hasLostNewestSlots { // The writes in flight may have left three histories.
+		var hasThreeHistories bool
+		if p.runLocked(func() { hasThreeHistories = p.bucket.lostHead > 0 && p.bucket.countChainBreaks() > 1 }); hasThreeHistories {
 			err = repair.OfferRollback(ctx, server.Store, logs, damagedName, err)
 		}
 		if rollback, isOffered := errors.AsType[*repair.RollbackError](err); isOffered { // It excuses the loss of no acknowledged push.
