@@ -117,6 +117,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A rename dropped the former values of the default branch](rename-drops-former-heads.md)
 - [An unfinished import existed for writes, but not for reads](unfinished-import-exists-for-writes.md)
 - [An unfinished import could be renamed](unfinished-import-is-renamed.md)
+- [The restore of an unfinished import exited with 0](restore-of-unfinished-import-succeeds.md)
 
 ## A request relied on state that changed meanwhile
 
@@ -202,8 +203,12 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Snapshots had outdated purge records](snapshot-misses-purge-records.md)
 - [The log of another namespace's fork kept the ref names of an erased tenant](purged-fork-keeps-erased-ref-names.md)
 - [One of two concurrent erasures exited with 1](concurrent-erasures-fail.md)
-- [A purge named the source of an earlier fork of its name as a holder (partly open)](purge-blames-source-of-earlier-fork.md)
-- [A creation during an erasure got `already_exists` (open)](creation-during-erasure-reports-taken-name.md)
+- [A purge named the source of an earlier fork of its name as a holder](purge-blames-source-of-earlier-fork.md)
+- [A creation during an erasure got `already_exists` for a free name](creation-during-erasure-reports-taken-name.md)
+- [A configured policy kept the snapshots with a purged secret](configured-policy-keeps-purged-secret.md)
+- [`namespace purge` missed a repository that was renamed as it started](namespace-purge-misses-renamed-repository.md)
+- [A purge leaves copies in noncurrent versions, caches and backups (open)](purge-leaves-copies-outside-the-bucket.md)
+- [`purge --object` failed for attempts that it had repeated](purge-reports-superseded-attempts.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -353,6 +358,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A sweep never ended if a listing began with an empty page](sweep-loops-on-empty-page.md)
 - [A proxy that hid MinIO's headers disabled the defenses against its defects](unrecognized-store-has-no-overwrite-defense.md)
 - [MinIO answered with another tenant's object (partly open)](minio-returns-other-object.md)
+- [In a versioned bucket, a read error of MinIO hid an acknowledged push](minio-returns-other-delete-marker.md)
 
 ## `repair` inferred what the log did not record
 
@@ -518,6 +524,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [An unreadable log delayed webhooks until collection](unreadable-log-delays-webhooks.md)
 - [The timeouts of one tenant starved the webhooks of later repositories](webhook-backoff-starves-later-repository.md)
 - [While deletions failed, a short outage failed every push for a minute](condition-check-waits-for-deletion.md)
+- [Messages that timed out delayed or starved those of other repositories](webhook-timeouts-delay-other-repositories.md)
 
 ## Cost grew with something other than the job
 
@@ -558,6 +565,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A slow cold reader replayed the whole log](slow-cold-reader-replays-log.md)
 - [A tree snapshot enlarged shallow clones of similar files](snapshot-enlarges-shallow-clone.md)
 - [A diff with a wildcard took quadratic time](wildcard-diff-quadratic.md)
+- [A paused pusher replayed the whole log, and its ref listings waited (partly open)](paused-pusher-replays-log.md)
 
 ## An answer differed from that of git
 
@@ -618,6 +626,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A series of patches kept a file that it had deleted](patch-series-keeps-deleted-file.md)
 - [A rebase corrupted text that is invalid in its declared encoding](rebase-corrupts-undecodable-message.md)
 - [A rebase of an old branch compared the trees of 10,000 commits](rebase-of-old-branch-diffs-every-commit.md)
+- [A `.mailmap` of 3 MB made every blame fail at the smallest memory limit](usual-mailmap-refuses-blame.md)
 
 ## The behavior of git-lfs was guessed
 
@@ -640,6 +649,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [An API commit could add a Git LFS pointer without its object](api-commit-omits-lfs-object.md)
 - [An import in batches misreported missing Git LFS objects](import-batches-misreport-lfs-objects.md)
 - [The check of Git LFS pointers accepted two kinds that no checkout resolves](lfs-check-accepts-unusable-pointers.md)
+- [A stored pointer without its object came under `filter=lfs`](lfs-attributes-filter-stored-pointer.md)
+- [The manual's steps to remove a Git LFS object destroyed the other ones](lfs-removal-steps-destroy-other-files.md)
 
 ## A proxy or connection ended or repeated a request
 
@@ -676,6 +687,12 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A dead HTTP/2 connection stopped key rotation](jwks-reuses-dead-connection.md)
 - [Five throttled repositories blocked all others behind HAProxy](haproxy-connections-held-by-few-repositories.md)
 - [Retries took further dead connections to the store](store-retries-take-dead-connections.md)
+- [A reload with `-sf` crashes HAProxy 2.6.12 (open)](haproxy-crashes-on-reload-with-sf.md)
+- [HAProxy did not retry a revocation](haproxy-does-not-retry-revocation.md)
+- [HAProxy refused pushes in a rolling restart of two instances](haproxy-refuses-pushes-in-rolling-restart.md)
+- [After a reload of HAProxy, older requests waited 90 s for a paused instance (partly open)](haproxy-reload-stops-checks.md)
+- [HAProxy's watchdog checked only 100 paused instances at a time](haproxy-watchdog-limit.md)
+- [Each retry of a webhook took another dead connection](webhook-retries-take-dead-connections.md)
 
 ## A credential was checked too rarely, or exposed
 
@@ -807,6 +824,22 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A merge that a waiting push finished had an event without an actor](takeover-event-lacks-actor.md)
 - [`verify` exited with 1 for a pack that is corrupt on MinIO](verify-fails-on-corrupt-pack.md)
 - [Two kinds of withdrawal fenced no merge](withdrawal-skips-fence.md)
+- [Clones were larger than git's after many API commits](api-commits-enlarge-clone.md)
+- [Compaction falls behind a sustained load (open)](compaction-falls-behind.md)
+- [A warm instance answered 500 for an overwritten last slot that a checkpoint covers](covered-last-slot-fails-warm-instance.md)
+- [A late push of a new commit was refused after a split, or the fence of an unfinished fork](fence-of-fork-refuses-new-commit.md)
+- [A withdrawn source landed after a canceled rename of the target](frozen-target-drops-fence.md)
+- [An interrupted `verify --prefix` exited with 1](interrupted-verify-exits-with-1.md)
+- [Leads on contents, merges and webhooks](leads-contents-and-webhooks.md)
+- [Merge calls to one branch timed out on a saturated store (partly open)](merge-calls-time-out-on-saturated-store.md)
+- [A running merge took a later repository of its fork's name for the fork](merge-confuses-fork-with-later-repository.md)
+- [A merge got 409 although its source was unchanged](merge-is-stale-for-unchanged-source.md)
+- [A long overload lost goodput once its instances took their limits for futile](overload-looks-futile-after-baseline.md)
+- [A push that had waited for the write rate was refused as late](rate-wait-refuses-push-as-late.md)
+- [Two steps of a secret's removal succeeded for mistyped input](secret-removal-ignores-mistyped-input.md)
+- [An instance that had not seen the first ref rule refused the tag of a checked commit](stale-instance-refuses-checked-tag.md)
+- [A thin pack had a delta against a blob that the client's filter had omitted](thin-pack-uses-filtered-base.md)
+- [The write rate counts per instance](write-rate-counts-per-instance.md)
 
 ## Leads that were examined
 
