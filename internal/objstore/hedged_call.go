@@ -19,6 +19,11 @@ func ClaimTransfer(ctx context.Context, bodySize int64) bool {
 	return !isHedged || max(bodySize, call.requestedSize) <= maxHedgedSize || call.claimedAt.CompareAndSwap(nil, new(time.Now()))
 }
 
+// WithoutTransferClaim returns the context for a further request inside one attempt, whose response is not the body of that call.
+func WithoutTransferClaim(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hedgedCallKey{}, nil)
+}
+
 // hedgedCall is the state that the attempts of one request share.
 type hedgedCall struct {
 	hedger *hedger

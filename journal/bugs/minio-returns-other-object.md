@@ -21,5 +21,8 @@ So an answer of up to 4 KiB without a digest now counts only if a listing shows 
 **Still open.** With the profile `unknown`, a foreign object of equal size passes if the read error ends before the listing (`TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy` is expected to fail).
 Those replies equal the replies of a correct object behind a proxy that rewrites ETags, whose bucket a comparison would make unreadable. `--store-profile minio` selects the comparison.
 
+**A regression.** An independent model test of an upgrade found every small Git LFS object of 0.4.0 unreadable on MinIO, and `verify`, `repair` and merges failing on small packs. A GET with a range above 1 MiB admits
+one response body among its hedges, and the listing counted as a second. It is now outside that claim (`TestListingConfirmsASmallObjectBehindHedging`). The first tests had used the client without hedging, and only small ranges.
+
 **Its cost.** On those stores, one LIST and one round trip for the first read of each such object by a process, and for each 416. On MinIO at 30-80 ms, also with its encryption, the first listing of refs that 0.4.0 had written took 0.54-0.67 s instead of 0.40-0.49 s.
 Beside four instances of 0.4.0, the median push took 0.78 s instead of 0.67 s (two runs of 15 s each). Objects of this release cost nothing more.

@@ -18,7 +18,7 @@ func (c *client) checkDeleteMarker(ctx context.Context, result response, key str
 		return nil
 	}
 	parameters := url.Values{"versions": {""}, "prefix": {c.keyPrefix + key}, "max-keys": {"1"}}
-	listing, err := c.send(ctx, request{method: http.MethodGet, query: parameters, confirm: expectDocument("ListVersionsResult")})
+	listing, err := c.send(objstore.WithoutTransferClaim(ctx), request{method: http.MethodGet, query: parameters, confirm: expectDocument("ListVersionsResult")})
 	if hasErrorCode(err, "AccessDenied") { // MinIO permits the request with s3:ListBucket, so this is another store.
 		return nil
 	} else if err != nil {

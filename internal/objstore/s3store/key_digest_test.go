@@ -107,6 +107,16 @@ func TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore(t *testing.
 	}
 }
 
+// A hedged Get with a large range admits only one response body.
+func TestListingConfirmsASmallObjectBehindHedging(t *testing.T) {
+	for _, length := range []int64{0, 8 << 20} {
+		store, _ := newStoreWithoutDigests(t, "MinIO", formatContents("own", "tag", 6))
+		data, err := objstore.WithHedging(store).Get(t.Context(), "own", objstore.Range{Length: length})
+		require.NoError(t, err)
+		assert.Equal(t, "secret", string(data))
+	}
+}
+
 // The read error has ended before the listing, and the ETags of an unrecognized store are not compared.
 func TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy(t *testing.T) {
 	store, _ := newStoreWithoutDigests(t, "proxy", formatContents("own", "other", 6))

@@ -69,7 +69,7 @@ func (c *client) checkUnsatisfiableRange(ctx context.Context, key string, byteRa
 }
 
 func (c *client) findListedObject(ctx context.Context, key string) (objstore.ObjectInfo, error) {
-	page, err := c.List(ctx, objstore.ListQuery{Prefix: key, MaxKeys: 1})
+	page, err := c.List(objstore.WithoutTransferClaim(ctx), objstore.ListQuery{Prefix: key, MaxKeys: 1})
 	if err != nil {
 		return objstore.ObjectInfo{}, err
 	}
