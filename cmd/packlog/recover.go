@@ -19,7 +19,7 @@ type recoverCommand struct {
 	progressFlags
 	DryRun             bool          `help:"Print the plan, and change nothing."`
 	MaxLag             time.Duration `default:"24h" help:"Discard nothing because of a defect that is this much older than the bucket's newest slot. Report its repository as damaged instead."`
-	DiscardMissingLogs bool          `help:"Discard every repository whose whole log is missing, such as one that was created during the copy. Copy the logs of all that you keep first."`
+	DiscardMissingLogs bool          `help:"Discard every repository whose whole log is missing, such as one that was created during the copy, and the pushes of undated slots that are missing from the end of a log. Copy the logs of all that you keep first."`
 	Concurrency        int           `default:"32" help:"Repositories that are read at once."`
 }
 
@@ -69,7 +69,7 @@ func (c *recoverCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	return withExitCode(exitcode.CheckFailed, fmt.Errorf("%d repositories are damaged and were left unchanged: "+
-		"copy their missing keys, run 'packlog repair', raise --max-lag to roll them back, or pass --discard-missing-logs for those without a log", damagedCount))
+		"copy their missing keys, run 'packlog repair', raise --max-lag to roll them back, or pass --discard-missing-logs for those with a missing log", damagedCount))
 }
 
 func formatRecoveryReport(report recovery.Report) string {

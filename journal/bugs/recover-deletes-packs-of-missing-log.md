@@ -39,9 +39,23 @@ Times, also rclone's `X-Amz-Meta-Mtime`, now only prevent a deletion: they date 
 
 **Rejected.** Moving the keys to another prefix would keep exit code 0 for a copy that lacks an old repository, and hide objects from purges.
 
-**What remains.** If a copy has lost the times, and lacks the end of a log and all its checkpoints, its keys equal those of a lagging copy, which must be recovered. `recover` then prints and deletes the uploads of those slots.
-
 **Cost.** A copy during which a repository was created, which is usual on a busy bucket, gets exit code 5, and needs a second run with the flag. One GET for each upload of a missing slot.
 
 **Tests.** `TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys`, `TestRecentOrSharedPackDoesNotShowThatAMissingLogIsRecent`, `TestFirstPushDuringACopyIsDiscardedOnlyOnRequest`, `TestAdviceForTwoMissingLogsKeepsTheForkOfTheDiscardedSource`,
-`TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown`, `TestOldUploadsOfMissingSlotsAreKept`. `TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes` is expected to fail.
+`TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown`, `TestOldUploadsOfMissingSlotsAreKept`.
+
+## The end of a log, in a copy without modification times
+
+**How it showed.** A copy had lost the modification times, and lacked the last slots of an old log and all its checkpoints. `recover` took that for lag, and deleted the uploads of those slots.
+
+**Why no rule can tell the two apart.** Neither an upload nor its key has a time of the server, and a client chooses the dates of commits. Push twice to a repository, wait a month, and lose those slots;
+or wait a month, push twice, and copy the log before those slots. Both leave the same slots and the same uploads. So the choice must be the operator's.
+
+**Fix.** If a pack proves a slot after the last stored one, that slot is over `--max-lag` older than the bucket's newest, and its key was stored over `--max-lag` after the time that it states, the repository is damage.
+`--discard-missing-logs` recovers it as before. The rule only prevents deletions, and does not apply to a log that an interrupted run has truncated.
+
+**What remains.** An upload whose base is the last stored slot proves no later slot, since a failed push leaves the same key. If a log lacks only that push, `recover` prints it as `possibly_lost` and deletes it, as in a copy with times.
+
+**Cost.** One or two GETs for such a name. A lagging copy without times needs the flag if a repository that was idle for a day got pushes in two slots during the copy. So does any copy of a bucket whose slots were restored from a backup since then.
+
+**Tests.** `TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes`, `TestLagAtTheEndOfALogIsRecovered`.

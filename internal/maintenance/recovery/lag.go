@@ -42,9 +42,12 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 		}
 		defects = append(defects, packDefects...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
-			if err := p.markOldDefect(ctx, d, defects[index]); err != nil {
-				return err
-			}
+			err = p.markOldDefect(ctx, d, defects[index])
+		} else if len(packDefects) > 0 && !p.DiscardsMissingLogs {
+			err = p.keepUndatedEndOfLog(ctx, d)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -313,19 +311,61 @@ func TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown(t *testing.T)
 	})
 }
 
+// removeEndOfLog pushes twice to web, and deletes those slots. It returns the key of the second upload, and the function that copies the log back.
+func (f *fixture) removeEndOfLog() (uploadKey string, restoreLog func()) {
+	f.pushBranch(web, "topic")
+	uploadKey = f.pushBranch(web, "later")
+	contents := f.readBucket()
+	slotKeys := []string{keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3)}
+	f.deleteKeys(append(slotKeys, keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))...)
+	return uploadKey, func() {
+		for _, key := range slotKeys {
+			require.NoError(f.t, f.store.Create(f.t.Context(), key, contents[key]))
+		}
+	}
+}
+
 func TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes(t *testing.T) {
-	var violation error
 	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
 		f.pushBranch(web, "main")
-		f.pushBranch(web, "topic")
-		key := f.pushBranch(web, "later")
+		_, restoreLog := f.removeEndOfLog()
 		time.Sleep(month)
 		f.pushBranch(other, "main")
-		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
 		f.renewModificationTimes(t, "")
-		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
-			violation = errors.New("the old upload was deleted")
+
+		for range 2 {
+			damagedNames, _ := f.recoverBucket()
+			require.Equal(t, []reponame.Name{web}, damagedNames)
 		}
+
+		restoreLog()
+		damagedNames, _ := f.recoverBucket()
+		require.Empty(t, damagedNames)
+		f.requireBranches(web, "later", "main", "topic")
 	})
-	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
+}
+
+func TestLagAtTheEndOfALogIsRecovered(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		for description, idleDuration := range map[string]time.Duration{"active": time.Hour, "idle": month} {
+			runWithFixture(t, description+", "+method, func(t *testing.T, f *fixture) {
+				f.pushBranch(web, "main")
+				time.Sleep(idleDuration)
+				f.pushBranch(other, "main")
+				uploadKey, _ := f.removeEndOfLog()
+				copyBucket(f)
+
+				damagedNames, _ := f.recoverBucket()
+				if method == "without times" && idleDuration == month { // An old loss leaves the same keys.
+					require.Equal(t, []reponame.Name{web}, damagedNames)
+					f.discardMissingLogs()
+				} else {
+					require.Empty(t, damagedNames)
+				}
+
+				require.Empty(t, maintenancetest.ListKeys(t, f.store, uploadKey))
+				f.requireBranches(web, "main")
+			})
+		}
+	}
 }
