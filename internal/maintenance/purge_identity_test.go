@@ -246,3 +246,95 @@ func TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret(t *testing.T) {
 		})
 	}
 }
+
+func TestPurgeOfADeletedRepositorySucceedsIfItsNameIsCreatedAtAnyRequest(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1")
+	}
+	var result purge.Result
+	var purgeErr error
+	interleaving{
+		prepare: func(c *cluster) {
+			discardTopic(c)
+			deleteRepository(c, project)
+		},
+		runPaused: func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
+			result, purgeErr = paused.Purge(ctx, project, nil, maintenance.Observer{})
+		},
+		runMeanwhile: func(c *cluster) { c.Push(project, "main", noCommit, baseCommit) },
+		check: func(t *testing.T, c *cluster) {
+			require.NoError(t, purgeErr)
+			assert.Empty(t, result.Holders)
+			assert.Empty(t, c.listPacksWithSecret())
+			assert.Empty(t, c.Sync(project).Pins)
+			c.requireIntact(project)
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestPurgeOfADeletedRepositoryFailsAfterAnyChangeButOneCreation(t *testing.T) {
+	create := func(c *cluster) { c.Push(project, "main", noCommit, baseCommit) }
+	restore := func(c *cluster) {
+		_, err := c.Node.Admin.Restore(c.t.Context(), "tester", project, repoadmin.RestoreOptions{})
+		require.NoError(c.t, err)
+	}
+	remove := func(c *cluster) { deleteRepository(c, project) }
+	rename := func(c *cluster) { renameRepository(c, project, renamed) }
+	for description, changes := range map[string][]func(*cluster){
+		"creation":                           {create},
+		"creation and deletion":              {create, remove},
+		"restoration":                        {restore},
+		"restoration, deletion and creation": {restore, remove, create},
+		"restoration, rename and creation": {restore, rename, func(c *cluster) {
+			_, err := c.Node.Admin.Create(c.t.Context(), "tester", project, repoadmin.CreateOptions{})
+			require.NoError(c.t, err)
+		}},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				discardTopic(c)
+				deleteRepository(c, project)
+				purger := c.startInstance()
+				pause := purger.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.PurgesRoot) })
+				var purgeErr error
+				running := startTask(t, func(ctx context.Context) { _, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+				<-pause.Reached
+				for _, change := range changes {
+					change(c)
+				}
+				pause.Resume()
+				<-running.done
+				if description == "creation" {
+					require.NoError(t, purgeErr)
+					assert.Empty(t, c.listPacksWithSecret())
+				} else {
+					require.ErrorIs(t, purgeErr, maintenance.ErrRepositoryChanged)
+				}
+			})
+		})
+	}
+}
+
+func TestCreationDuringAPurgeHidesNoForkOfTheDeletedRepository(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1")
+	}
+	var isComplete bool
+	interleaving{
+		prepare: func(c *cluster) {
+			discardTopic(c)
+			c.forkRepository(project, fork)
+			deleteRepository(c, project)
+		},
+		runPaused: func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
+			result, err := paused.Purge(ctx, project, nil, maintenance.Observer{})
+			isComplete = err == nil && len(result.Holders) == 0
+		},
+		runMeanwhile: func(c *cluster) { c.Push(project, "main", noCommit, baseCommit) },
+		check: func(t *testing.T, c *cluster) {
+			assert.NotEmpty(t, c.listPacksWithSecret())
+			assert.False(t, isComplete)
+			c.requireIntact(fork)
+		},
+	}.runAtEveryPause(t)
+}

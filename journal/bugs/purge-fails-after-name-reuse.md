@@ -7,10 +7,15 @@
 **Cause.** Its last step required the same repository, although only the pruning and the release of deletions need that.
 
 **Fix.** A later change does not fail a purge whose pruning has ended before it, and whose search finds no holder. The namespace commands still report every reused name.
-A change before the end of the pruning still gives exit code 1, since the objects may then be in the newer deletion. The first version also failed a change during the deletion of garbage.
+A deletion or restoration before the end of the pruning still gives exit code 1, since the objects may then be in the newer deletion. The first version also failed a change during the deletion of garbage.
 
 **Why that remainder has no fix.** If the repository is deleted before the pruning, its restorable packs have the objects. Removing them destroys a deletion that is newer than the purge, which was [a bug](paused-purge-destroys-later-deletion.md), and leaving them
-makes exit code 0 false. The same holds for the repository that a restoration brings back. Only after a creation could the purge go on; the manual promises exit code 1 there too, and a repetition with `--deletion` completes it without touching the new repository.
+makes exit code 0 false. The same holds for the repository that a restoration brings back.
+A fork or rename into the name can inherit the objects, so it counts like a restoration.
+
+**A creation during the pruning.** The purge of a deleted repository releases that deletion whatever the name holds by then, so only its exit code was wrong. It now succeeds if the log shows exactly one later repository, which has inherited nothing, and the search finds no holder.
+The current state does not show that: a restoration, a rename and a creation leave a similar one, while the objects are under the new name.
+Tests: `TestPurgeOfADeletedRepositorySucceedsIfItsNameIsCreatedAtAnyRequest`, `TestPurgeOfADeletedRepositoryFailsAfterAnyChangeButOneCreation`, `TestCreationDuringAPurgeHidesNoForkOfTheDeletedRepository`. It costs a read of the slots through that creation.
 
 **Test.** `TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning`, `TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone`, `TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait`, and `TestPurgeAcrossAChangeOfItsNameSucceedsOnlyWithoutTheSecret` at every store request.
 

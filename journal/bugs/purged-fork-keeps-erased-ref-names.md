@@ -11,12 +11,16 @@ and exits with 4 until their stored creations are erased. Those logs also hold t
 
 A record beyond the end of a recovered log is ignored; before, it failed every erasure of that name.
 
-**Lost pins.** A pin in a lost slot names no holder. So the command also follows the links, which are never deleted. If a slot of the repository is lost, it reads the creations in every log of the bucket: `TestErasureFindsAPurgedForkWhosePinIsLost`.
+**Lost pins.** A pin in a lost slot names no holder. So the command also follows the links, which are never deleted, and reads the creations in every log of the bucket: `TestErasureFindsAPurgedForkWhosePinIsLost`.
+The first version read those only if a slot of the tenant was lost. It missed a fork that was already purged when `recover` or `repair` closed the log without its pin, since that log equals one that never had a fork:
+`TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin`. The search now runs once in every erasure.
 
-**Limit.** Nothing in the tenant's keys shows a fork that was already purged when `recover` or `repair` closed the log without its pin, or a fork of a log that an earlier release has erased.
-Finding those would take a read of every log in every erasure, since that log equals one that never had a fork. `TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin` is expected to fail.
+**Wrong first attempt.** With the instance's own log client, one slot of another tenant that the store could not read failed every erasure.
+The search now skips a damaged or unreadable log, and cannot write: `TestErasureSucceedsBesideTheDamagedLogOfAnotherNamespace`.
+
+**Limit.** A fork is not found if both its pin and its own log are damaged, or if an earlier release has erased the log of its source.
 
 **Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied`, `TestErasureIgnoresAnotherRepositoryUnderTheNameOfAPinHolder`, `TestErasureIgnoresARecordBeyondTheEndOfARecoveredLog`.
 
 **Cost.** An erasure reads each slot of the tenant once more, and the slots of every descendant once for each of its ancestors in the namespace. It lists the links of each.
-After a lost slot it also reads every log of the bucket, once for all names that it processes at that time.
+It also reads the state of every name in the bucket, and its slots through its last creation, 64 names at a time. An unreadable slot delays it by the retry period.

@@ -29,7 +29,7 @@ func (f *fixture) eraseRenamedRepository() {
 	f.deleteRepository(other)
 	_, err := f.PurgeStore(f.t.Context(), other, purge.Request{}, maintenance.Observer{})
 	require.NoError(f.t, err)
-	require.NoError(f.t, f.RecordRelatedLogs(f.t.Context(), other))
+	require.NoError(f.t, f.RecordRelatedLogs(f.t.Context(), other, nil))
 	require.NoError(f.t, f.EraseLog(f.t.Context(), other))
 }
 
@@ -39,7 +39,7 @@ func TestErasureInARestoredBucketReportsTheRelatedLog(t *testing.T) {
 		require.ErrorIs(t, f.EraseRelatedLogs(t.Context(), other), purge.ErrRelatedLogRemains)
 		f.createSnapshot()
 		restored := newFixture(t, f.restoreSnapshot(0), nil)
-		require.NoError(t, restored.RecordRelatedLogs(t.Context(), other))
+		require.NoError(t, restored.RecordRelatedLogs(t.Context(), other, nil))
 		require.ErrorIs(t, restored.EraseRelatedLogs(t.Context(), other), purge.ErrRelatedLogRemains)
 
 		deletePrefix(t, f.source, keys.RelatedLogsRoot)

@@ -25,7 +25,7 @@ func getRepositoryKey(segment lineage.LogSegment) repositoryKey {
 }
 
 // recordForkLogs stores a record for each descendant in another namespace of the repositories of name, whose purge has scope.
-func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope []purgedRepository) error {
+func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope []purgedRepository, creations CreationIndex) error {
 	var pending []lineage.LogSegment
 	isQueued := map[repositoryKey]bool{}
 	enqueueSegment := func(segment lineage.LogSegment) (isNew bool) {
@@ -47,7 +47,7 @@ func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope [
 		}
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
-		forks, related, err := p.listForks(ctx, pending[0])
+		forks, related, err := p.listForks(ctx, pending[0], creations)
 		if err != nil {
 			return fmt.Errorf("find the forks of %s: %w", pending[0].Name, err)
 		}
@@ -69,12 +69,12 @@ func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope [
 
 // listForks returns the repositories that were created from source. For a holder whose log is
 // damaged or erased, untraced has its possible creation, and the forks that its erasure has recorded.
-func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment) (forks []lineage.LogSegment, untraced []keys.RelatedSlot, _ error) {
-	pins, hasLostSlot, err := listPlacedPins(ctx, source)
+func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment, creations CreationIndex) (forks []lineage.LogSegment, untraced []keys.RelatedSlot, _ error) {
+	pins, err := listPlacedPins(ctx, source)
 	if err != nil {
 		return nil, nil, err
 	}
-	unpinnedHolders, err := p.listUnpinnedHolders(ctx, source.Name, hasLostSlot)
+	unpinnedHolders, err := p.listUnpinnedHolders(ctx, source.Name, creations)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -116,8 +116,8 @@ func listCreationsFromSource(holder, source lineage.LogSegment) (forks []lineage
 	return forks
 }
 
-// listPlacedPins returns every pin that the repository of segment has accepted. It skips the lost and damaged slots, and reports whether there is one.
-func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*repostate.AddPin, hasLostSlot bool, _ error) {
+// listPlacedPins returns every pin that the repository of segment has accepted. It skips the lost and damaged slots.
+func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*repostate.AddPin, _ error) {
 	lastSlot := segment.State.Slot
 	for _, incarnation := range segment.Incarnations {
 		if incarnation.RepositoryID == segment.Incarnation.RepositoryID {
@@ -129,12 +129,10 @@ func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*re
 	for slot := max(segment.Incarnation.CreatedSlot, 1); slot <= lastSlot; {
 		for record, err := range segment.Log.History.ReadRecords(ctx, slot, lastSlot) {
 			if slot++; errors.Is(err, repostate.ErrDamaged) {
-				hasLostSlot = true
 				break
 			} else if err != nil {
-				return nil, false, err
+				return nil, err
 			}
-			hasLostSlot = hasLostSlot || record.IsLost
 			for _, decision := range record.Decisions {
 				if decision.Operation.AddPin != nil && decision.Verdict.IsAccepted() {
 					pins = append(pins, decision.Operation.AddPin)
@@ -142,7 +140,7 @@ func listPlacedPins(ctx context.Context, segment lineage.LogSegment) (pins []*re
 			}
 		}
 	}
-	return pins, hasLostSlot, nil
+	return pins, nil
 }
 
 func (p *Purger) listForkRecords(ctx context.Context, name reponame.Name) (records []keys.RelatedSlot, _ error) {

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
@@ -20,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/logreader"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -29,8 +28,6 @@ import (
 type Purger struct {
 	*job.Environment
 	collector *collection.Collector
-	// creationScans lets concurrent erasures share one scanCreations.
-	creationScans singleflight.Group
 }
 
 // NewPurger returns a Purger that deletes through collector.
@@ -225,6 +222,22 @@ func (p *Purger) checkSameRepository(ctx context.Context, initial lineage.Synced
 
 func isSameRepository(initial, later *repostate.State) bool {
 	return later.CreatedSlot == initial.CreatedSlot && !hasDeletionAfter(later, initial.Slot)
+}
+
+// isDeletionFollowedByOneCreation reports whether the repository of initial was deleted, and the only change of the name
+// through later is the creation of a repository that has inherited nothing. It returns false if the log cannot be read.
+func isDeletionFollowedByOneCreation(ctx context.Context, initial lineage.SyncedRepository, later *repostate.State) bool {
+	if initial.State.Status != repostate.Deleted || !later.Exists() {
+		return false
+	}
+	incarnations, err := initial.NameHistory.LoadIncarnations(ctx, later)
+	index := slices.IndexFunc(incarnations, func(incarnation repository.Incarnation) bool { return incarnation.CreatedSlot > initial.State.Slot })
+	if err != nil || index < 0 {
+		return false
+	}
+	first := incarnations[index]
+	isRestore := first.RepositoryID != first.CreatedSequence
+	return index == len(incarnations)-1 && first.CreatedSlot == later.CreatedSlot && !isRestore && first.Source.Name == ""
 }
 
 // hasDeletionAfter reports whether a repository that was deleted after slot can be restored.

@@ -27,12 +27,13 @@ func isInSameNamespace(left, right reponame.Name) bool {
 
 // RecordRelatedLogs stores what logs of other namespaces hold of the repositories that were deleted under name.
 // It must precede every erasure in the namespace, which removes the creations that lead to those logs.
-func (p *Purger) RecordRelatedLogs(ctx context.Context, name reponame.Name) error {
+// Without creations, the result of ScanCreations, it finds only the forks that have a pin or a link.
+func (p *Purger) RecordRelatedLogs(ctx context.Context, name reponame.Name, creations CreationIndex) error {
 	scope, err := p.loadPurgeScope(ctx, name)
 	if err != nil {
 		return err
 	}
-	if err := p.recordForkLogs(ctx, name, scope); err != nil {
+	if err := p.recordForkLogs(ctx, name, scope, creations); err != nil {
 		return err
 	}
 	for _, purged := range scope {

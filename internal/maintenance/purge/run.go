@@ -25,7 +25,7 @@ type purgeTarget struct {
 	recordKeys []string
 	// unrelatedIDs holds the objects of plan that an unrelated repository stores.
 	unrelatedIDs inventory.ObjectIDs
-	// isPruned means that the pruning ended before the name gained a repository or a deletion.
+	// isPruned means that the pruning ended before the name gained a deletion, or a repository that may have the objects.
 	isPruned bool
 }
 
@@ -131,7 +131,9 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 	}
 	policy.SkipsSources = true // searchRelatives collects them.
 	observer := p.observer
-	observer.OnPruned = func(state *repostate.State) { target.isPruned = isSameRepository(target.initial.State, state) }
+	observer.OnPruned = func(state *repostate.State) {
+		target.isPruned = isSameRepository(target.initial.State, state) || isDeletionFollowedByOneCreation(ctx, target.initial, state)
+	}
 	if p.observer.OnReport != nil {
 		observer.OnReport = func(report job.Report, err error) {
 			if errors.Is(err, job.ErrSuperseded) { // removeObjects may repeat the collection, and otherwise this is the error of target.

@@ -3,27 +3,32 @@ package purge
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/namescan"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// maxConcurrentLogReads bounds the logs that scanCreations reads at once.
+// maxConcurrentLogReads bounds the logs that ScanCreations reads at once.
 const maxConcurrentLogReads = 64
 
+// CreationIndex maps the name of a source to the names whose logs have a creation from it, by a fork or a rename.
+type CreationIndex map[reponame.Name][]reponame.Name
+
 // listUnpinnedHolders returns the sorted names that may have had a fork or new name of source whose pin its log lacks.
-// Links name those that a repair or recovery has found. With hasLostSlot, it also reads every log of the bucket.
-func (p *Purger) listUnpinnedHolders(ctx context.Context, source reponame.Name, hasLostSlot bool) (holders []reponame.Name, _ error) {
+// Links name those that a repair or recovery has found.
+func (p *Purger) listUnpinnedHolders(ctx context.Context, source reponame.Name, creations CreationIndex) ([]reponame.Name, error) {
+	holders := slices.Clone(creations[source])
 	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.LinksRoot + string(source) + "~"}) {
 		if err != nil {
 			return nil, err
@@ -31,20 +36,16 @@ func (p *Purger) listUnpinnedHolders(ctx context.Context, source reponame.Name, 
 			holders = append(holders, link.Holder)
 		}
 	}
-	if hasLostSlot {
-		scanned, err, _ := p.creationScans.Do("", func() (any, error) { return p.scanCreations(ctx) })
-		if err != nil {
-			return nil, fmt.Errorf("a slot is lost, and the search of all logs has failed: %w", err)
-		}
-		holders = append(holders, scanned.(map[reponame.Name][]reponame.Name)[source]...)
-	}
 	return slices.Compact(slices.Sorted(slices.Values(holders))), nil
 }
 
-// scanCreations returns, by its name, the names whose logs have a creation from each source. It skips a log whose creations are lost.
-func (p *Purger) scanCreations(ctx context.Context) (map[reponame.Name][]reponame.Name, error) {
+// ScanCreations reads every log of the bucket, because a log that has lost its end equals one that never had a fork.
+// It skips a log whose creations are lost or unreadable.
+func (p *Purger) ScanCreations(ctx context.Context) (CreationIndex, error) {
+	logs := repolog.NewClient(objstore.WithoutWrites(transfer.DetectCorruption(p.Store)), repolog.Options{Logger: p.Logger})
+	defer logs.Close()
 	var mutex sync.Mutex
-	holdersBySource := make(map[reponame.Name][]reponame.Name)
+	holdersBySource := make(CreationIndex)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLogReads)
 	for name, err := range namescan.ScanNames(ctx, objstore.ConfirmListings(p.Store), namescan.Query{Prefixes: []string{""}, Limit: objstore.MaxPageKeys}) {
@@ -52,21 +53,38 @@ func (p *Purger) scanCreations(ctx context.Context) (map[reponame.Name][]reponam
 			return nil, errors.Join(err, group.Wait(), ctx.Err())
 		}
 		group.Go(panicguard.Wrap(func() error {
-			holder, err := p.loadWholeLog(groupContext, name)
-			if errors.Is(err, repostate.ErrDamaged) {
-				return nil
-			}
+			sources, err := listSourceNames(groupContext, logs.Open(name))
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, incarnation := range holder.Incarnations {
-				if source := incarnation.Source.Name; source != "" {
-					holdersBySource[source] = append(holdersBySource[source], name)
-				}
+			for _, source := range sources {
+				holdersBySource[source] = append(holdersBySource[source], name)
+			}
+			if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrCorrupt) {
+				return nil
 			}
 			return err
 		}))
 	}
 	return holdersBySource, group.Wait()
+}
+
+// listSourceNames returns the source of each fork or rename that has created a repository in log. With an error, it returns those before that.
+func listSourceNames(ctx context.Context, log *repolog.Log) (sources []reponame.Name, _ error) {
+	state, err := log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return nil, err
+	}
+	for record, err := range log.History.ReadRecords(ctx, 1, state.FirstSlot) {
+		if err != nil {
+			return sources, err
+		}
+		for _, decision := range record.Decisions {
+			if create := decision.Operation.Create; create != nil && create.Source != nil && decision.Verdict.IsAccepted() {
+				sources = append(sources, create.Source.Name)
+			}
+		}
+	}
+	return sources, nil
 }
 
 // loadWholeLog returns a segment of name without an Incarnation.

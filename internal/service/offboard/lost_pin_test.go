@@ -1,12 +1,12 @@
 package offboard_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -51,7 +51,6 @@ func TestErasureFindsAPurgedForkWhosePinIsLost(t *testing.T) {
 }
 
 func TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin(t *testing.T) {
-	var violation error
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		lastSlot := server.Sync(erasedName).Slot
 		server.Fork(erasedName, "initech/app")
@@ -64,9 +63,48 @@ func TestErasureFindsAForkThatWasPurgedBeforeARecoveryLostItsPin(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		require.NoError(t, store.Delete(t.Context(), lostKeys...))
 		maintenancetest.RequireRecover(t, store, recovery.Options{})
-		if len(purgeNamespace(t, maintenancetest.StartInstance(t, store), true)) == 0 {
-			violation = checkNoKeyHasPersonalText(t, store)
-		}
+
+		remainders := purgeNamespace(t, maintenancetest.StartInstance(t, store), true)
+
+		require.Len(t, remainders, 1)
+		require.Contains(t, remainders[0].Error, "[initech/app]")
+		require.Empty(t, eraseNamespace(t, store, "initech"))
+		require.Empty(t, eraseNamespace(t, store, "globex"))
+		require.NoError(t, checkNoKeyHasPersonalText(t, store))
 	})
-	knownbug.ExpectFailure(t, violation, "log/initech/app/slots")
+}
+
+func TestErasureSucceedsBesideTheDamagedLogOfAnotherNamespace(t *testing.T) {
+	const otherName = "trial/app"
+	slotKey := keys.GetSlotKey(otherName, 1)
+	for description, damageSlot := range map[string]func(*testing.T, objstore.Store) objstore.Store{
+		"missing": func(t *testing.T, store objstore.Store) objstore.Store {
+			require.NoError(t, store.Delete(t.Context(), slotKey))
+			return store
+		},
+		"corrupt": func(t *testing.T, store objstore.Store) objstore.Store {
+			require.NoError(t, store.Put(t.Context(), slotKey, objstore.NewBody([]byte("corrupt"))))
+			return store
+		},
+		"unreadable": func(_ *testing.T, store objstore.Store) objstore.Store {
+			return new(objstore.Retrier).Wrap(objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Kind == objstore.KindGet && request.Key == slotKey {
+					return objstore.Response{}, objstore.ErrServerFailure
+				}
+				return send(ctx)
+			}))
+		},
+	} {
+		t.Run(description, func(t *testing.T) {
+			runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+				pushBranch(server, otherName, "main")
+				pushBranch(server, otherName, "topic")
+				server.Stop()
+
+				require.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, damageSlot(t, store)), true))
+
+				requireErased(t, store)
+			})
+		})
+	}
 }

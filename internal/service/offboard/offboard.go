@@ -4,6 +4,7 @@ package offboard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -89,8 +90,13 @@ func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remain
 		isInUse[remainder.Name] = true
 	}
 	names = slices.DeleteFunc(slices.Clone(names), func(name reponame.Name) bool { return isInUse[name] })
+	p.OnProgress(reponame.Name(p.Namespace), "searching every log of the bucket for forks")
+	creations, err := p.Maintainer.ScanCreations(ctx)
+	if err != nil {
+		return remainders, fmt.Errorf("search every log for forks: %w", err)
+	}
 	failures, err := p.runForEach(ctx, names, func(ctx context.Context, name reponame.Name) *Remainder {
-		return newRemainder(name, p.Maintainer.RecordRelatedLogs(ctx, name))
+		return newRemainder(name, p.Maintainer.RecordRelatedLogs(ctx, name, creations))
 	})
 	if err == nil && len(failures) == 0 {
 		if err := p.Maintainer.RemovePinActors(ctx, p.Namespace); err != nil { // eraseLog reports each source that keeps an actor.
