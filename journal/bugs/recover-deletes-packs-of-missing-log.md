@@ -59,3 +59,17 @@ or wait a month, push twice, and copy the log before those slots. Both leave the
 **Cost.** One or two GETs for such a name. A lagging copy without times needs the flag if a repository that was idle for a day got pushes in two slots during the copy. So does any copy of a bucket whose slots were restored from a backup since then.
 
 **Tests.** `TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes`, `TestLagAtTheEndOfALogIsRecovered`.
+
+## A fork without a log, of a source whose log lags
+
+**Found by** an independent model test of these fixes.
+
+**How it showed.** The run that reported the fork as left unchanged deleted the source's last upload, which the fork had inherited. After the advised copy of the fork's log, the next run discarded the fork.
+
+**Cause.** A name with an unknown state protects nothing, and the exception for that covered only sources without any log.
+
+**Fix.** While such a name exists, every other name is recovered as before, but its undecided packs and Git LFS objects are fenced instead of deleted, like those that a known fork has inherited.
+
+**Cost.** Those keys stay until the next collection, which deletes them unless a run has linked them by then.
+
+**Test.** `TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited`.

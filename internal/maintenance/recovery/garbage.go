@@ -7,18 +7,37 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
 // so none of them may ever be committed: each is deleted, or fenced if a fork has inherited it.
 func (p *planner) planGarbage(context.Context) error {
 	isProtected := p.listProtectedKeys()
+	unknown := p.findUnknownState()
 	for _, d := range p.listUndamagedDrafts() {
+		if unknown != nil {
+			d.protectUndecidedObjects(isProtected, unknown.name)
+		}
 		if err := d.planGarbage(isProtected); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// protectUndecidedObjects adds to isProtected the undecided packs and Git LFS objects of d, which possibleFork may have inherited.
+// A run that finds the log of that fork links them. Otherwise collection deletes them.
+func (d *draft) protectUndecidedObjects(isProtected map[string]bool, possibleFork reponame.Name) {
+	isChanged := false
+	for _, key := range d.listUndecidedKeys() {
+		if mayHoldObjects(key) && !isProtected[getProtectionKey(key)] {
+			isProtected[getProtectionKey(key)], isChanged = true, true
+		}
+	}
+	if isChanged {
+		d.report.addAction("leave the objects that no slot refers to until the next collection, since the damaged %s may be a fork", possibleFork)
+	}
 }
 
 // listProtectedKeys returns the set of the keys that any draft protects.

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -367,5 +368,37 @@ func TestLagAtTheEndOfALogIsRecovered(t *testing.T) {
 				f.requireBranches(web, "main")
 			})
 		}
+	}
+}
+
+func TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited(t *testing.T) {
+	for _, isLogCopied := range []bool{true, false} {
+		runWithFixture(t, fmt.Sprint("log copied: ", isLogCopied), func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			inheritedKey := f.pushBranch(web, "topic")
+			f.Fork(web, site)
+			f.pushBranch(site, "own")
+			restoreForkLog := f.removeLog(site)
+			f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+			f.Stop()
+
+			reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+			sourceIndex := slices.IndexFunc(reports, func(report recovery.Report) bool { return report.Repository == web })
+			require.Empty(t, reports[sourceIndex].Damage)
+			require.NotEmpty(t, reports[sourceIndex].PossiblyLost)
+			require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, inheritedKey))
+			maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+
+			if isLogCopied {
+				restoreForkLog()
+				damagedNames, _ := f.recoverBucket()
+				require.Empty(t, damagedNames)
+				f.requireBranches(site, "main", "own", "topic")
+			} else {
+				f.discardMissingLogs()
+				require.Empty(t, maintenancetest.ListKeys(t, f.store, inheritedKey))
+			}
+			f.requireBranches(web, "main")
+		})
 	}
 }

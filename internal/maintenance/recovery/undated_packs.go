@@ -57,14 +57,23 @@ func (p *planner) keepUndatedEndOfLog(ctx context.Context, d *draft) error {
 
 // keepPacksOfUnknownForks keeps the objects of each missing log while a damaged name has an unknown state, which may have inherited them.
 func (p *planner) keepPacksOfUnknownForks(ctx context.Context) error {
-	drafts := p.listDrafts()
-	index := slices.IndexFunc(drafts, func(d *draft) bool { return d.isDamaged() && d.state.Slot < d.report.LastKnownSlot })
+	unknown := p.findUnknownState()
 	for _, d := range p.listUndamagedDrafts() {
-		if index >= 0 && d.lacksWholeLog() && slices.ContainsFunc(d.listUndecidedKeys(), mayHoldObjects) {
-			damage := fmt.Sprintf("its whole log is missing, and the damaged %s may be its fork; resolve that first", drafts[index].name)
+		if unknown != nil && d.lacksWholeLog() && slices.ContainsFunc(d.listUndecidedKeys(), mayHoldObjects) {
+			damage := fmt.Sprintf("its whole log is missing, and the damaged %s may be its fork; resolve that first", unknown.name)
 			if err := p.markDamaged(ctx, d, damage); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// findUnknownState returns a damaged draft whose last state cannot be read, and so protects none of its packs, or nil.
+func (p *planner) findUnknownState() *draft {
+	for _, d := range p.listDrafts() {
+		if d.isDamaged() && d.state.Slot < max(d.report.LastKnownSlot, 1) {
+			return d
 		}
 	}
 	return nil
