@@ -55,3 +55,16 @@ func checkSelectorFlags(parsed *kong.Context) error {
 	}
 	return nil
 }
+
+// resettableFlagNames are the list flags whose empty value overrides a variable or key with an empty list.
+var resettableFlagNames = []string{"trusted-proxy", "verification-key"}
+
+// checkListFlags refuses an empty value of a list flag, as from an unset shell variable, which the parser has dropped.
+func checkListFlags(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if flag.IsSlice() && countOccurrences(parsed, flag) > flag.Target.Len() && !slices.Contains(resettableFlagNames, flag.Name) {
+			return fmt.Errorf("--%s has an empty value", flag.Name)
+		}
+	}
+	return nil
+}

@@ -61,3 +61,16 @@ func TestRepeatedSelectorIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "is given 2 times", line)
 	}
 }
+
+func TestEmptyValueOfAListFlagIsRefused(t *testing.T) {
+	for _, line := range []string{
+		"repo set-rule acme/app main --require-check ci --require-check=", "repo set-rule acme/app main --expire-after 1d --require-check=",
+		"purge acme/app --deletion 3 --deletion=", "repair acme/app --prefer=", "backup create --backup-store s3://backup --recopy=",
+	} {
+		_, err := parseCommand(newParser(&console{}), strings.Fields(line+" --store s3://bucket"))
+		assert.ErrorContains(t, err, "has an empty value", line)
+	}
+	t.Setenv("PACKLOG_TRUSTED_PROXY", "10.0.0.0/8")
+	serve, _ := parseWithStderr[*serveCommand](t, "serve --store s3://bucket --trusted-proxy=")
+	assert.Empty(t, serve.TrustedProxy)
+}

@@ -839,7 +839,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Two steps of a secret's removal succeeded for mistyped input](secret-removal-ignores-mistyped-input.md)
 - [An instance that had not seen the first ref rule refused the tag of a checked commit](stale-instance-refuses-checked-tag.md)
 - [A thin pack had a delta against a blob that the client's filter had omitted](thin-pack-uses-filtered-base.md)
-- [The write rate counts per instance](write-rate-counts-per-instance.md)
+- [The write rate counted per instance](write-rate-counts-per-instance.md)
+- [An empty value of a list flag was dropped](empty-list-flag-is-dropped.md)
+- [A merge of `HEAD` landed another branch after a push had deleted the default branch](merge-of-head-lands-other-branch.md)
 
 ## Leads that were examined
 

@@ -61,6 +61,15 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 			search.isShadowing[source.Ref] = true
 		}
 	}
+	if observedSlot := write.GetObservedSlot(); search.usesHead && observedSlot < r.state.Slot {
+		// Without an explicit default branch, a push that deletes it selects another.
+		observed, err := r.Log.History.LoadPartialStateAt(ctx, observedSlot, func(repostate.RefView) {})
+		if err != nil {
+			return repostate.Verdict{}, err
+		} else if observed.Head != r.state.Head {
+			search.formerHead, lastSlot = observed.Head, r.state.Slot
+		}
+	}
 	var changedRef string
 	verdict, err := write.CheckLaterRecords(ctx, lastSlot, func(record *repostate.Record) (_ bool, err error) {
 		changedRef, err = search.findChangedRef(ctx, record)
@@ -88,6 +97,8 @@ type rewriteSearch struct {
 	// isShadowing holds the selected refs whose name also matches another existing ref, or abbreviates an ID.
 	isShadowing map[string]bool
 	usesHead    bool
+	// formerHead is the default branch at the observed slot, if a source is HEAD and another is now.
+	formerHead string
 	// isSelectable holds the selected refs and those that would precede one. shadowingRefs maps each later candidate to the selected refs.
 	isSelectable  map[string]bool
 	shadowingRefs map[string][]string
@@ -135,7 +146,9 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 		}
 		for index, push := 0, decision.Operation.Push; push != nil && index < len(push.Updates); index++ {
 			update := &push.Updates[index]
-			if _, isCandidate := s.refs[update.Name]; isCandidate {
+			if update.Name == s.formerHead && update.New.IsZero() {
+				return "HEAD", nil
+			} else if _, isCandidate := s.refs[update.Name]; isCandidate {
 				if isChanged, err := s.isChangedBy(ctx, update); err != nil || isChanged {
 					return update.Name, err
 				}

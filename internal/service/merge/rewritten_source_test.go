@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -196,6 +197,35 @@ func TestDeletedTagMakesOnlyABranchStaleThatHasReplacedIt(t *testing.T) {
 				}
 				_, err := sendRequest(t.Context(), instance, request)
 				assert.Equal(t, expected, getVerdictCode(err), "%s: %v", branch, err)
+			})
+		}
+	}
+}
+
+func TestDeletionOfTheImplicitDefaultBranchMakesTheSourceHEADStale(t *testing.T) {
+	base := maintenancetest.NewCommit("base")
+	branches := map[string]maintenancetest.Commit{"dev": maintenancetest.NewCommit("reviewed", base), "main": maintenancetest.NewCommit("other", base), "topic": base, "release": base}
+	for _, isSetAfterwards := range []bool{false, true} {
+		for deletedBranch, expected := range map[string]repostate.VerdictCode{"dev": repostate.Stale, "topic": repostate.Accepted} {
+			synctest.Test(t, func(t *testing.T) {
+				instance := maintenancetest.StartInstance(t, objstore.NewMemory())
+				instance.Push(testRepository, "dev", maintenancetest.Commit{}, base)
+				instance.Push(testRepository, "dev", base, branches["dev"])
+				for _, name := range []string{"main", "topic", "release"} {
+					instance.Push(testRepository, name, maintenancetest.Commit{}, branches[name])
+				}
+				request := newRequest(instance, repostate.BySquash, "HEAD")
+				request.Ref, request.Precondition = "refs/heads/release", commit.AtSlot(instance.Sync(testRepository).Slot)
+				deletion := &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/" + deletedBranch, Old: branches[deletedBranch].ID}}}
+				instance.Submit(testRepository, repostate.Operation{ValidatedAt: instance.Sync(testRepository).Slot, Push: deletion})
+				if isSetAfterwards {
+					configureRepository(instance, repostate.Configure{Head: instance.Sync(testRepository).Head})
+				}
+				if _, err := sendRequest(t.Context(), instance, request); expected == repostate.Accepted {
+					assert.NoError(t, err)
+				} else {
+					assert.Equal(t, expected, getVerdictCode(err), "set afterwards: %t", isSetAfterwards)
+				}
 			})
 		}
 	}
