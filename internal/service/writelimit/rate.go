@@ -104,18 +104,23 @@ func (r *RateLimiter) AdmitPush(ctx context.Context, policy Policy) error {
 // refused one gets its own retry time. That leaves one write in the budget for the push that follows the uploads.
 func (r *RateLimiter) AdmitUpload(ctx context.Context, policy Policy) error {
 	b := r.getBudget(policy)
+	var minDelay time.Duration
 	switch {
 	case b == nil:
 		return nil
 	case !b.Allow():
-		return newRateError(policy, b.reserveRetryDelay())
+		// Retry times without a ticket collide with those of other instances, so only short delays have none.
+		if minDelay = b.reserveRetryDelay(); minDelay <= time.Minute {
+			return newRateError(policy, minDelay)
+		}
+		minDelay = time.Minute
 	case r.admitShared(ctx, policy, b, 0) == nil:
 		b.hasUploads.Store(true)
 		return nil
 	}
 	now := r.clock.ReadTime()
 	// After a failure the upload returns at a time that another may have too.
-	retryAt, _, _ := b.uploadRetries.claimTicket(ctx, now.Add(b.writes.period), now.Add(maxUploadRetryDelay))
+	retryAt, _, _ := b.uploadRetries.claimTicket(ctx, now.Add(max(minDelay, b.writes.period)), now.Add(maxUploadRetryDelay))
 	return newRateError(policy, min(retryAt.Sub(now), maxUploadRetryDelay))
 }
 
