@@ -121,3 +121,48 @@ Both concern only refusals of valid writes. No check for lost data or wrong answ
 | `TestConditionCheckFailsACreateOnlyIfTheStoreIsUnavailable` | It waits 2 minutes of virtual time after its assertion. | As strict. It follows the deletion in the background, which a new test requires. | Nothing |
 | `TestCopyIsNotMergedAfterRollbackAndPurge`, the receiver of the webhook tests | One more assertion each | Stricter | Nothing |
 | The fixtures `lateWrite` and `burstScenario`, and the simulation's `Options` | New parameters | As strict: their zero values give the former behavior. | Nothing |
+
+## Changes from `6b37b008` to `70ae747f`
+
+This reading is model-labelled: a model that wrote none of the changes read every change to an existing test, limit or checker. No test was removed or renamed.
+It ran former workloads against the new code, removed fixes by mutation, and repeated 82 new tests 60 times each with `-cpu 2`, on a loaded machine. It did not repeat the 11 new end-to-end tests.
+
+One replaced check hid a regression, and one new test fails now and then because of a bug. The last column names changes that were run. They have been applied, after a second model's reading.
+
+| Check | Change | Verdict | What would make it as strict |
+|---|---|---|---|
+| `TestLaggingReplicaIsWholeAfterAnInterruptedRecovery` | Both runs pass `--discard-missing-logs`. | **Loosened, and it hid a regression.** Only 3 of its 100 seeds lack a log. Seeds 7, 8, 29, 52 and 65 recover without the flag, unless the run is interrupted after it has deleted a name's slots. The next run then reports "its whole log is missing" and leaves the name unfinished, although the manual says to run it again. No data is lost. | Pass the flag only if a dry run asks for it, for a name without slots. Fix `recover`: a name with the upload marker of an interrupted run has no missing log. With both, 500 seeds pass. |
+| `cluster.recoverBucket`, `TestChainedIncidentsLoseNothingThatNoCommandReports` | They always pass the flag. | **Looser than needed.** The default mode no longer ran. Of the 67 tests in the files that use the function, 17 fail without the flag, as do 4 of the 60 seeds. | The same condition. All pass with it. |
+| `TestRcloneCopyUnderLoadRestoresEveryEarlierPush`, `TestCopyWithNewModificationTimesThatLacksTheLogOfANewRepositoryIsRecovered` | They pass the flag. | Follow a fix, with the same assertions. Both copies lack a log; the first exits with 5 without the flag. | Nothing |
+| Three other tests of missing logs | Recent packs must be kept too. One test also deletes the uploads. The remedy is the flag, and the fork is checked during later collections. | Follow that fix. The first and the last are stricter. | Nothing |
+| Simulation: rollback | After a loss of the newest slots, the operator takes the rollback that `repair` offers. | **Loosened**, and the need could not be shown. A repair that gives up now passes if the rollback loses no required push. Without the step, CI's 320 seeds pass. So does seed 3500257, its stated reason: on three profiles, with and without a clock step, and on `generic` and `minio` at the commit that added the step. | Remove the step until a seed needs it, and then allow it only for that error. |
+| Simulation: late refusals | A refusal needs a duration, or a change during a stall. A step of the store's clock counts only once it has happened. 40 more seeds have one. | Stricter. A lifecycle call may now be refused from 16 round trips, which could be below the former 0.4 s, but never was in 8,180 checks. CI's seeds pass with that bound too. | Nothing |
+| `commitload`, "clones saturate the instances" | One seed with a p99 of 32.5 became a pool of 8 with 26.5, and a median of 4.3. | Stricter. The workload is the same, and the pool includes the former seed, which gives 9.7. The pool gave 15.3 and 4.04. | Nothing |
+| `scaleConnectionLimits` | It disables the new backend `spare`. | As strict: `spare` cannot hide a fault of the older rules. Its three tests also pass with `spare` enabled, and a new test uses the shipped limits. | Nothing |
+| `TestHAProxyLeavesALargeAdvertisementToADrainingInstance` | 8 failed checks instead of 4 | As strict: two backends send them, at the same interval. | Nothing |
+| `TestGetReturnsOnlyTheRequestedRange`, `TestSlowResponseThatMakesProgressDoesNotTimeOut`, `TestSignerFollowsTheStoreAfterExpiredToken`, and the fake servers of s3store | They use the profile `generic`, or send the key digest. | As strict, with the same cases. Their fakes cannot answer the listing that `unknown` now sends; the first two were seen to fail on that profile. The parsing of ranges and the timeout do not depend on the profile. | Nothing |
+| `TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` | An expected failure became seven assertions. | Stricter. An expected failure remains for equal sizes behind a proxy. | Nothing |
+| `TestInstancesShareTheWriteRate` | An expected failure became an assertion, with a shared budget of two minutes. | **Looser for a burst**, and stricter for the sustained rate. The former workload still admits the second write at a rate of 1, so only the factor changed: 2 instead of the number of instances. The manual states it, and the journal says why one minute failed. The new test has both bounds, on 20 instances. | Nothing under that design. It is a weaker limit than the former test expected. |
+| `TestIdleRepositoriesCostSweepsNothing` | 6 LISTs instead of 5 | Follows a fix, whose cost is recorded: one LIST of the rate tickets per sweep, not per repository. Still exact. | Nothing |
+| `TestRepositoryInUseIsChargedUpToItsShare` | A capacity of 8 MiB instead of 32 | Follows the new share of a quarter. Still exact. | Nothing |
+| `TestCeph`, `TestFirstResponseResolvesTheProfile`, `putBucketResource` | The profile is `ceph`. Status 204 is accepted for a policy. | Follow a fix. `TestCeph` has one more case. | Nothing |
+| Other expected failures: creation during an erasure, a repeated purge, later attributes, clone size, go-git's parent, a saturated store, refs of slow clients, HTTP/2 advertisements (two tests) | They became assertions. | Stricter, on equivalent workloads. The clone's limit fell from 1.5 to 1.2 times. The advertisements' budget gained the pool `Streams`, and 111 must be served. | Nothing |
+| Chaos checker | An old rename explains no refusal. | Stricter | Nothing |
+| Callers of changed signatures, extracted functions, lists of profiles | No assertion changed. | As strict | Nothing |
+| `TestUploadsToManyInstancesSucceedWithinTheRetriesOfGitLFS` (new) | Its choice of instances and tickets is unseeded. | **Fails now and then, because of a bug**: 1 of 60 runs, and 5 of 1,000 of the case "10 on 2". An upload needs a ninth retry. An upload that the instance's own budget refuses gets a retry time without a ticket, so both instances give out the same times. None of the other 81 tests failed. | Give a retry delay above a minute a ticket too. Then 1,000 runs need 5 retries at most. Tickets for every delay failed the test of one instance, and tickets only after a shared refusal still failed 3 of 2,000 runs. |
+
+### New tests without their fixes
+
+| Test | Mutation | Result |
+|---|---|---|
+| `TestOnlyASoleKeepLastOfOneReplacesTheConfiguredPolicy` | The configured flags are not cleared. | Fails |
+| `TestPurgeFailsForALargeObjectThatNoRefReaches` | `failsForLargeObjects` is not set. | Fails. It checks the error, and not the exit code. |
+| `TestWriteWithAnyVersionIDShowsVersioning` | The flag is never set. | Fails |
+| The tests of the command `purge` | `runPurge` does not copy that flag to its summary. | **Pass**: they do not cover that line. |
+| `TestDiscardedSourceKeepsItsPacksWhileTheStateOfAForkIsUnknown` | No `keepPacksOfUnknownForks` | Fails |
+| `TestRepositoryThatIsRenamedAfterTheListingIsReported` | Only the last former name is followed. | Fails, only in the case of another namespace |
+| `TestRequestThatAnErasureRejectsDoesNotReportAnotherRepository` | `describeWrite` keeps the error; a rename ignores the erasure; a request with an ID is repeated. | Each fails: in both creations and the fork, in the rename, and in the creation with an ID. |
+| `TestConcurrentLoadsAreAdmittedByTheirStoredSize` | A fixed reservation; no limit on loads of unknown size | Each fails |
+| The two tests of `mailmap.EstimateMemory` | No memory per entry; the former 48 times the size | Each fails one test |
+| The tests of blame | `ReadMailmap` charges 48 times the size again. | **Pass**: no test reads a large file through the API. |
+| `TestFirstResponseResolvesTheProfile`, the case `ceph` of the overwrite race | Ceph is `generic`; `ceph` lacks `MayOverwrite`. | Each fails |

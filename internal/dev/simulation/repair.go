@@ -142,15 +142,7 @@ func (p *lossPhase) repairLog(ctx context.Context, c *client) error {
 		logs := repolog.NewClient(server.Store, options)
 		defer logs.Close()
 		plan, err := repair.NewPlan(ctx, server.Store, logs, damagedName, nil)
-		var hasThreeHistories bool
-		if p.runLocked(func() { hasThreeHistories = p.bucket.lostHead > 0 && p.bucket.countChainBreaks() > 1 }); hasThreeHistories {
-			err = repair.OfferRollback(ctx, server.Store, logs, damagedName, err)
-		}
-		if rollback, isOffered := errors.AsType[*repair.RollbackError](err); isOffered { // It excuses the loss of no acknowledged push.
-			p.recorder.incrementCount("repair: rollback")
-			rollback.Plan.LogOptions = options
-			return rollback.Plan.Execute(ctx)
-		} else if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict {
+		if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict {
 			plan = conflict.Plan
 		} else if lost, isLost := errors.AsType[*repair.LostHistoryError](err); isLost {
 			p.recorder.incrementCount("repair: lost history")

@@ -105,21 +105,6 @@ func (b *bucket) isLostHeadUncovered() bool {
 	})
 }
 
-// countChainBreaks returns the number of stored slots whose predecessor is absent or another record. After one loss of the newest slots, each begins a history.
-func (b *bucket) countChainBreaks() (count int) {
-	var previous repostate.Position
-	for slot, head := uint64(1), b.findHead(); slot <= head; slot++ {
-		frame, _ := b.Get(context.Background(), keys.GetSlotKey(damagedName, slot), objstore.Range{})
-		if record, err := repostate.DecodeRecord(frame, slot); err == nil {
-			if slot > 1 && record.GetReset() == nil && record.PredecessorHash != previous.Hash {
-				count++
-			}
-			previous = record.GetPosition()
-		}
-	}
-	return count
-}
-
 // loseCopies deletes the checkpoints, and all else that is derived from the slots.
 func (b *bucket) loseCopies() {
 	for _, root := range []string{keys.LogRoot, keys.DerivedRoot, keys.HintsRoot} {
