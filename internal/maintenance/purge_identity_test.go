@@ -338,3 +338,20 @@ func TestCreationDuringAPurgeHidesNoForkOfTheDeletedRepository(t *testing.T) {
 		},
 	}.runAtEveryPause(t)
 }
+
+func TestForkIntoThePurgedNameHidesNoHolder(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		deleteRepository(c, project)
+		purger := c.startInstance()
+		pause := purger.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.PurgesRoot) })
+		var result purge.Result
+		var purgeErr error
+		running := startTask(t, func(ctx context.Context) { result, purgeErr = purger.Purge(ctx, project, nil, maintenance.Observer{}) })
+		<-pause.Reached
+		c.forkRepository(fork, project)
+		pause.Resume()
+		<-running.done
+		assert.True(t, purgeErr != nil || len(result.Holders) > 0, "the purge has succeeded, although %s has every object", fork)
+	})
+}

@@ -11,7 +11,8 @@ A deletion or restoration before the end of the pruning still gives exit code 1,
 
 **Why that remainder has no fix.** If the repository is deleted before the pruning, its restorable packs have the objects. Removing them destroys a deletion that is newer than the purge, which was [a bug](paused-purge-destroys-later-deletion.md), and leaving them
 makes exit code 0 false. The same holds for the repository that a restoration brings back.
-A fork or rename into the name can inherit the objects, so it counts like a restoration.
+
+**Failed attempt.** Letting a fork or rename into the name pass too. The search omits what the new repository reaches, so the purge succeeded while another fork had every object: `TestForkIntoThePurgedNameHidesNoHolder`.
 
 **A creation during the pruning.** The purge of a deleted repository releases that deletion whatever the name holds by then, so only its exit code was wrong. It now succeeds if the log shows exactly one later repository, which has inherited nothing, and the search finds no holder.
 The current state does not show that: a restoration, a rename and a creation leave a similar one, while the objects are under the new name.

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -401,4 +403,19 @@ func TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited(t *tes
 			f.requireBranches(web, "main")
 		})
 	}
+}
+
+func TestOldUploadOfTheOnlyMissingSlotIsKept(t *testing.T) {
+	var violation error
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		key := f.pushBranch(web, "topic")
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
+			violation = errors.New("the old upload was deleted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
 }
