@@ -49,7 +49,12 @@ func (c *cluster) restoreCopy(lastSlots map[reponame.Name]uint64) {
 // recoverBucket runs `packlog recover`, requires that a second run finds nothing, and restarts the instance.
 func (c *cluster) recoverBucket() []recovery.Report {
 	c.Stop()
-	reports := maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DiscardsMissingLogs: true})
+	return c.recoverWithOptions(recovery.Options{DiscardsMissingLogs: maintenancetest.HasMissingLog(c.t, c.store, recovery.Options{})})
+}
+
+func (c *cluster) recoverWithOptions(options recovery.Options) []recovery.Report {
+	c.Stop()
+	reports := maintenancetest.RequireRecover(c.t, c.store, options)
 	require.Empty(c.t, maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DryRun: true}))
 	c.Instance = c.startInstance()
 	return reports

@@ -83,6 +83,7 @@ func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
 				c.replaceWithLaggingReplica(random)
 				expected := c.readBucket()
 				maintenancetest.RequireRecover(t, c.store, recovery.Options{DryRun: true})
+				options := recovery.Options{DiscardsMissingLogs: maintenancetest.HasMissingLog(t, c.store, recovery.Options{})}
 				require.Equal(t, expected, c.readBucket())
 				var remainingWrites atomic.Int64
 				remainingWrites.Store(random.Int64N(20))
@@ -92,9 +93,9 @@ func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
 					}
 					return send(ctx)
 				})
-				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), recovery.Options{DiscardsMissingLogs: true})
+				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), options)
 
-				c.recoverBucket()
+				c.recoverWithOptions(options)
 				c.requireReplicaIsWhole()
 				c.runSweeps(4 * time.Hour)
 				c.requireReplicaIsWhole()

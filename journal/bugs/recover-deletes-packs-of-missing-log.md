@@ -74,3 +74,15 @@ Dating those uploads too kept that push. It was reverted, because that test's bu
 **Cost.** Those keys stay until the next collection, which deletes them unless a run has linked them by then.
 
 **Test.** `TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited`.
+
+## An interrupted run looked like a missing log
+
+**Found by** an independent model review of the tests that the flag had changed.
+
+**How it showed.** A run that rolled a name back to before its first slot was killed after deleting the slots. The next run reported the whole log as missing, and exited with 5. The seeded test hid this regression, because it always passed the flag.
+
+**Fix.** A name that has the upload marker of an interrupted run is not reported. That run wrote the marker only after it had decided on the name. The tests pass the flag only if a dry run asks for it.
+
+**Cost.** None. A run without the flag now also completes an interrupted run that had it, for the names that this had begun to change.
+
+**Test.** The seeded test of a lagging replica in `internal/maintenance/replica_test.go`.

@@ -209,7 +209,9 @@ func (s *scenario) loseFile() {
 
 func (s *scenario) recoverBucket(source objstore.Store) {
 	time.Sleep(10 * time.Minute)
-	for _, report := range maintenancetest.RequireRecover(s.t, source, recovery.Options{MaxLag: 365 * 24 * time.Hour, DiscardsMissingLogs: true}) {
+	options := recovery.Options{MaxLag: 365 * 24 * time.Hour}
+	options.DiscardsMissingLogs = maintenancetest.HasMissingLog(s.t, source, options)
+	for _, report := range maintenancetest.RequireRecover(s.t, source, options) {
 		s.t.Logf("recover %s: keeps %d of %d, lacks %v: %v", report.Repository, report.KeptSlot, report.LastKnownSlot, report.MissingKeys, report.Actions)
 		require.Empty(s.t, report.Damage)
 	}

@@ -2,6 +2,7 @@ package maintenancetest
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // TryRecover runs `packlog recover` in this instance, which must be cold.
@@ -28,6 +30,19 @@ func RequireRecover(t testing.TB, store objstore.Store, options recovery.Options
 	reports, err := StartInstance(t, store).TryRecover(t.Context(), options)
 	require.NoError(t, err)
 	return reports
+}
+
+// HasMissingLog reports whether a dry run with options asks for --discard-missing-logs. That name must have no slot.
+func HasMissingLog(t testing.TB, store objstore.Store, options recovery.Options) (hasMissingLog bool) {
+	t.Helper()
+	options.DryRun = true
+	for _, report := range RequireRecover(t, store, options) {
+		if strings.Contains(report.Damage, "--discard-missing-logs") {
+			hasMissingLog = true
+			require.Empty(t, ListKeys(t, store, keys.GetSlotsPrefix(report.Repository)), report.Damage)
+		}
+	}
+	return hasMissingLog
 }
 
 // ListModificationTimes returns the original modification time of each key of store.

@@ -19,11 +19,11 @@ func (p *planner) keepUndatedPacks(ctx context.Context) error {
 	}
 	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
-		if !d.lacksWholeLog() {
+		if !d.lacksWholeLog() || d.hasUploadMarker() {
 			continue
 		}
 		remainingKeys := slices.DeleteFunc(d.listUndecidedKeys(), func(key string) bool { // An earlier run has left the protected ones to a fork.
-			return key == getUploadMarkerKey(d.name) || len(d.slots) > 0 && isProtected[getProtectionKey(key)]
+			return len(d.slots) > 0 && isProtected[getProtectionKey(key)]
 		})
 		if len(remainingKeys) > 0 || d.report.LastKnownSlot > d.getLastSlot() {
 			if err := p.markLogMissing(ctx, d, "other keys of it remain"); err != nil {
@@ -37,7 +37,7 @@ func (p *planner) keepUndatedPacks(ctx context.Context) error {
 // keepUndatedEndOfLog marks d, whose packs prove slots after the last stored one, as damaged if nothing dates those slots:
 // the last stored slot is older than MaxLag, and its key shows that the copy has lost the modification times.
 func (p *planner) keepUndatedEndOfLog(ctx context.Context, d *draft) error {
-	if _, isResumed := d.content[getUploadMarkerKey(d.name)]; isResumed { // An interrupted run has deleted those slots.
+	if d.hasUploadMarker() {
 		return nil
 	}
 	last, err := p.findIntactRecord(ctx, d.listing, slices.Backward(d.slots))
@@ -87,7 +87,7 @@ func (p *planner) keepOldPins(ctx context.Context) error {
 				continue
 			}
 			holder, err := p.loadDraft(ctx, pin.Holder)
-			if err == nil && len(holder.slots) == 0 && !holder.isDamaged() {
+			if err == nil && len(holder.slots) == 0 && !holder.isDamaged() && !holder.hasUploadMarker() {
 				err = p.markLogMissing(ctx, holder, fmt.Sprintf("its pin in slot %d of %s is old", pin.Slot, owner.name))
 			}
 			if err != nil {
@@ -106,6 +106,12 @@ func (p *planner) markLogMissing(ctx context.Context, d *draft, reason string) e
 // lacksWholeLog reports whether the name has no slots but those of an earlier run, which may have been interrupted.
 func (d *draft) lacksWholeLog() bool {
 	return d.head.lastServedAt.IsZero() && d.getLastSlot() == d.head.state.Slot && !d.head.state.Exists()
+}
+
+// hasUploadMarker reports whether an interrupted run has begun to change the name. That run may have deleted every slot.
+func (d *draft) hasUploadMarker() bool {
+	_, isListed := d.content[getUploadMarkerKey(d.name)]
+	return isListed
 }
 
 // mayHoldObjects reports whether a content key is a pack or a Git LFS object, and not only a manifest.
