@@ -29,3 +29,8 @@ Three arguments recur.
 | A push gets `ok` after a slot that was just damaged | Proven: last request. [An attempt](bugs/push-follows-undetected-slot-damage.md) shortened the interval from 48 round trips to 12 for twice the GETs, and cannot close it. No data is lost: `repair` or the next checkpoint heals it. | `TestPushBesideACombinerCoversASlotThatWasJustDamaged`, expected to fail |
 | A push is validated on the latest checkpoint of a lost history | [Fixed](bugs/lost-latest-validates-push.md) | `TestLogThatLoadedALostLatestCheckpointFailsAndTheNextOneLoads` |
 | A read error of MinIO returns another key's object or delete marker | Fixed for [objects](bugs/minio-returns-other-object.md) and [markers](bugs/minio-returns-other-delete-marker.md) | `TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore`, `TestDeleteMarkerOfMinIOProvesAbsenceOnlyIfItIsListed` |
+
+## Seeds after the last fixes
+
+20,000 seeds from 5,000,000 ran on `generic`, `aws`, `minio` and `unknown` at `36aa2d2b`. None lost data or gave a wrong answer. Seed 5,015,941 (`minio`) refused a valid Git LFS upload as late: its new instance had only a
+delayed sample of the store's clock, and the repository had been deleted 9 s earlier. By its trace that is the open bug of `TestLateWriteAppliesAfterAnOldRollbackDespiteADelayedFirstClockSample`. The checker excuses it only for pushes, and was not widened.

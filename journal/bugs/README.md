@@ -359,6 +359,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A proxy that hid MinIO's headers disabled the defenses against its defects](unrecognized-store-has-no-overwrite-defense.md)
 - [MinIO answered with another tenant's object (partly open)](minio-returns-other-object.md)
 - [In a versioned bucket, a read error of MinIO hid an acknowledged push](minio-returns-other-delete-marker.md)
+- [With MinIO's compression, a larger object of 0.4.0 reached another repository](minio-returns-other-compressed-object.md)
 
 ## `repair` inferred what the log did not record
 

@@ -65,6 +65,10 @@ func formatContents(key, etag string, size int) string {
 
 // newStoreWithoutDigests answers each GET with 6 bytes, the ETag "tag" and no key digest, and each listing with listedContents.
 func newStoreWithoutDigests(t *testing.T, serverName, listedContents string) (_ objstore.Store, listingCount *atomic.Int64) {
+	return newStoreWithContent(t, serverName, listedContents, "secret")
+}
+
+func newStoreWithContent(t *testing.T, serverName, listedContents, content string) (_ objstore.Store, listingCount *atomic.Int64) {
 	listingCount = new(atomic.Int64)
 	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Server", serverName)
@@ -75,7 +79,7 @@ func newStoreWithoutDigests(t *testing.T, serverName, listedContents string) (_ 
 		}
 		response.Header().Del(keyDigestHeader)
 		response.Header().Set("ETag", `"tag"`)
-		http.ServeContent(response, request, "", time.Time{}, strings.NewReader("secret"))
+		http.ServeContent(response, request, "", time.Time{}, strings.NewReader(content))
 	})
 	return store, listingCount
 }
@@ -125,4 +129,20 @@ func TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy(t *testing.T) {
 		violation = errors.New("Get returned the content of another key")
 	}
 	knownbug.ExpectFailure(t, violation, "another key")
+}
+
+// MinIO's limit of 4 KiB applies to the compressed object.
+func TestLargeContentWithoutADigestIsConfirmedOnMinIO(t *testing.T) {
+	content := strings.Repeat("secret", 1000)
+	for listedContents, expected := range map[string]error{
+		"":                                       objstore.ErrServerFailure,
+		formatContents("own", "tag", 5000):       objstore.ErrServerFailure,
+		formatContents("own", "parts-2", 6*1000): nil,
+	} {
+		store, _ := newStoreWithContent(t, "MinIO", listedContents, content)
+		for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}, {Length: 8 << 20}} {
+			_, err := objstore.WithHedging(store).Get(t.Context(), "own", byteRange)
+			assert.ErrorIs(t, err, expected, listedContents)
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 // metadata for a listing on another path, which omits an unreadable key. So a listing confirms such an answer.
 
 const (
-	// maxForeignObjectSize is the size of the buffers that MinIO reuses.
+	// maxForeignObjectSize is the size of the buffers that MinIO reuses. An object that it has compressed to fit one can have any size.
 	maxForeignObjectSize = 4 << 10
 	// maxConfirmedObjectCount takes about 2 MiB.
 	maxConfirmedObjectCount = 8192
@@ -29,7 +29,7 @@ func newConfirmedObjectCache() *otter.Cache[confirmedObject, struct{}] {
 	return otter.Must(&otter.Options[confirmedObject, struct{}]{MaximumSize: maxConfirmedObjectCount, Executor: func(task func()) { task() }})
 }
 
-// checkUnnamedObject returns nil if result, a successful GET of key, has a key digest, is large, or equals the listed object.
+// checkUnnamedObject returns nil if result, a successful GET of key, has a key digest, is large on an unrecognized store, or equals the listed object.
 func (c *client) checkUnnamedObject(ctx context.Context, result response, key string) error {
 	if !c.GetProfile().MayOmitKeys || result.header.Get(keyDigestHeader) != "" {
 		return nil
@@ -39,15 +39,16 @@ func (c *client) checkUnnamedObject(ctx context.Context, result response, key st
 		size = objectSize
 	}
 	object := confirmedObject{key, strings.Trim(strings.TrimPrefix(result.header.Get("ETag"), "W/"), `"`)}
-	if _, isConfirmed := c.confirmedObjects.GetIfPresent(object); isConfirmed || size > maxForeignObjectSize {
+	isLarge, isMinIO := size > maxForeignObjectSize, c.isMinIO(result.header)
+	if _, isConfirmed := c.confirmedObjects.GetIfPresent(object); isConfirmed || isLarge && !isMinIO {
 		return nil
 	}
 	listed, err := c.findListedObject(ctx, key)
 	if err != nil {
 		return err
 	}
-	// Other stores need not list the ETag of a GET.
-	if listed.Size != size || c.isMinIO(result.header) && object.etag != "" && listed.ETag != object.etag {
+	// Other stores need not list the ETag of a GET, and MinIO's has been compared only for small objects.
+	if listed.Size != size || isMinIO && !isLarge && object.etag != "" && listed.ETag != object.etag {
 		return errUnlistedObject
 	}
 	if object.etag != "" {
