@@ -23,4 +23,4 @@ The search now skips a damaged or unreadable log, and cannot write: `TestErasure
 **Test.** `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied`, `TestErasureIgnoresAnotherRepositoryUnderTheNameOfAPinHolder`, `TestErasureIgnoresARecordBeyondTheEndOfARecoveredLog`.
 
 **Cost.** An erasure reads each slot of the tenant once more, and the slots of every descendant once for each of its ancestors in the namespace. It lists the links of each.
-It also reads the state of every name in the bucket, and its slots through its last creation, 64 names at a time. An unreadable slot delays it by the retry period.
+It also reads the state of every name in the bucket, and its slots through its last creation, 64 names at a time. For 4 million names at 50 ms and three round trips each, that is about 2.6 hours (calculated). An unreadable slot delays it by the retry period.
