@@ -41,4 +41,21 @@ which explains the outliers of both sides. Only the last pair of `be180720` ran 
 The embedded store's p99 rose by about 70 ms. The likely cause is that it now runs [every check for lost writes](bugs/checks-for-lost-writes-had-exceptions.md).
 MinIO's median rose by about 200 ms, as expected from [the advertisement's wait for the read-back](bugs/overwritten-slot-reaches-consumers.md). Merges probably take 0.1 to 1 s longer; the runs overlap.
 
+## The latest fixes
+
+`6b37b008`, which has all of the above, ran against `446fa633` in the same way. The virtual processors waited for 5 to 58 s per run of about 900 s of CPU time. Every workload exited with 0.
+
+| Workload | Figure, ms | `6b37b008` | `446fa633` |
+|---|---|---|---|
+| `burst-clones` | push p99 | 466, 467, 418 | 436, 427, 402 |
+| | push p50 | 268, 273, 253 | 249, 258, 263 |
+| `burst-clones --minio` | push p99 | 1,560, 1,610, 1,300 | 1,620, 1,720, 1,410 |
+| | push p50 | 993, 1,010, 976 | 1,020, 1,030, 1,010 |
+| `land` | merge p99 | 2,220, 2,260, 2,440 | 2,100, 2,100, 2,120 |
+| `land --minio` | merge p99 | 5,170, 3,380, 3,540 | 5,970, 5,640, 4,260 |
+| | merge p50 | 3,620, 3,180, 3,330 | 5,650, 5,120, 3,740 |
+
+Merges on MinIO took 0.4 to 2 s longer in each pair. The cause was not traced; a candidate is [the later takeover](bugs/merge-calls-time-out-on-saturated-store.md). MinIO's push p99 was 60 to 110 ms higher in each pair, within the spread of the runs.
+These workloads have no token with a write rate, no object of 0.4.0, no Ceph and no HAProxy.
+
 The fixes were not measured one by one, and no workload covers backups, repairs, purges, imports or the API's reads. Each [entry](bugs/README.md) counts its own requests.
