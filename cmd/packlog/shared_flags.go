@@ -60,9 +60,14 @@ func checkSelectorFlags(parsed *kong.Context) error {
 var resettableFlagNames = []string{"trusted-proxy", "verification-key"}
 
 // checkListFlags refuses an empty value of a list flag, as from an unset shell variable, which the parser has dropped.
+// It drops none of a flag without a separator.
 func checkListFlags(parsed *kong.Context) error {
-	for _, flag := range parsed.Flags() {
-		if flag.IsSlice() && countOccurrences(parsed, flag) > flag.Target.Len() && !slices.Contains(resettableFlagNames, flag.Name) {
+	for _, element := range parsed.Path {
+		flag := element.Flag
+		if flag == nil || element.Resolved || !flag.IsSlice() || flag.Tag.Sep == -1 || slices.Contains(resettableFlagNames, flag.Name) {
+			continue
+		}
+		if last := parsed.Args[len(parsed.Args)-len(element.Remainder())-1]; last == "" || last == "--"+flag.Name+"=" {
 			return fmt.Errorf("--%s has an empty value", flag.Name)
 		}
 	}

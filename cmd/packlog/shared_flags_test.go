@@ -65,7 +65,7 @@ func TestRepeatedSelectorIsRefused(t *testing.T) {
 func TestEmptyValueOfAListFlagIsRefused(t *testing.T) {
 	for _, line := range []string{
 		"repo set-rule acme/app main --require-check ci --require-check=", "repo set-rule acme/app main --expire-after 1d --require-check=",
-		"purge acme/app --deletion 3 --deletion=", "repair acme/app --prefer=", "backup create --backup-store s3://backup --recopy=",
+		"purge acme/app --deletion 3 --deletion=", "purge acme/app --deletion 3,4 --deletion=", "repair acme/app --prefer=", "backup create --backup-store s3://backup --recopy=",
 	} {
 		_, err := parseCommand(newParser(&console{}), strings.Fields(line+" --store s3://bucket"))
 		assert.ErrorContains(t, err, "has an empty value", line)

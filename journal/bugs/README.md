@@ -276,6 +276,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`recover` deleted the old packs of a repository whose whole log was missing](recover-deletes-packs-of-missing-log.md)
 - [A repeated restore mixed its slots with those of a new repository](repeated-restore-interleaves-logs.md)
 - [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
+- [`recover` reported as missing a log that it had recovered](recover-reports-recovered-log-as-missing.md)
+- [`recover` rolled back an old log that ended before a repack](recover-rolls-back-repacked-log.md)
 
 ## Stored bytes were trusted to remain
 

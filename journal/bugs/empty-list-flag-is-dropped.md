@@ -6,7 +6,7 @@
 
 **Cause.** The flag parser drops it. [The earlier fix](secret-removal-ignores-mistyped-input.md) covered only `--object`.
 
-**Fix.** Every list flag that has fewer elements than occurrences is a usage error. `--trusted-proxy` and `--verification-key` are exempt, since their empty value overrides the configuration, and grants nothing.
+**Fix.** An empty argument of any list flag is a usage error. The first version counted elements and occurrences, and a second model test hid an empty value beside `ci,lint`. A trailing comma is still accepted. `--trusted-proxy` and `--verification-key` are exempt, since their empty value overrides the configuration, and grants nothing.
 
 **Test.** `TestEmptyValueOfAListFlagIsRefused`.
 

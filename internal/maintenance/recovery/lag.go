@@ -81,11 +81,13 @@ func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, 
 	return defects, nil
 }
 
-// listPacksOfMissingSlots dates the packs whose writers knew a slot after the last stored one, except those that another name keeps.
+// listPacksOfMissingSlots dates the packs whose writers knew a slot after the last stored one, except those that only another name keeps.
 // It leaves those of a name without a log to keepUndatedPacks.
 func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft, isProtected map[string]bool) (defects []defect, _ error) {
+	isOwn := d.state.GetProtectedKeys() // The output of a later repack may replace the deleted packs of the kept state.
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.getLastSlot() || isProtected[getProtectionKey(key)] {
+		protectionKey := getProtectionKey(key)
+		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.getLastSlot() || isProtected[protectionKey] && !isOwn[protectionKey] {
 			continue
 		}
 		writtenAt, err := objstore.ReadOriginalTime(ctx, p.Store, d.content[key])

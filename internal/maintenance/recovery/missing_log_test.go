@@ -419,3 +419,43 @@ func TestOldUploadOfTheOnlyMissingSlotIsKept(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
 }
+
+func TestNameThatAnEarlierRunRolledBackHasNoMissingLog(t *testing.T) {
+	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
+		f.pushBranch(other, "main")
+		firstKey := f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		restoreLog := f.removeLog(other)
+		f.deleteKeys(firstKey)
+		damagedNames, _ := f.recoverBucket()
+		require.Equal(t, []reponame.Name{other}, damagedNames)
+
+		restoreLog()
+		damagedNames, _ = f.recoverBucket()
+		require.Empty(t, damagedNames)
+		f.requireBranches(other, "main")
+	})
+}
+
+func TestOldLogThatEndsBeforeARepackIsNotRolledBack(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			earlyContents := f.readBucket()
+			f.pushBranch(web, "topic")
+			f.pushBranch(web, "later")
+			for range 3 {
+				f.RequireCollect(web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention, Exhaustive: true})
+				time.Sleep(2 * time.Hour)
+			}
+			f.deleteKeys(keys.GetPrefix(keys.LogRoot, web))
+			require.NoError(t, f.store.Create(t.Context(), keys.GetSlotKey(web, 1), earlyContents[keys.GetSlotKey(web, 1)]))
+			time.Sleep(month)
+			f.pushBranch(other, "main")
+			copyBucket(f)
+
+			damagedNames, _ := f.recoverBucket()
+			require.Equal(t, []reponame.Name{web}, damagedNames)
+		})
+	}
+}

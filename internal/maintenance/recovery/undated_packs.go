@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -22,8 +23,8 @@ func (p *planner) keepUndatedPacks(ctx context.Context) error {
 		if !d.lacksWholeLog() || d.hasUploadMarker() {
 			continue
 		}
-		remainingKeys := slices.DeleteFunc(d.listUndecidedKeys(), func(key string) bool { // An earlier run has left the protected ones to a fork.
-			return len(d.slots) > 0 && isProtected[getProtectionKey(key)]
+		remainingKeys := slices.DeleteFunc(d.listUndecidedKeys(), func(key string) bool { // An earlier run has left these to a fork, known or not.
+			return len(d.slots) > 0 && (isProtected[getProtectionKey(key)] || strings.HasPrefix(key, keys.UploadsRoot) && parseBaseSlot(key) < d.state.Floor)
 		})
 		if len(remainingKeys) > 0 || d.report.LastKnownSlot > d.getLastSlot() {
 			if err := p.markLogMissing(ctx, d, "other keys of it remain"); err != nil {
