@@ -278,6 +278,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
 - [`recover` reported as missing a log that it had recovered](recover-reports-recovered-log-as-missing.md)
 - [`recover` rolled back an old log that ended before a repack](recover-rolls-back-repacked-log.md)
+- [`recover` rolls back a gap of old slots before a recent push (open)](recover-rolls-back-old-gap.md)
 
 ## Stored bytes were trusted to remain
 

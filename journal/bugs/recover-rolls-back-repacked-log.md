@@ -10,4 +10,4 @@
 
 **Test.** `TestOldLogThatEndsBeforeARepackIsNotRolledBack`.
 
-**Cost.** A copy without modification times needs `--discard-missing-logs` if it lags behind the repack of an idle repository.
+**Cost.** A copy without modification times needs `--discard-missing-logs` if it lags behind the repack of an idle repository. A second model test met that with rclone's server-side copy within MinIO, which keeps no times.

@@ -459,3 +459,19 @@ func TestOldLogThatEndsBeforeARepackIsNotRolledBack(t *testing.T) {
 		})
 	}
 }
+
+func TestOldGapBeforeARecentPushIsNotRolledBack(t *testing.T) {
+	var violation error
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		key := f.pushBranch(web, "later")
+		time.Sleep(month)
+		f.pushBranch(web, "recent")
+		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
+			violation = errors.New("the old upload was deleted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
+}
