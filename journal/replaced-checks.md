@@ -166,3 +166,10 @@ One replaced check hid a regression, and one new test fails now and then because
 | The two tests of `mailmap.EstimateMemory` | No memory per entry; the former 48 times the size | Each fails one test |
 | The tests of blame | `ReadMailmap` charges 48 times the size again. | **Pass**: no test reads a large file through the API. |
 | `TestFirstResponseResolvesTheProfile`, the case `ceph` of the overwrite race | Ceph is `generic`; `ceph` lacks `MayOverwrite`. | Each fails |
+
+## Changes of the store's tests after `dd7fd986`
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestLargeContentWithoutADigestIsConfirmedOnMinIO` | It expected that an object of 6,000 bytes passes although the listing shows another ETag, which was the [leak](bugs/minio-returns-other-object-of-equal-size.md). That case now must fail, and the one that passes has over 16 MiB. The others also run behind a proxy, under the name `TestLargeContentWithoutADigestIsConfirmed`. | Stricter, by its author |
+| `TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy` | The expected failure became an assertion of `TestContentOfAnotherKeyOfEqualSizeIsAFailureOfTheStore`. | Stricter, by its author |

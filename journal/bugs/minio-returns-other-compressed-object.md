@@ -8,8 +8,8 @@
 
 **Fix.** On a recognized MinIO, a listing confirms the key and size of every object without a key digest. Only small ones have their ETag compared. A bucket that 0.4.0 wrote, with objects of up to 70 MB, was read, collected and restored with encryption, compression and versioning.
 
-Still open, as for small objects [behind a proxy](minio-returns-other-object.md): an object of equal size, if the read error ends before the listing. An unrecognized store confirms no large object.
+Left open, and [fixed later](minio-returns-other-object-of-equal-size.md), as for small objects [behind a proxy](minio-returns-other-object.md): an object of equal size, if the read error ends before the listing. An unrecognized store confirms no large object.
 
-**Test.** `TestLargeContentWithoutADigestIsConfirmedOnMinIO`. The remainder for large objects has no test of its own.
+**Test.** `TestLargeContentWithoutADigestIsConfirmed`.
 
 **Cost.** On MinIO, one LIST and one round trip for a process's first read of each larger object of 0.4.0. Counted, not timed.

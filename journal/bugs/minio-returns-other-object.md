@@ -1,4 +1,4 @@
-# MinIO answered with another tenant's object (partly open)
+# MinIO answered with another tenant's object
 
 **Found by** an independent model test of the core, with read errors injected into a real MinIO.
 
@@ -18,7 +18,7 @@ But MinIO reads the metadata for a listing on another path: while 152 of 509 GET
 So an answer of up to 4 KiB without a digest now counts only if a listing shows that key with its size and, on a recognized MinIO, its ETag. Status 416 needs the listed size too, or a smaller foreign object would make a key look truncated.
 `TestContentOfAnotherKeyFromAnEarlierReleaseIsAFailureOfTheStore` shows it.
 
-**Still open.** With the profile `unknown`, a foreign object of equal size passes if the read error ends before the listing (`TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy` is expected to fail).
+**Left open, and [fixed later](minio-returns-other-object-of-equal-size.md).** With the profile `unknown`, a foreign object of equal size passed if the read error ended before the listing.
 Those replies equal the replies of a correct object behind a proxy that rewrites ETags, whose bucket a comparison would make unreadable. `--store-profile minio` selects the comparison.
 
 **A regression.** An independent model test of an upgrade found every small Git LFS object of 0.4.0 unreadable on MinIO, and `verify`, `repair` and merges failing on small packs. A GET with a range above 1 MiB admits

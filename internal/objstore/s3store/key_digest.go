@@ -30,7 +30,7 @@ func (c *client) addKeyDigest(header http.Header, key string) http.Header {
 	return extended
 }
 
-// checkKeyDigest leaves an object without a digest, which an earlier release or a copying tool has written, to checkUnnamedObject.
+// checkKeyDigest leaves an object without a digest, which an earlier release or a copying tool has written, to confirmUnnamedObject.
 func (c *client) checkKeyDigest(result response, key string) error {
 	if digest := result.header.Get(keyDigestHeader); digest != "" && c.GetProfile().MayOmitKeys && digest != getKeyDigest(key) {
 		return fmt.Errorf("%w: the store returned an object that was written under another key", objstore.ErrServerFailure)

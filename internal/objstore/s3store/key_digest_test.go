@@ -1,7 +1,6 @@
 package s3store
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
@@ -121,28 +119,88 @@ func TestListingConfirmsASmallObjectBehindHedging(t *testing.T) {
 	}
 }
 
-// The read error has ended before the listing, and the ETags of an unrecognized store are not compared.
-func TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy(t *testing.T) {
-	store, _ := newStoreWithoutDigests(t, "proxy", formatContents("own", "other", 6))
-	var violation error
-	if _, err := store.Get(t.Context(), "own", objstore.Range{}); err == nil {
-		violation = errors.New("Get returned the content of another key")
+// The read error has ended before the listing, which shows an object of equal size. MinIO's limit of 4 KiB applies to the compressed object.
+func TestContentOfAnotherKeyOfEqualSizeIsAFailureOfTheStore(t *testing.T) {
+	for _, serverName := range []string{"MinIO", "proxy"} {
+		for _, content := range []string{"secret", strings.Repeat("secret", 1000)} {
+			store, _ := newStoreWithContent(t, serverName, formatContents("own", "other", len(content)), content)
+			for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}, {Length: 8 << 20}} {
+				data, err := objstore.WithHedging(store).Get(t.Context(), "own", byteRange)
+				assert.ErrorIs(t, err, objstore.ErrServerFailure, "%d bytes from %s", len(content), serverName)
+				assert.NotErrorIs(t, err, objstore.ErrExists)
+				assert.Empty(t, data)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, violation, "another key")
 }
 
-// MinIO's limit of 4 KiB applies to the compressed object.
-func TestLargeContentWithoutADigestIsConfirmedOnMinIO(t *testing.T) {
+func TestLargeContentWithoutADigestIsConfirmed(t *testing.T) {
 	content := strings.Repeat("secret", 1000)
-	for listedContents, expected := range map[string]error{
-		"":                                       objstore.ErrServerFailure,
-		formatContents("own", "tag", 5000):       objstore.ErrServerFailure,
-		formatContents("own", "parts-2", 6*1000): nil,
-	} {
-		store, _ := newStoreWithContent(t, "MinIO", listedContents, content)
-		for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}, {Length: 8 << 20}} {
-			_, err := objstore.WithHedging(store).Get(t.Context(), "own", byteRange)
-			assert.ErrorIs(t, err, expected, listedContents)
+	for _, serverName := range []string{"MinIO", "proxy"} {
+		for listedContents, expected := range map[string]error{
+			"":                                   objstore.ErrServerFailure,
+			formatContents("own", "tag", 5000):   objstore.ErrServerFailure,
+			formatContents("own", "tag", 6*1000): nil,
+			formatContents("own", "", 6*1000):    nil,
+		} {
+			store, _ := newStoreWithContent(t, serverName, listedContents, content)
+			for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}, {Length: 8 << 20}} {
+				_, err := objstore.WithHedging(store).Get(t.Context(), "own", byteRange)
+				assert.ErrorIs(t, err, expected, "%s: %s", serverName, listedContents)
+			}
 		}
+	}
+}
+
+func TestMultipartObjectMayBeListedWithAnotherETag(t *testing.T) {
+	store, _ := newStoreWithContent(t, "proxy", formatContents("own", "parts-2", multipartThreshold+1), strings.Repeat("x", multipartThreshold+1))
+	_, err := store.Get(t.Context(), "own", objstore.Range{Length: 2})
+	assert.NoError(t, err)
+}
+
+// newStoreBehindETagRewriting lists the key "own" with the ETag "stored". It answers a plain GET with firstContent, and one with If-Match through answerConditionalGet.
+func newStoreBehindETagRewriting(t *testing.T, firstContent string, answerConditionalGet http.HandlerFunc) objstore.Store {
+	return objstore.WithHedging(newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Server", "proxy")
+		response.Header().Del(keyDigestHeader)
+		switch {
+		case request.URL.Query().Has("list-type"):
+			fmt.Fprintf(response, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", formatContents("own", "stored", len("public")))
+		case request.Header.Get("If-Match") == "":
+			response.Header().Set("ETag", `"rewritten-`+firstContent+`"`)
+			fmt.Fprint(response, firstContent)
+		default:
+			assert.Equal(t, `"stored"`, request.Header.Get("If-Match"))
+			response.Header().Set("ETag", `"rewritten-public"`)
+			answerConditionalGet(response, request)
+		}
+	}))
+}
+
+func TestProxyThatRewritesETagsServesOnlyTheListedObject(t *testing.T) {
+	for _, firstContent := range []string{"public", "secret"} {
+		store := newStoreBehindETagRewriting(t, firstContent, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, "public") })
+		for _, byteRange := range []objstore.Range{{Length: 8 << 20}, {}} {
+			data, err := store.Get(t.Context(), "own", byteRange)
+			require.NoError(t, err)
+			assert.Equal(t, "public", string(data))
+		}
+	}
+}
+
+func TestFailedConditionalGetProvesNeitherAbsenceNorContent(t *testing.T) {
+	for status, expected := range map[int]error{
+		http.StatusNotFound:                     objstore.ErrServerFailure,
+		http.StatusRequestedRangeNotSatisfiable: objstore.ErrServerFailure,
+		http.StatusTooManyRequests:              objstore.ErrThrottled,
+		http.StatusNotImplemented:               nil, // MinIO implements If-Match.
+	} {
+		store := newStoreBehindETagRewriting(t, "public", func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(status)
+			fmt.Fprint(response, "<Error><Code>NoSuchKey</Code></Error>")
+		})
+		_, err := store.Get(t.Context(), "own", objstore.Range{})
+		assert.ErrorIs(t, err, expected, status)
+		assert.NotErrorIs(t, err, objstore.ErrNotFound, status)
 	}
 }

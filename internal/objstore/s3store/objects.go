@@ -42,10 +42,10 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkKeyDigest(result, key); err != nil {
-		return nil, c.describeError(r, err)
+	if result, err = c.confirmUnnamedObject(ctx, r, result); err != nil {
+		return nil, err
 	}
-	if err := c.checkUnnamedObject(ctx, result, key); err != nil {
+	if err := c.checkKeyDigest(result, key); err != nil {
 		return nil, c.describeError(r, err)
 	}
 	if isRanged && objstore.IsRangeSupportRequired(ctx) && result.header.Get("Content-Range") == "" {
