@@ -40,6 +40,7 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 		return repostate.Verdict{}, err
 	}
 	search := rewriteSearch{sourceRepository: r, isShadowing: map[string]bool{}, isCreated: map[string]bool{}, isSelectable: map[string]bool{}, shadowingRefs: map[string][]string{}}
+	search.observedSlot = write.GetObservedSlot()
 	var lastSlot uint64
 	for _, source := range sources {
 		candidates := listCandidateRefs(r.state, source.Label)
@@ -47,11 +48,12 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 			continue
 		}
 		lastSlot = max(lastSlot, r.refs[source.Ref].Slot)
-		if source.Ref != candidates[0] || lastSlot > write.GetObservedSlot() { // The state does not date the deletion of another candidate.
+		if source.Ref != candidates[0] || lastSlot > search.observedSlot { // The state does not date the deletion of another candidate.
 			lastSlot = r.state.Slot
 		}
 		if trimRevision(source.Label) == "" {
-			search.usesHead, lastSlot = true, max(lastSlot, r.state.ConfiguredSlot)
+			// The state does not date the deletion of a former default branch, which may fall in a stall before the observed slot.
+			search.usesHead, lastSlot = true, max(lastSlot, r.state.ConfiguredSlot, min(search.observedSlot, r.state.Slot))
 		}
 		isAbbreviation, err := r.isAbbreviatedID(ctx, trimRevision(source.Label))
 		if err != nil {
@@ -61,9 +63,9 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 			search.isShadowing[source.Ref] = true
 		}
 	}
-	if observedSlot := write.GetObservedSlot(); search.usesHead && observedSlot < r.state.Slot {
+	if search.usesHead && search.observedSlot < r.state.Slot {
 		// Without an explicit default branch, a push that deletes it selects another.
-		observed, err := r.Log.History.LoadPartialStateAt(ctx, observedSlot, func(repostate.RefView) {})
+		observed, err := r.Log.History.LoadPartialStateAt(ctx, search.observedSlot, func(repostate.RefView) {})
 		if err != nil {
 			return repostate.Verdict{}, err
 		} else if observed.Head != r.state.Head {
@@ -97,8 +99,9 @@ type rewriteSearch struct {
 	// isShadowing holds the selected refs whose name also matches another existing ref, or abbreviates an ID.
 	isShadowing map[string]bool
 	usesHead    bool
-	// formerHead is the default branch at the observed slot, if a source is HEAD and another is now.
-	formerHead string
+	// formerHead is the default branch at observedSlot, if a source is HEAD and another is now.
+	formerHead   string
+	observedSlot uint64
 	// isSelectable holds the selected refs and those that would precede one. shadowingRefs maps each later candidate to the selected refs.
 	isSelectable  map[string]bool
 	shadowingRefs map[string][]string
@@ -135,6 +138,10 @@ func (s rewriteSearch) isChangedBy(ctx context.Context, update *repostate.RefUpd
 
 // findChangedRef returns one of s.refs that record deletes, updates by other than a fast-forward or creates in front of another, or "".
 func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Record) (string, error) {
+	formerHead, err := s.readFormerHead(ctx, record)
+	if err != nil {
+		return "", err
+	}
 	for _, decision := range record.Decisions {
 		if !decision.Verdict.IsAccepted() {
 			continue
@@ -146,7 +153,7 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 		}
 		for index, push := 0, decision.Operation.Push; push != nil && index < len(push.Updates); index++ {
 			update := &push.Updates[index]
-			if update.Name == s.formerHead && update.New.IsZero() {
+			if update.Name == formerHead && update.New.IsZero() {
 				return "HEAD", nil
 			} else if _, isCandidate := s.refs[update.Name]; isCandidate {
 				if isChanged, err := s.isChangedBy(ctx, update); err != nil || isChanged {
@@ -156,4 +163,25 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 		}
 	}
 	return "", nil
+}
+
+// readFormerHead returns the default branch whose deletion in record would change the source HEAD, or "".
+// Of the slots up to observedSlot, any may be the first after the arrival, so each counts against the state before it.
+func (s rewriteSearch) readFormerHead(ctx context.Context, record *repostate.Record) (string, error) {
+	if !s.usesHead || record.Slot > s.observedSlot {
+		return s.formerHead, nil
+	} else if !slices.ContainsFunc(record.Decisions, deletesBranch) {
+		return "", nil
+	}
+	previous, err := s.Log.History.LoadPartialStateAt(ctx, record.Slot-1, func(repostate.RefView) {})
+	if err != nil {
+		return "", err
+	}
+	return previous.Head, nil
+}
+
+func deletesBranch(decision repostate.Decision) bool {
+	return decision.Verdict.IsAccepted() && decision.Operation.Push != nil && slices.ContainsFunc(decision.Operation.Push.Updates, func(update repostate.RefUpdate) bool {
+		return update.New.IsZero() && strings.HasPrefix(update.Name, "refs/heads/")
+	})
 }

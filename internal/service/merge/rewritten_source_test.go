@@ -230,3 +230,54 @@ func TestDeletionOfTheImplicitDefaultBranchMakesTheSourceHEADStale(t *testing.T)
 		}
 	}
 }
+
+func TestStalledMergeOfHEADFailsOnlyIfTheImplicitDefaultBranchWasDeletedAfterItsArrival(t *testing.T) {
+	base := maintenancetest.NewCommit("base")
+	branches := map[string]maintenancetest.Commit{"dev": maintenancetest.NewCommit("dev", base), "main": maintenancetest.NewCommit("main", base), "topic": base, "release": base}
+	// The default branch is dev, and main after its deletion.
+	for _, test := range []struct {
+		deletedBefore, deletedAfter string
+		expected                    error
+	}{{"", "dev", commit.ErrUnorderedChange}, {"topic", "dev", commit.ErrUnorderedChange}, {"", "topic", nil}, {"", "main", nil}, {"dev", "topic", nil}} {
+		for _, origin := range []reponame.Name{testRepository, testFork} {
+			for _, stallDuration := range []time.Duration{1500 * time.Millisecond, 8 * time.Second} {
+				synctest.Test(t, func(t *testing.T) {
+					store := objstore.NewMemory()
+					writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+					deleteBranch := func(name string) {
+						deletion := &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/" + name, Old: branches[name].ID}}}
+						writer.Submit(origin, repostate.Operation{ValidatedAt: writer.Sync(origin).Slot, Push: deletion})
+					}
+					writer.Push(testRepository, "dev", maintenancetest.Commit{}, base)
+					writer.Push(testRepository, "dev", base, branches["dev"])
+					for _, name := range []string{"main", "topic", "release"} {
+						writer.Push(testRepository, name, maintenancetest.Commit{}, branches[name])
+					}
+					fork := writer.StartFork(testRepository, testFork)
+					fork.Create.Settings.Head = "refs/heads/dev"
+					writer.Submit(testFork, fork)
+					stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+					stalled.Sync(origin)
+					request := newRequest(stalled, repostate.BySquash)
+					request.Ref, request.Sources = "refs/heads/release", []merge.Source{{Repository: stalled.Open(origin), Revision: "HEAD"}}
+					time.Sleep(10 * time.Second)
+					pausedAt := time.Now()
+					if test.deletedBefore != "" {
+						deleteBranch(test.deletedBefore)
+					}
+					time.Sleep(100 * time.Millisecond)
+					if stallDuration < 2*time.Second {
+						request.Precondition = stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{})
+					} else {
+						request.Precondition = commit.Precondition{PausedAt: pausedAt, SentAt: time.Now()}
+					}
+					time.Sleep(100 * time.Millisecond)
+					deleteBranch(test.deletedAfter)
+					time.Sleep(time.Until(pausedAt.Add(stallDuration)))
+					_, err := sendRequest(t.Context(), stalled, request)
+					assert.ErrorIs(t, err, test.expected, "%+v in %s, stall of %s", test, origin, stallDuration)
+				})
+			}
+		}
+	}
+}
