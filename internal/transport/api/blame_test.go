@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 func formatMarkedCommit(mark int, parents []int, files ...string) string {
@@ -79,6 +81,28 @@ func TestBlameMapsIdentitiesAsGitDoes(t *testing.T) {
 			}](p, "/blame?revision=main~&path=file", "commits")
 			require.Len(t, commits, 1)
 			assert.Equal(t, p.runGit("log", "--format=format:{{%aN %aE %aI} {%cN %cE %cI}}", "main~"), fmt.Sprint(commits[0]))
+		}
+	})
+}
+
+func TestBlameIsChargedForALargeMailmapByItsLines(t *testing.T) {
+	t.Parallel()
+	var mailmap strings.Builder
+	for index := range 60_000 {
+		fmt.Fprintf(&mailmap, "Proper Name <proper@example.com> <old%d@example.com>\n", index)
+	}
+	require.Greater(t, mailmap.Len(), 3_000_000)
+	synctest.Test(t, func(t *testing.T) {
+		p := importHistory(t, "commit refs/heads/main\ncommitter Old <old59999@example.com> 1700000000 +0100\ndata 0\n"+
+			formatImportedFile("644", "file", "1\n")+formatImportedFile("644", ".mailmap", mailmap.String()))
+		// The first limit is that of one request at the smallest memory limit. The second holds the file, but not its entries.
+		for maxRequestMemory, expectedStatus := range map[int64]int{128 << 20: http.StatusOK, 24 << 20: http.StatusRequestEntityTooLarge} {
+			budget := admission.NewBudget(admission.BudgetOptions{
+				Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: maxRequestMemory}}, MaxRequestMemory: maxRequestMemory,
+			})
+			response := sendRequest(budget.NewContext(t.Context(), testRepository, admission.High), p.instance, http.MethodGet, "/blame?path=file", "")
+			require.Equal(t, expectedStatus, response.Code, response.Body.String())
+			assert.Equal(t, expectedStatus == http.StatusOK, strings.Contains(response.Body.String(), "Proper Name"))
 		}
 	})
 }

@@ -53,7 +53,7 @@ func (c *call) takePrecondition() (err error) {
 	}
 	c.precondition = c.repo.Committer.Observe(c.ctx, c.precondition)
 	if c.request.Method != http.MethodDelete {
-		c.request.Body = c.precondition.WatchBody(c.request.Body)
+		c.request.Body = c.precondition.WatchBody(c.request.Body) // It also covers the wait for the write rate, which no credential for a DELETE has.
 	}
 	return nil
 }

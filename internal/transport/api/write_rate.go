@@ -18,7 +18,6 @@ func (c *call) admitCredential(route route) (serve func(*call) error, _ error) {
 	if err := c.confirmAccess(); err != nil || route.method == http.MethodGet {
 		return route.serve, err
 	}
-	defer c.precondition.WatchWait()()
 	rateErr := c.Ingester.GetRateLimiter().AdmitWrite(c.ctx, c.grant.GetWritePolicy())
 	if rateErr == nil || c.request.Header.Get(idempotencyKeyHeader) == "" {
 		return route.serve, rateErr
