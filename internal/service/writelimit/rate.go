@@ -26,7 +26,7 @@ const maxUploadRetryDelay = 4 * time.Minute
 const maxPushWait = 10 * time.Second
 
 // sharedBudgetPeriod is the time whose writes the budget of all instances holds. It is twice that of one instance,
-// because a request that a proxy repeats on a second instance counts again.
+// because a request that a proxy repeats on a second instance counts again. See journal/bugs/shared-write-rate-admits-double-burst.md.
 const sharedBudgetPeriod = 2 * time.Minute
 
 // RateError reports a write above Limits.MaxWritesPerMinute. It wraps ErrExceeded.

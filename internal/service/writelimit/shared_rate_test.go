@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 )
@@ -150,5 +151,60 @@ func TestUploadsToManyInstancesSucceedWithinTheRetriesOfGitLFS(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// countAdmittedWrites sends writeCount concurrent writes to random instances.
+func countAdmittedWrites(t *testing.T, limiters []*RateLimiter, policy Policy, writeCount int64) int64 {
+	var admittedCount atomic.Int64
+	var writes sync.WaitGroup
+	for range writeCount {
+		writes.Go(func() {
+			if limiters[rand.N(len(limiters))].AdmitWrite(t.Context(), policy) == nil {
+				admittedCount.Add(1)
+			}
+		})
+	}
+	writes.Wait()
+	return admittedCount.Load()
+}
+
+// See journal/bugs/shared-write-rate-admits-double-burst.md.
+func TestInstancesAdmitABurstOfOneMinute(t *testing.T) {
+	const writesPerMinute = 10
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		admittedCount := 0
+		for _, limiter := range newLimiters(objstore.NewMemory(), 3*writesPerMinute) {
+			if limiter.AdmitWrite(t.Context(), newRatePolicy(writesPerMinute)) == nil {
+				admittedCount++
+			}
+		}
+		if admittedCount > writesPerMinute {
+			violation = fmt.Errorf("%d writes were admitted at once, at a rate of %d", admittedCount, writesPerMinute)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "^20 writes were admitted at once")
+}
+
+// The client sends half a budget at once, and 20 s later all that its budget then holds.
+func TestSecondBurstWithinTheRateIsAdmitted(t *testing.T) {
+	const writesPerMinute = 120
+	synctest.Test(t, func(t *testing.T) {
+		limiters, policy := newLimiters(storetest.NewRecorder(objstore.NewMemory(), storeLatency), 200), newRatePolicy(writesPerMinute)
+		assert.EqualValues(t, 60, countAdmittedWrites(t, limiters, policy, 60))
+		time.Sleep(20 * time.Second)
+		assert.EqualValues(t, 100, countAdmittedWrites(t, limiters, policy, 100))
+	})
+}
+
+// The first instance dies after it has admitted the last write of the client's budget, and a proxy repeats the push.
+func TestRepetitionOfTheLastWriteWithinTheRateIsAdmitted(t *testing.T) {
+	for _, writesPerMinute := range []int64{1, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			limiters, policy := newLimiters(objstore.NewMemory(), 2), newRatePolicy(writesPerMinute)
+			assert.Equal(t, writesPerMinute, countAdmittedWrites(t, limiters[:1], policy, writesPerMinute))
+			assert.NoError(t, limiters[1].AdmitPush(t.Context(), policy))
+		})
 	}
 }
