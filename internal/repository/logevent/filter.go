@@ -6,7 +6,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/refname"
 )
 
-// Filter selects events. An empty field selects all.
+// Filter selects events. An empty field selects all. Every Filter selects a reset, which may have changed any earlier event.
 type Filter struct {
 	// Actor must be that of the event, or of one of its merges.
 	Actor string
@@ -20,6 +20,9 @@ func (f Filter) SelectEvents(page Page) Page {
 		matchesRef := func(update RefUpdate) bool { return refname.Match(f.RefPattern, update.Ref) }
 		matchesActor := func(merge Merge) bool { return merge.Actor == f.Actor }
 		page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event FeedEvent) bool {
+			if event.Kind == "reset" {
+				return false
+			}
 			return f.Actor != "" && event.Actor != f.Actor && !slices.ContainsFunc(event.Merges, matchesActor) ||
 				f.RefPattern != "" && !slices.ContainsFunc(event.Updates, matchesRef)
 		})

@@ -615,8 +615,8 @@ paths:
       summary: Read the event feed
       parameters:
         - $ref: "#/components/parameters/after"
-        - &actor { name: actor, in: query, description: "Only the events of this subject, or with one of its merges.", schema: { type: string } }
-        - &eventRef { name: ref, in: query, description: Only the events that update a ref that matches this pattern., schema: { type: string } }
+        - &actor { name: actor, in: query, description: "Only the events of this subject, or with one of its merges, and every reset.", schema: { type: string } }
+        - &eventRef { name: ref, in: query, description: "Only the events that update a ref that matches this pattern, and every reset.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
