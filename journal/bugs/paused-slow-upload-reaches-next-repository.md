@@ -18,3 +18,6 @@ because its earliest arrival is still the start of the pause, but it can reach t
 **Tried.** Receive timestamps (`SO_TIMESTAMPNS`), in a program of its own on Linux. A header and a body were sent 1.5 s apart, and read afterwards. Even the first byte had the time of the body, because the kernel
 merges queued segments. `TCP_INFO` has only the number of segments and the time of the last. So a header before a change and a body after it look exactly like both after it, which is how clients that write them
 separately send a valid request. Any rule refuses the second or applies the first.
+
+**Failed attempt.** Trusting the last input only for a request of one segment, and dating every other from the start of the pause. On real processes, with a pause of 11 s, the slow write then got 503 instead of 201 in 3 of 3 runs.
+So did an ordinary call of Python's `http.client`, which writes header and body separately, although it was sent 4 s after the name had been used again. That refuses valid writes of a common client at every such pause, so it was reverted.
