@@ -173,3 +173,9 @@ One replaced check hid a regression, and one new test fails now and then because
 |---|---|---|
 | `TestLargeContentWithoutADigestIsConfirmedOnMinIO` | It expected that an object of 6,000 bytes passes although the listing shows another ETag, which was the [leak](bugs/minio-returns-other-object-of-equal-size.md). That case now must fail, and the one that passes has over 16 MiB. The others also run behind a proxy, under the name `TestLargeContentWithoutADigestIsConfirmed`. | Stricter, by its author |
 | `TestContentOfAnotherKeyOfEqualSizeIsAFailureBehindAProxy` | The expected failure became an assertion of `TestContentOfAnotherKeyOfEqualSizeIsAFailureOfTheStore`. | Stricter, by its author |
+
+## The check of `--discard-missing-logs` in tests of copies
+
+| Check | Change | Reason |
+|---|---|---|
+| `maintenancetest.HasMissingLog` | A name for which `recover` asks for the flag must lack its first slot. Before, it had to lack every slot. | The seeded replica has no modification times, so a log without slot 1 equals one that has [lost its old history](bugs/recover-rolls-back-old-gap.md). `TestRecentCreationWithoutItsFirstSlotIsRolledBack` requires that a copy with times needs no flag. The seeds and workload are unchanged. |

@@ -19,7 +19,7 @@ type recoverCommand struct {
 	progressFlags
 	DryRun             bool          `help:"Print the plan, and change nothing."`
 	MaxLag             time.Duration `default:"24h" help:"Discard nothing because of a defect that is this much older than the bucket's newest slot. Report its repository as damaged instead."`
-	DiscardMissingLogs bool          `help:"Discard every repository whose whole log is missing, such as one that was created during the copy, and the pushes of undated slots that are missing from the end of a log. Copy the logs of all that you keep first."`
+	DiscardMissingLogs bool          `help:"Discard every repository whose whole log is missing, such as one that was created during the copy, and the changes from a missing slot on if nothing shows that slot to be recent. Copy the logs of all that you keep first."`
 	Concurrency        int           `default:"32" help:"Repositories that are read at once."`
 }
 

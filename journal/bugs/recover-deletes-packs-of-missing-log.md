@@ -54,7 +54,7 @@ or wait a month, push twice, and copy the log before those slots. Both leave the
 **Fix.** If a pack proves a slot after the last stored one, that slot is over `--max-lag` older than the bucket's newest, and its key was stored over `--max-lag` after the time that it states, the repository is damage.
 `--discard-missing-logs` recovers it as before. The rule only prevents deletions, and does not apply to a log that an interrupted run has truncated.
 
-**What remains.** An upload whose base is the last stored slot proves no later slot, since a failed push leaves the same key. If a log lacks only that push, `recover` prints it as `possibly_lost` and deletes it, whatever its age and also in a copy with times: `TestOldUploadOfTheOnlyMissingSlotIsKept` is expected to fail.
+**What remains.** An upload whose base is the last stored slot proves no later slot, since a failed push leaves the same key. If a log lacked only that push, `recover` printed it as `possibly_lost` and deleted it, whatever its age. [A later fix](recover-rolls-back-old-gap.md) dates it in a copy with times, unless collection has fenced it.
 Dating those uploads too kept that push. It was reverted, because that test's bucket equals one with a push that was interrupted before its slot, so every copy that retains such a key would have an intact repository reported as damaged.
 
 **Cost.** One or two GETs for such a name. A lagging copy without times needs the flag if a repository that was idle for a day got pushes in two slots during the copy. So does any copy of a bucket whose slots were restored from a backup since then.

@@ -32,14 +32,14 @@ func RequireRecover(t testing.TB, store objstore.Store, options recovery.Options
 	return reports
 }
 
-// HasMissingLog reports whether a dry run with options asks for --discard-missing-logs. That name must have no slot.
+// HasMissingLog reports whether a dry run with options asks for --discard-missing-logs. That name must lack its first slot.
 func HasMissingLog(t testing.TB, store objstore.Store, options recovery.Options) (hasMissingLog bool) {
 	t.Helper()
 	options.DryRun = true
 	for _, report := range RequireRecover(t, store, options) {
 		if strings.Contains(report.Damage, "--discard-missing-logs") {
 			hasMissingLog = true
-			require.Empty(t, ListKeys(t, store, keys.GetSlotsPrefix(report.Repository)), report.Damage)
+			require.Empty(t, ListKeys(t, store, keys.GetSlotKey(report.Repository, 1)), report.Damage)
 		}
 	}
 	return hasMissingLog

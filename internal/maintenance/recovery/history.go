@@ -130,6 +130,14 @@ func (h *history) addRestores(record *repostate.Record) {
 	}
 }
 
+func (h *history) addDecisions(record *repostate.Record) {
+	for _, decision := range record.Decisions {
+		if h.decidedUploads[decision.ID] = true; decision.Operation.Pack != nil {
+			h.decidedPacks[decision.Operation.Pack.Key] = true
+		}
+	}
+}
+
 // addKeyTimes follows the slot that has led to h.state, and whose operation is accepted.
 func (h *history) addKeyTimes(operation *repostate.Operation) {
 	addKey := func(key string) {
@@ -159,12 +167,10 @@ func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {
 	h.state = previous.Apply(record)
 	h.addRestores(record)
 	h.arrivals = append(h.arrivals, listArrivals(record)...)
+	h.addDecisions(record)
 	sequence := previous.Sequence
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
-		if h.decidedUploads[decision.ID] = true; operation.Pack != nil {
-			h.decidedPacks[operation.Pack.Key] = true
-		}
 		if operation.Actor != actor {
 			h.lastServedAt = record.Time.ToTime()
 		}

@@ -36,8 +36,6 @@ type listing struct {
 	name reponame.Name
 	// slots is ascending, and may have gaps.
 	slots []uint64
-	// lastSlotInfo describes the key of the highest slot.
-	lastSlotInfo objstore.ObjectInfo
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
@@ -82,9 +80,6 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
 	case isSlot:
 		l.slots = append(l.slots, slot)
-		if lastSlot, isSet := keys.ParseSlotKey(l.lastSlotInfo.Key); !isSet || slot > lastSlot {
-			l.lastSlotInfo = info
-		}
 	case isDerived || isFixedKey || parseDerivedSlot(info.Key) > 0:
 		l.derivedKeys = append(l.derivedKeys, info.Key)
 	case keys.IsContentKey(info.Key):

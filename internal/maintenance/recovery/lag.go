@@ -25,26 +25,25 @@ func (p *planner) exceedsMaxLag(writtenAt time.Time) bool {
 	return p.newestSlotTime.Sub(writtenAt) > p.MaxLag
 }
 
-// enforceMaxLag marks as damaged each name whose rollback has a cause that is older than lag explains.
+// enforceMaxLag marks as damaged each name whose rollback has a cause that is older than lag explains, or that may be.
 func (p *planner) enforceMaxLag(ctx context.Context) error {
-	isProtected := p.listProtectedKeys()
 	for _, d := range p.listUndamagedDrafts() {
-		if d.lastValidSlot == d.report.LastKnownSlot || d.lacksWholeLog() && p.DiscardsMissingLogs {
+		if d.lacksWholeLog() && p.DiscardsMissingLogs {
 			continue
 		}
 		defects, err := p.listDefects(ctx, d)
 		if err != nil {
 			return err
 		}
-		packDefects, err := p.listPacksOfMissingSlots(ctx, d, isProtected)
+		packDefects, err := p.listPacksOfMissingSlots(ctx, d)
 		if err != nil {
 			return err
 		}
 		defects = append(defects, packDefects...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
 			err = p.markOldDefect(ctx, d, defects[index])
-		} else if len(packDefects) > 0 && !p.DiscardsMissingLogs {
-			err = p.keepUndatedEndOfLog(ctx, d)
+		} else {
+			err = p.keepUndatedSlots(ctx, d)
 		}
 		if err != nil {
 			return err
@@ -56,6 +55,9 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 // listDefects dates the rollback of d. Its own slots do not suffice: a fork, rename or restore
 // of today can need a key of any age, and a checkpoint may be all that remains of a slot.
 func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, _ error) {
+	if d.lastValidSlot == d.report.LastKnownSlot {
+		return nil, nil
+	}
 	if first, err := p.findIntactRecord(ctx, d.listing, slices.All(d.listUndoneSlots())); err != nil {
 		return nil, err
 	} else if first != nil {
@@ -81,22 +83,29 @@ func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, 
 	return defects, nil
 }
 
-// listPacksOfMissingSlots dates the packs whose writers knew a slot after the last stored one, except those that only another name keeps.
+// listPacksOfMissingSlots dates the packs whose writers knew a slot after those of d.head.
 // It leaves those of a name without a log to keepUndatedPacks.
-func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft, isProtected map[string]bool) (defects []defect, _ error) {
-	isOwn := d.state.GetProtectedKeys() // The output of a later repack may replace the deleted packs of the kept state.
+func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft) (defects []defect, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		protectionKey := getProtectionKey(key)
-		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.getLastSlot() || isProtected[protectionKey] && !isOwn[protectionKey] {
+		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.head.state.Slot {
 			continue
 		}
-		writtenAt, err := objstore.ReadOriginalTime(ctx, p.Store, d.content[key])
-		if err != nil && !isMissingOrDamaged(err) && !isUnreadable(err) {
+		writtenAt, err := p.readOriginalTime(ctx, d.content[key])
+		if err != nil {
 			return nil, err
 		}
 		defects = append(defects, defect{key, writtenAt})
 	}
 	return defects, nil
+}
+
+// readOriginalTime returns the listed time of a key that the store cannot read.
+func (p *planner) readOriginalTime(ctx context.Context, info objstore.ObjectInfo) (time.Time, error) {
+	writtenAt, err := objstore.ReadOriginalTime(ctx, p.Store, info)
+	if isMissingOrDamaged(err) || isUnreadable(err) {
+		err = nil
+	}
+	return writtenAt, err
 }
 
 // readUndoneCheckpoint returns nil unless key holds an intact checkpoint of a slot that d undoes.

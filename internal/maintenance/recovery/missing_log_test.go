@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -405,21 +403,6 @@ func TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited(t *tes
 	}
 }
 
-func TestOldUploadOfTheOnlyMissingSlotIsKept(t *testing.T) {
-	var violation error
-	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
-		f.pushBranch(web, "main")
-		key := f.pushBranch(web, "topic")
-		time.Sleep(month)
-		f.pushBranch(other, "main")
-		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
-		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
-			violation = errors.New("the old upload was deleted")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
-}
-
 func TestNameThatAnEarlierRunRolledBackHasNoMissingLog(t *testing.T) {
 	runWithFixture(t, "copy", func(t *testing.T, f *fixture) {
 		f.pushBranch(other, "main")
@@ -458,20 +441,4 @@ func TestOldLogThatEndsBeforeARepackIsNotRolledBack(t *testing.T) {
 			require.Equal(t, []reponame.Name{web}, damagedNames)
 		})
 	}
-}
-
-func TestOldGapBeforeARecentPushIsNotRolledBack(t *testing.T) {
-	var violation error
-	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
-		f.pushBranch(web, "main")
-		f.pushBranch(web, "topic")
-		key := f.pushBranch(web, "later")
-		time.Sleep(month)
-		f.pushBranch(web, "recent")
-		f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
-		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
-			violation = errors.New("the old upload was deleted")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
 }

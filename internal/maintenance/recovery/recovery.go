@@ -39,7 +39,7 @@ type Options struct {
 	// An older defect is damage rather than lag, so its repository is reported and left unchanged.
 	MaxLag time.Duration
 	// DiscardsMissingLogs deletes the keys of a name whose whole log is missing, and releases its old pins.
-	// It also deletes the packs of slots that are missing from the end of a log, if nothing dates them.
+	// It also rolls a log back to before missing slots that nothing shows to be recent.
 	DiscardsMissingLogs bool
 	// Concurrency is the number of names that are read or written at once.
 	Concurrency int

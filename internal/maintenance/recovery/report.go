@@ -71,24 +71,35 @@ func (p *planner) describeLosses(ctx context.Context, d *draft) error {
 			isDiscarded[decision.ID] = true
 		}
 	}
-	log := p.logs.Open(d.name)
 	for _, key := range d.listUndecidedKeys() {
 		upload, isUpload := keys.ParseUploadKey(key)
-		if !isUpload || isDiscarded[repostate.UploadID(upload.Hash[:])] || p.inventory.isDamaged(key) {
+		if !isUpload || isDiscarded[repostate.UploadID(upload.Hash[:])] {
 			continue
 		}
-		operation, err := log.Writer.ReadAnnouncement(ctx, key)
-		if err != nil && !isUnreadable(err) {
+		events, err := p.readAnnouncedChanges(ctx, d.name, key)
+		if err != nil {
 			return err
-		} else if operation == nil {
-			continue
 		}
-		for _, event := range listUserChanges(&repostate.Record{Slot: upload.Base + 1, Decisions: repostate.DecisionList{{Operation: operation}}}) {
+		for _, event := range events {
 			event.Time, event.Verdict, event.Reason = d.content[key].ModifiedAt.UTC(), "unknown", "the copy has only its upload"
 			d.report.PossiblyLost = append(d.report.PossiblyLost, event)
 		}
 	}
 	return nil
+}
+
+// readAnnouncedChanges returns the changes by users that the upload with key proposes, and none if it is damaged.
+func (p *planner) readAnnouncedChanges(ctx context.Context, name reponame.Name, key string) ([]logevent.Event, error) {
+	if p.inventory.isDamaged(key) {
+		return nil, nil
+	}
+	operation, err := p.logs.Open(name).Writer.ReadAnnouncement(ctx, key)
+	if err != nil && !isUnreadable(err) {
+		return nil, err
+	} else if operation == nil {
+		return nil, nil
+	}
+	return listUserChanges(&repostate.Record{Slot: parseBaseSlot(key) + 1, Decisions: repostate.DecisionList{{Operation: operation}}}), nil
 }
 
 func listUserChanges(record *repostate.Record) []logevent.Event {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -33,27 +32,6 @@ func (p *planner) keepUndatedPacks(ctx context.Context) error {
 		}
 	}
 	return p.keepOldPins(ctx)
-}
-
-// keepUndatedEndOfLog marks d, whose packs prove slots after the last stored one, as damaged if nothing dates those slots:
-// the last stored slot is older than MaxLag, and its key shows that the copy has lost the modification times.
-func (p *planner) keepUndatedEndOfLog(ctx context.Context, d *draft) error {
-	if d.hasUploadMarker() {
-		return nil
-	}
-	last, err := p.findIntactRecord(ctx, d.listing, slices.Backward(d.slots))
-	if last == nil || !p.exceedsMaxLag(last.Time.ToTime()) {
-		return err
-	}
-	storedAt, err := objstore.ReadOriginalTime(ctx, p.Store, d.lastSlotInfo)
-	if err != nil && !isMissingOrDamaged(err) && !isUnreadable(err) {
-		return err
-	} else if storedAt.Sub(last.Time.ToTime()) <= p.MaxLag {
-		return nil
-	}
-	return p.markDamaged(ctx, d, fmt.Sprintf("its log is missing after slot %d, and the copy has no modification times that date the later pushes; "+
-		"copy %s; to discard those pushes instead, first copy every other missing log that you keep, and then run recover with --discard-missing-logs",
-		d.getLastSlot(), keys.GetPrefix(keys.LogRoot, d.name)))
 }
 
 // keepPacksOfUnknownForks keeps the objects of each missing log while a damaged name has an unknown state, which may have inherited them.

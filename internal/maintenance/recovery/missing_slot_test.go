@@ -1,0 +1,369 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// removeSlots deletes the checkpoints of name and its slots from firstSlot through lastSlot. It returns the function that copies those slots back.
+func (f *fixture) removeSlots(name reponame.Name, firstSlot, lastSlot uint64) (restoreSlots func()) {
+	contents, slotKeys := f.readBucket(), []string(nil)
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		slotKeys = append(slotKeys, keys.GetSlotKey(name, slot))
+	}
+	f.deleteKeys(append([]string{keys.GetCheckpointsPrefix(name), keys.GetLatestKey(name)}, slotKeys...)...)
+	return func() {
+		for _, key := range slotKeys {
+			require.NoError(f.t, f.store.Put(f.t.Context(), key, objstore.NewBody(contents[key])))
+		}
+	}
+}
+
+// repackRepository also deletes the inputs.
+func (f *fixture) repackRepository(name reponame.Name) {
+	f.RequireCollect(name, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+}
+
+// requireUnchangedByRecovery requires that two runs report only name as damaged, and keep its slots, uploads and packs.
+func (f *fixture) requireUnchangedByRecovery(name reponame.Name) {
+	f.t.Helper()
+	listOwnKeys := func() (ownKeys []string) {
+		for _, prefix := range []string{keys.GetSlotsPrefix(name), keys.GetPrefix(keys.UploadsRoot, name), keys.GetPrefix(keys.PacksRoot, name)} {
+			ownKeys = append(ownKeys, maintenancetest.ListKeys(f.t, f.store, prefix)...)
+		}
+		return ownKeys
+	}
+	expectedKeys := listOwnKeys()
+	for range 2 {
+		damagedNames, _ := f.recoverBucket()
+		require.Equal(f.t, []reponame.Name{name}, damagedNames)
+		require.Equal(f.t, expectedKeys, listOwnKeys())
+	}
+}
+
+// oldChanges holds changes of web that leave different keys.
+var oldChanges = map[string]func(*fixture){
+	"one push":   func(f *fixture) { f.pushBranch(web, "topic") },
+	"two pushes": func(f *fixture) { f.pushBranch(web, "topic"); f.pushBranch(web, "later") },
+	"a repack":   func(f *fixture) { f.pushBranch(web, "topic"); f.repackRepository(web) },
+	"a fork":     func(f *fixture) { f.pushBranch(web, "topic"); f.pushBranch(web, "later"); f.Fork(web, site) },
+	"a Git LFS object without its announcement": func(f *fixture) {
+		f.addLargeObject(web)
+		for _, key := range maintenancetest.ListKeys(f.t, f.store, keys.UploadsRoot) {
+			if upload, _ := keys.ParseUploadKey(key); !upload.HasPack {
+				f.deleteKeys(key)
+			}
+		}
+	},
+}
+
+func TestOldGapBeforeARecentPushIsNotRolledBack(t *testing.T) {
+	for description, change := range oldChanges {
+		for method, copyBucket := range copyMethods {
+			for _, firstSlot := range []uint64{1, 2} {
+				for _, isRepacked := range []bool{false, true} {
+					runWithFixture(t, fmt.Sprintf("%s, %s, from slot %d, repacked: %t", description, method, firstSlot, isRepacked), func(t *testing.T, f *fixture) {
+						f.pushBranch(web, "main")
+						change(f)
+						lastSlot := f.Sync(web).Slot
+						time.Sleep(month)
+						f.pushBranch(web, "recent")
+						if isRepacked {
+							f.repackRepository(web)
+						}
+						expectedRefCount := f.Sync(web).Refs.Len()
+						restoreSlots := f.removeSlots(web, firstSlot, lastSlot)
+						copyBucket(f)
+
+						f.requireUnchangedByRecovery(web)
+
+						restoreSlots()
+						damagedNames, _ := f.recoverBucket()
+						require.Empty(t, damagedNames)
+						require.Equal(t, expectedRefCount, maintenancetest.RequireIntact(t, f.store, web).RefCount)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestOldCorruptLastSlotIsNotRolledBack(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(_ *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			time.Sleep(month)
+			f.pushBranch(other, "main")
+			f.deleteKeys(keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+			f.replaceContent(keys.GetSlotKey(web, 2), flipByte)
+			copyBucket(f)
+
+			f.requireUnchangedByRecovery(web)
+		})
+	}
+}
+
+func TestOldEndOfALogIsNotRolledBackAlthoughAForkHasItsPacks(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		firstKey := f.pushBranch(web, "topic")
+		f.Fork(web, site)
+		f.pushBranch(web, "later")
+		f.Fork(web, temporary)
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.removeSlots(web, 2, f.Sync(web).Slot)
+		f.renewModificationTimes(t, firstKey)
+
+		f.requireUnchangedByRecovery(web)
+	})
+}
+
+func TestRecentGapIsRolledBack(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		for description, idleDuration := range map[string]time.Duration{"active": time.Hour, "idle": month} {
+			for _, hasUpload := range []bool{true, false} {
+				runWithFixture(t, fmt.Sprintf("%s, %s, upload copied: %t", description, method, hasUpload), func(t *testing.T, f *fixture) {
+					f.pushBranch(web, "main")
+					time.Sleep(idleDuration)
+					key := f.pushBranch(web, "topic")
+					f.pushBranch(web, "later")
+					if f.removeSlots(web, 2, 2); !hasUpload {
+						f.deleteKeys(key)
+					}
+					copyBucket(f)
+
+					if idleDuration == month && (method == "without times" || !hasUpload) { // An old gap leaves the same keys.
+						f.requireUnchangedByRecovery(web)
+						f.discardMissingLogs()
+					} else {
+						damagedNames, lostRefs := f.recoverBucket()
+						require.Empty(t, damagedNames)
+						require.Equal(t, []string{"refs/heads/later"}, lostRefs)
+					}
+
+					f.requireBranches(web, "main")
+				})
+			}
+		}
+	}
+}
+
+func TestRecentCreationWithoutItsFirstSlotIsRolledBack(t *testing.T) {
+	for _, method := range []string{"in place", "rclone"} {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			f.removeSlots(web, 1, 1)
+			copyMethods[method](f)
+
+			damagedNames, lostRefs := f.recoverBucket()
+
+			require.Empty(t, damagedNames)
+			require.Equal(t, []string{"refs/heads/topic"}, lostRefs)
+		})
+	}
+}
+
+func TestUploadThatALaterSlotDecidesDoesNotDateAGap(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		first, oldKey := f.Sync(web), f.pushBranch(web, "topic")
+		time.Sleep(month)
+		upload := keys.Upload{Base: first.Slot, Expiry: first.Slot + 16} // Its writer has not read slot 2.
+		require.NoError(t, f.store.Create(t.Context(), upload.GetKey(web), []byte("manifest")))
+		proposal := repostate.Proposal{
+			UploadWindow: repostate.UploadWindow{Base: upload.Base, Expiry: upload.Expiry}, Operation: &repostate.Operation{Fence: &repostate.Fence{}},
+		}
+		record := f.Sync(web).Decide([]repostate.Proposal{proposal}, repostate.Stamp{Time: repostate.NewTimestamp(time.Now())})
+		require.NoError(t, f.store.Create(t.Context(), keys.GetSlotKey(web, record.Slot), record.Encode()))
+		f.removeSlots(web, 2, 2)
+		f.deleteKeys(oldKey)
+
+		f.requireUnchangedByRecovery(web)
+	})
+}
+
+// removeOldLastSlot returns the key of the upload that the removed slot of web has accepted.
+func (f *fixture) removeOldLastSlot() (uploadKey string, restoreSlots func()) {
+	f.pushBranch(web, "main")
+	uploadKey = f.pushBranch(web, "topic")
+	time.Sleep(month)
+	f.pushBranch(other, "main")
+	return uploadKey, f.removeSlots(web, 2, 2)
+}
+
+func TestOldUploadOfTheOnlyMissingSlotIsKept(t *testing.T) {
+	for _, method := range []string{"in place", "rclone"} {
+		for _, isSlotCopied := range []bool{true, false} {
+			runWithFixture(t, fmt.Sprintf("%s, slot copied: %t", method, isSlotCopied), func(t *testing.T, f *fixture) {
+				_, restoreSlots := f.removeOldLastSlot()
+				copyMethods[method](f)
+
+				f.requireUnchangedByRecovery(web)
+
+				if !isSlotCopied {
+					f.discardMissingLogs()
+					f.requireBranches(web, "main")
+					return
+				}
+				restoreSlots()
+				damagedNames, _ := f.recoverBucket()
+				require.Empty(t, damagedNames)
+				f.requireBranches(web, "main", "topic")
+			})
+		}
+	}
+}
+
+func TestCollectedUploadOfAFailedPushShowsNoMissingSlot(t *testing.T) {
+	runWithFixture(t, "a copy that keeps deleted keys", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		key := f.pushBranch(web, "failed")
+		f.removeSlots(web, 2, 2)
+		contents := f.readBucket()
+		f.repackRepository(web)
+		require.NoError(t, f.store.Create(t.Context(), key, contents[key]))
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+
+		damagedNames, _ := f.recoverBucket()
+
+		require.Empty(t, damagedNames)
+		f.requireBranches(web, "main")
+	})
+}
+
+// crashRecovery runs recovery with options until it has made writeCount writes. It reports whether the run has finished.
+func (f *fixture) crashRecovery(options recovery.Options, writeCount int64) (reports []recovery.Report, isFinished bool) {
+	f.Stop()
+	var attemptCount atomic.Int64
+	crashing := objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && attemptCount.Add(1) > writeCount {
+			return objstore.Response{}, errors.New("the process has crashed")
+		}
+		return send(ctx)
+	})
+	reports, err := maintenancetest.StartInstance(f.t, crashing).TryRecover(f.t.Context(), options)
+	return reports, err == nil
+}
+
+// The deletion of its recent slots leaves a log that ends at an old slot, and uploads from after it.
+func TestInterruptedRollbackToAnOldSlotIsFinishedInACopyWithoutTimes(t *testing.T) {
+	for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
+		runWithFixture(t, fmt.Sprintf("crash after %d writes", writeCount), func(t *testing.T, f *fixture) {
+			f.pushBranch(other, "main")
+			f.pushBranch(web, "main")
+			time.Sleep(month)
+			f.pushBranch(other, "recent")
+			lostKey := f.pushBranch(web, "topic")
+			f.pushBranch(web, "later")
+			f.deleteKeys(lostKey)
+			copyMethods["without times"](f)
+
+			_, isFinished = f.crashRecovery(recovery.Options{}, writeCount)
+			damagedNames, _ := f.recoverBucket()
+
+			require.Empty(t, damagedNames)
+			f.requireBranches(web, "main")
+		})
+	}
+}
+
+func TestOldUploadOfTheOnlyMissingSlotIsKeptInACopyWithoutTimes(t *testing.T) {
+	var violation error
+	runWithFixture(t, "without times", func(t *testing.T, f *fixture) {
+		key, _ := f.removeOldLastSlot()
+		copyMethods["without times"](f)
+		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
+			violation = errors.New("the old upload was deleted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
+}
+
+func TestOldEndOfALogIsNotRolledBackAfterARecentRepack(t *testing.T) {
+	for method, copyBucket := range copyMethods {
+		runWithFixture(t, method, func(_ *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.pushBranch(web, "topic")
+			time.Sleep(month)
+			f.pushBranch(other, "main")
+			f.repackRepository(web)
+			f.removeSlots(web, 2, f.Sync(web).Slot)
+			copyBucket(f)
+
+			f.requireUnchangedByRecovery(web)
+		})
+	}
+}
+
+// lagBehindRepack leaves the log of web as it was when it settled. A push follows that after idleDuration, and a repack a month after the settling.
+func (f *fixture) lagBehindRepack(idleDuration time.Duration) {
+	f.pushBranch(web, "main")
+	f.repackRepository(web)
+	contents, settledSlot := f.readBucket(), f.Sync(web).Slot
+	checkpointKey := keys.Checkpoint{Slot: settledSlot}.GetKey(web)
+	time.Sleep(idleDuration)
+	f.pushBranch(web, "topic")
+	time.Sleep(month - idleDuration)
+	f.pushBranch(other, "main")
+	f.repackRepository(web)
+	f.removeSlots(web, settledSlot+1, f.Sync(web).Slot)
+	require.NoError(f.t, f.store.Create(f.t.Context(), checkpointKey, contents[checkpointKey]))
+}
+
+func TestCopyThatLagsBehindTheRepackOfAnIdleRepositoryIsRecovered(t *testing.T) {
+	for _, method := range []string{"in place", "rclone"} {
+		runWithFixture(t, method, func(t *testing.T, f *fixture) {
+			f.lagBehindRepack(month)
+			copyMethods[method](f)
+
+			damagedNames, _ := f.recoverBucket()
+
+			require.Empty(t, damagedNames)
+			f.requireBranches(web, "main")
+		})
+	}
+}
+
+func TestOldCopyOfASettledLogIsNotRolledBackAfterARecentRepack(t *testing.T) {
+	var violation error
+	runWithFixture(t, "in place", func(_ *testing.T, f *fixture) {
+		f.lagBehindRepack(time.Hour)
+		if damagedNames, _ := f.recoverBucket(); len(damagedNames) == 0 {
+			violation = errors.New("the old push was discarded")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the old push was discarded")
+}
+
+func TestCopyWithoutTimesThatLagsBehindTheRepackOfAnIdleRepositoryIsRecovered(t *testing.T) {
+	var violation error
+	runWithFixture(t, "without times", func(_ *testing.T, f *fixture) {
+		f.lagBehindRepack(month)
+		copyMethods["without times"](f)
+		if damagedNames, _ := f.recoverBucket(); len(damagedNames) > 0 {
+			violation = errors.New("the lagging repository is reported as damaged")
+			f.discardMissingLogs()
+		}
+		f.requireBranches(web, "main")
+	})
+	knownbug.ExpectFailure(t, violation, "reported as damaged")
+}

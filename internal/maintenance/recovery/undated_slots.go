@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A missing slot was written after its predecessor, and before the next stored slot. If only the predecessor is
+// older than MaxLag, lag and an old loss can leave the same slots. See journal/bugs/recover-rolls-back-old-gap.md.
+
+// keepUndatedSlots marks d as damaged if the slot after d.head is missing and may be older than MaxLag.
+func (p *planner) keepUndatedSlots(ctx context.Context, d *draft) error {
+	head := d.head.state
+	if p.DiscardsMissingLogs || d.hasUploadMarker() || d.lacksWholeLog() || head.Slot > 0 && !p.exceedsMaxLag(head.Time.ToTime()) {
+		return nil
+	}
+	reason, err := p.describeUndatedSlots(ctx, d)
+	if err != nil || reason == "" {
+		return err
+	}
+	return p.markDamaged(ctx, d, fmt.Sprintf("%s; copy %s; to discard the changes after slot %d instead, first copy every other missing log that you keep, "+
+		"and then run recover with --discard-missing-logs", reason, keys.GetPrefix(keys.LogRoot, d.name), head.Slot))
+}
+
+// describeUndatedSlots returns why the slot after d.head may be old, or "" if it is recent or nothing shows that it existed.
+func (p *planner) describeUndatedSlots(ctx context.Context, d *draft) (reason string, _ error) {
+	headSlot := d.head.state.Slot
+	next, later, err := p.readSlotsAfterHead(ctx, d)
+	if err != nil || next != nil && next.Slot == headSlot+1 { // listDefects has dated it.
+		return "", err
+	}
+	uploadTimes, err := p.readCandidateUploadTimes(ctx, d, later)
+	switch {
+	case err != nil:
+		return "", err
+	case slices.ContainsFunc(uploadTimes, p.exceedsMaxLag):
+		return fmt.Sprintf("its log lacks slot %d, which may have held an upload that is older than --max-lag", headSlot+1), nil
+	case d.report.LastKnownSlot == headSlot:
+		return "", nil
+	case len(uploadTimes) == 0 && !d.endsAtCheckpoint():
+		return fmt.Sprintf("its log lacks slot %d, and no upload shows that slot to be recent", headSlot+1), nil
+	}
+	// The original time of an upload is at most that of each later slot.
+	hasOriginalTimes := next != nil && slices.ContainsFunc(uploadTimes, func(writtenAt time.Time) bool { return !writtenAt.After(next.Time.ToTime()) })
+	if headSlot > 0 {
+		hasOriginalTimes, err = p.hasOriginalHeadTime(ctx, d)
+	}
+	if err != nil || hasOriginalTimes {
+		return "", err
+	}
+	return fmt.Sprintf("its log lacks slot %d, and the copy has no modification times that date the later changes", headSlot+1), nil
+}
+
+// endsAtCheckpoint reports whether d.head ends at the last stored slot and at a checkpoint, as the log of an idle repository does.
+// A copying tool that takes longer than the grace period may get that log, and only the repack of the uploads that follow it.
+func (d *draft) endsAtCheckpoint() bool {
+	return d.getLastSlot() == d.head.state.Slot && slices.ContainsFunc(d.derivedKeys, func(key string) bool {
+		checkpoint, isCheckpoint := keys.ParseCheckpointKey(key)
+		return isCheckpoint && checkpoint.Slot == d.head.state.Slot
+	})
+}
+
+// readSlotsAfterHead returns the first intact record after d.head, or nil, and the decisions of all such records.
+func (p *planner) readSlotsAfterHead(ctx context.Context, d *draft) (next *repostate.Record, later *history, _ error) {
+	later = newHistory(nil)
+	for _, slot := range slices.Backward(d.listSlotsAfter(d.head.state.Slot)) {
+		if record, err := p.readIntactRecord(ctx, d.listing, slot); err != nil {
+			return nil, nil, err
+		} else if record != nil {
+			later.addDecisions(record)
+			next = record
+		}
+	}
+	return next, later, nil
+}
+
+// readCandidateUploadTimes returns the times of the uploads that the slot after d.head may have accepted, and that neither d.head nor later decides.
+// It omits an old one that holds no change by a user, such as a pin, which a link replaces.
+func (p *planner) readCandidateUploadTimes(ctx context.Context, d *draft, later *history) (uploadTimes []time.Time, _ error) {
+	head := d.head.state
+	for key, info := range d.content {
+		upload, isUpload := keys.ParseUploadKey(key)
+		isOpen := isUpload && upload.Base <= head.Slot && head.Slot < upload.Expiry && (!upload.HasPack || upload.Base >= head.Floor)
+		if !isOpen || info.Size == 0 || d.head.isDecided(key) || later.isDecided(key) {
+			continue
+		}
+		writtenAt, err := p.readOriginalTime(ctx, info)
+		if err != nil {
+			return nil, err
+		}
+		if p.exceedsMaxLag(writtenAt) {
+			if changes, err := p.readAnnouncedChanges(ctx, d.name, key); err != nil {
+				return nil, err
+			} else if len(changes) == 0 {
+				continue
+			}
+		}
+		uploadTimes = append(uploadTimes, writtenAt)
+	}
+	return uploadTimes, nil
+}
+
+// hasOriginalHeadTime reports whether the key of the last slot of d.head was stored within MaxLag of the time that the slot states.
+func (p *planner) hasOriginalHeadTime(ctx context.Context, d *draft) (bool, error) {
+	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetSlotKey(d.name, d.head.state.Slot)}) {
+		if err != nil {
+			return false, err
+		}
+		storedAt, err := p.readOriginalTime(ctx, info)
+		return storedAt.Sub(d.head.state.Time.ToTime()) <= p.MaxLag, err
+	}
+	return false, nil
+}
