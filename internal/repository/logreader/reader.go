@@ -34,9 +34,7 @@ type Listener interface {
 	// FindLastRequiredSlot returns the last slot between state and target that
 	// must be read and not skipped, or 0. It runs under the Reader's mutex.
 	FindLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) uint64
-	// CanSkipRecords reports whether HandleSkippedRecord can replace HandleRecord for the required slots. Both run under the Reader's mutex.
-	CanSkipRecords() bool
-	// HandleSkippedRecord receives, in order, each required record that the applied checkpoint of state covers.
+	// HandleSkippedRecord receives, in order, each required record that the applied checkpoint of state covers. It runs under the Reader's mutex.
 	HandleSkippedRecord(record *repostate.Record, state *repostate.State)
 	// ExpectsSlotAfter is false if this process wrote the slot of state and has no more to write.
 	ExpectsSlotAfter(state *repostate.State) bool

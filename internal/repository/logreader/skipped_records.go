@@ -8,7 +8,7 @@ import (
 )
 
 // The slots that may hold a verdict cannot be applied if they need a lost ref table, except after a replay of the
-// whole log. A push needs only its verdict, so it takes that from the record. See journal/bugs/paused-pusher-replays-log.md.
+// whole log. So the authors take their verdicts from the records. See journal/bugs/paused-pusher-replays-log.md.
 
 // maxReplayedSlotCount takes about 8 round trips. Up to it the replay is kept, which gives each result its own state.
 const maxReplayedSlotCount = 8 * logstore.MaxConcurrentReads
@@ -42,7 +42,7 @@ func (a *appliedLog) skipRecords(records []*repostate.Record, checkpoint *repost
 	defer a.applyRecordsAndUnlock()
 	state := a.current.State
 	if checkpoint.Metadata.Slot <= state.Slot || checkpoint.Metadata.LastReset.Slot != state.LastReset.Slot ||
-		a.listener.FindLastRequiredSlot(state, checkpoint) > records[len(records)-1].Slot || !a.listener.CanSkipRecords() {
+		a.listener.FindLastRequiredSlot(state, checkpoint) > records[len(records)-1].Slot {
 		return
 	}
 	a.applyCheckpointLocked(checkpoint)

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,18 @@ func (h *History) LoadPartialStateAt(ctx context.Context, slot uint64, read func
 		return h.LoadPartialStateAt(ctx, slot, read, append(lostSlots, lost.Slot)...)
 	}
 	return state, err
+}
+
+// LoadStatesAround returns the states before and after record, with the refs that applying it needs.
+func (h *History) LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, err error) {
+	previous, err = h.LoadPartialStateAt(ctx, record.Slot-1, func(refs repostate.RefView) { next = refs.Apply(record) })
+	if err != nil {
+		return nil, nil, err
+	}
+	if !record.FollowsState(previous) {
+		return nil, nil, cmp.Or(h.explainAbsence(ctx), fmt.Errorf("slot %d does not follow the stored slot %d", record.Slot, previous.Slot))
+	}
+	return previous, next, nil
 }
 
 // loadCheckpointBefore returns the state of the newest usable checkpoint up to slot, or the state before the first slot.

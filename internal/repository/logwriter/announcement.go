@@ -168,10 +168,15 @@ func (w *Writer) awaitVerdict(ctx context.Context, announced *announcement) (Res
 	if announced.err != nil {
 		return Result{}, announced.err
 	}
-	if err := announced.check.ConfirmVerdict(ctx, announced.result, announced.packSource); err != nil {
+	result := announced.result
+	err := announced.check.ConfirmVerdict(ctx, result, announced.packSource)
+	if err == nil && result.IsReplayed() && result.needsStatesOfSlot() { // Only this author waits for the replay.
+		result.Previous, result.State, err = w.log.LoadStatesAround(ctx, result.Record)
+	}
+	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
-	return announced.result, nil
+	return result, nil
 }
 
 // prepareVerdict starts the reads that would otherwise follow the verdict. The result is closed when others may be due.
@@ -195,7 +200,7 @@ func (w *Writer) resolveLocked(announced *announcement, result Result, err error
 }
 
 // DeliverVerdicts resolves the announcements that record decides or outlives. It runs under the Log's mutex.
-// If HasOnlyPushes, previous may be nil, and state that of a later checkpoint without a Reset between them.
+// For a skipped record, previous is nil, and state is that of a later checkpoint without a Reset between them.
 func (w *Writer) DeliverVerdicts(previous *repostate.State, record *repostate.Record, state *repostate.State) {
 	w.lastBatchSize.Store(int64(len(record.Decisions)))
 	w.mutex.Lock()
@@ -237,18 +242,6 @@ func (w *Writer) FindLastRequiredSlot(state *repostate.State, target *repostate.
 		}
 	}
 	return lastRequiredSlot
-}
-
-// HasOnlyPushes reports whether every announcement is a push, whose author can do without the states around its slot.
-func (w *Writer) HasOnlyPushes() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, announced := range w.announcements {
-		if announced.proposal.Operation.Push == nil {
-			return false
-		}
-	}
-	return true
 }
 
 func (w *Writer) describeBacklog() (backlog commitpolicy.Backlog) {

@@ -30,6 +30,8 @@ type Log interface {
 	ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error]
 	// ReadRefs calls read until it has found all the refs of state that it needs.
 	ReadRefs(ctx context.Context, state *repostate.State, read func(repostate.RefView)) error
+	// LoadStatesAround returns the states before and after record. It may replay the whole log.
+	LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, _ error)
 
 	// PrepareAppend starts the reads that would delay a write of slot.
 	PrepareAppend(slot uint64)

@@ -43,8 +43,20 @@ func (r Result) GetStateAfterOperation() *repostate.State {
 
 // IsReplayed reports whether r is the result of an earlier copy of the request. It then has
 // no Previous, Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
-// It is also true for a push whose slot the Log has skipped. That has no Previous, and its State is any later one.
+// It is also true if the Log has skipped the slot, and the author can do without Previous. State is then a later one.
 func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
+
+// needsStatesOfSlot reports whether the author of r, whose slot the Log has skipped, cannot continue on the later State.
+func (r Result) needsStatesOfSlot() bool {
+	switch operation := r.GetOperation(); {
+	case operation.Push != nil, operation.ReserveRef != nil, operation.AddLargeObjects != nil, operation.Refusal != nil:
+		return false
+	case operation.Configure != nil: // Its answer describes the settings of State.
+		return !r.State.CheckEffect(operation, r.Slot).IsAccepted()
+	default:
+		return true
+	}
+}
 
 // EndsRequest reports whether the log gives every copy of the request this verdict.
 func (r Result) EndsRequest() bool {

@@ -38,8 +38,6 @@ func (s slotListener) FindLastRequiredSlot(state *repostate.State, target *repos
 	return s.log.Writer.FindLastRequiredSlot(state, target)
 }
 
-func (s slotListener) CanSkipRecords() bool { return s.log.Writer.HasOnlyPushes() }
-
 func (s slotListener) HandleSkippedRecord(record *repostate.Record, state *repostate.State) {
 	s.log.Writer.DeliverVerdicts(nil, record, state)
 }

@@ -64,6 +64,10 @@ func (w *writerLog) ReadRefs(ctx context.Context, state *repostate.State, read f
 	return w.log.ReadRefs(ctx, state, read)
 }
 
+func (w *writerLog) LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, _ error) {
+	return w.log.History.LoadStatesAround(ctx, record)
+}
+
 // verdictLog implements logguard.VerdictLog.
 type verdictLog struct{ log *Log }
 

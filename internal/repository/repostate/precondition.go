@@ -113,6 +113,15 @@ func (c preconditionCheck) checkRefsUnchanged(push *Push) (verdict Verdict) {
 	return verdict
 }
 
+// GetUnchangedRef returns the ref name of earlier, a state of the same log, or the zero Ref. It returns false if that ref may differ from the one of v.
+func (v RefView) GetUnchangedRef(name string, earlier *State) (_ Ref, isUnchanged bool) {
+	// The state after an operation may precede the end of its slot, but a ref table does not.
+	check := preconditionCheck{v.State, max(earlier.Slot-1, earlier.Refs.GetTableSlot())}
+	ref, _ := v.Get(name)
+	return ref, v.Slot >= earlier.Slot && v.LastReset.Slot == earlier.LastReset.Slot &&
+		getFirstRejection(check.checkSameRepository(), check.checkRefsUnchanged(&Push{Updates: []RefUpdate{{Name: name}}})).IsAccepted()
+}
+
 // findLastChange returns the ref name or, with a zero ID, its last deletion after afterSlot.
 func (s *State) findLastChange(name string, afterSlot uint64) (Ref, bool) {
 	if ref, exists := s.Refs.get(name); exists {
