@@ -42,6 +42,8 @@ type lateWrite struct {
 	lacksClockSample, statesSlot           bool
 	// firstSampleDelay is the age of the reply that gives the first sample of the store's clock.
 	firstSampleDelay time.Duration
+	// isFirstRequestDelayed puts that delay before the store reads its clock.
+	isFirstRequestDelayed bool
 	// isPaused makes the write wait unread from before earlier until headDelay has passed.
 	isPaused bool
 	request  Request
@@ -69,7 +71,9 @@ func (s lateWrite) commitWrite(t *testing.T) (result repolog.Result, err error) 
 		pausedAt := time.Now()
 		requireCommits(t, writer, s.earlier...)
 		time.Sleep(s.earlierAge)
-		if sentAt := time.Now().Add(-s.firstSampleDelay); s.firstSampleDelay > 0 {
+		if sentAt := time.Now().Add(-s.firstSampleDelay); s.isFirstRequestDelayed {
+			clock.AddSample(time.Now().Truncate(time.Second), sentAt)
+		} else if s.firstSampleDelay > 0 {
 			clock.AddSample(sentAt.Truncate(time.Second), sentAt)
 		} else {
 			sampleClock(0)
@@ -387,4 +391,13 @@ func TestLateWriteAppliesAfterAnOldRollbackDespiteADelayedFirstClockSample(t *te
 	write.firstSampleDelay = 9 * time.Second
 	_, err := write.commitWrite(t)
 	knownbug.ExpectFailure(t, err, ErrUnorderedChange.Error())
+}
+
+// Its samples equal those of a store without that step, whose first reply was delayed. See journal/bugs/delayed-first-clock-sample.md.
+func TestLateWriteDoesNotUndoARollbackAfterADelayedFirstClockSampleAndAForwardStep(t *testing.T) {
+	push := newPush(100, 1, 0, 1)
+	lateWrite{
+		operation: push, later: operations{push, newPush(100, 1, 1, 0)}, headDelay: stallDuration,
+		firstSampleDelay: 9 * time.Second, isFirstRequestDelayed: true, storeClockStep: 8 * time.Second,
+	}.requireRefused(t)
 }

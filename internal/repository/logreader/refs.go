@@ -110,7 +110,7 @@ func (r *Refs) ApplyRecord(ctx context.Context, state *repostate.State, record *
 func (r *Refs) ReadRefsAtSlot(ctx context.Context, state *repostate.State, read func(repostate.RefView)) (*repostate.State, error) {
 	err := r.history.Checkpoints.ReadStoredRefs(ctx, state, read)
 	if lost, isLost := errors.AsType[*logstore.LostTableError](err); isLost {
-		r.runtime.StartTask(func(ctx context.Context) { _, _ = r.loadStateWithoutTable(ctx, lost.Slot) })
+		r.runtime.StartTask(func(ctx context.Context) { _ = r.applier.skipLostTable(ctx, lost.Slot) })
 		return r.history.ReloadState(ctx, state, read, lost.Slot)
 	}
 	return state, err
