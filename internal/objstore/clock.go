@@ -23,6 +23,7 @@ type Clock struct {
 	sample, firstSample atomic.Pointer[clockSample]
 	// latestSample is the one that gives the latest current time.
 	latestSample atomic.Pointer[clockSample]
+	steps        forwardSteps
 }
 
 type clockSample struct {
@@ -49,6 +50,9 @@ func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 		sample.minStoreTime = storeTime.Add(max(0, min(elapsed, sample.takenAt.Sub(sentAt))))
 		if previous := c.sample.Load(); previous != nil {
 			sample.truncation = max(0, min(previous.estimateStoreTime(sample.takenAt).Sub(storeTime), time.Second))
+			if storeTime.Sub(c.GetMaxStoreTime(sample.takenAt)) > MaxClockSkew {
+				c.steps.addStep(forwardStep{previous, sample.takenAt})
+			}
 		}
 		c.firstSample.CompareAndSwap(nil, sample)
 		c.sample.Store(sample)

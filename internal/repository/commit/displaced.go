@@ -24,7 +24,7 @@ type CopyHints struct {
 // push that has no verdict yet, it finds only a copy after which the old values can hold again.
 func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
 	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
-	if state.Time.ToTime().Before(cutoff) {
+	if w.log.StoreClock.IsBefore(state.Time.ToTime(), cutoff) {
 		return 0, nil
 	}
 	horizon := state.GetPushHorizon()

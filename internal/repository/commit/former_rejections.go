@@ -68,7 +68,7 @@ func isDeletionWithoutRedirect(decision repostate.Decision) bool {
 // findPreviousFreeze takes a state of the name of freeze. It returns the freeze of the rename to that name after cutoff, or the zero value.
 func (w *Write) findPreviousFreeze(ctx context.Context, scan *formerRequests, freeze slotAddress, state *repostate.State, cutoff time.Time) (previous slotAddress, _ error) {
 	cached, _ := scan.previousFreezes.Load(freeze)
-	if previous, found := cached.(slotAddress); found || state.CreatedSlot > freeze.slot || state.CreatedAt.ToTime().Before(cutoff) {
+	if previous, found := cached.(slotAddress); found || state.CreatedSlot > freeze.slot || w.log.StoreClock.IsBefore(state.CreatedAt.ToTime(), cutoff) {
 		return previous, nil
 	}
 	record, err := w.committer.openLog(freeze.name).History.ReadRecord(ctx, state.CreatedSlot)

@@ -65,7 +65,7 @@ func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.
 
 func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {
 	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
-	if state.CreatedAt.ToTime().Before(cutoff) {
+	if w.log.StoreClock.IsBefore(state.CreatedAt.ToTime(), cutoff) {
 		w.committer.formerScan.Store(nil)
 		return nil, nil
 	}
@@ -109,7 +109,7 @@ func (c *Committer) searchFormerNames(
 	}
 	defer c.requests.loadPermit.Release(1)
 	isFinished := func() bool {
-		return scan.next.slot == 0 || scan.slotCount >= maxSlotCount || scan.slotCount > 0 && scan.oldestTime.Before(cutoff)
+		return scan.next.slot == 0 || scan.slotCount >= maxSlotCount || scan.slotCount > 0 && c.log.StoreClock.IsBefore(scan.oldestTime, cutoff)
 	}
 	if address := scan.verdictSlots[id]; address != nil || isFinished() {
 		return address, true, nil
@@ -120,6 +120,7 @@ func (c *Committer) searchFormerNames(
 		if err != nil {
 			return nil, false, err
 		}
+		scan.oldestTime = getRecordTime(c.log, record)
 		if scan.addRecord(record); scan.next.name != start.name || isFinished() {
 			break
 		}
@@ -130,7 +131,7 @@ func (c *Committer) searchFormerNames(
 // addRecord takes the record of f.next.
 func (f *formerRequests) addRecord(record *repostate.Record) {
 	address := f.next
-	f.next.slot, f.slotCount, f.oldestTime = record.Slot-1, f.slotCount+1, record.Time.ToTime()
+	f.next.slot, f.slotCount = record.Slot-1, f.slotCount+1
 	for _, decision := range slices.Backward(record.Decisions) {
 		operation := decision.Operation
 		if decision.EndsRequest() && (f.verdictSlots[operation.RequestID] == nil || decision.Verdict.IsAccepted()) {

@@ -203,7 +203,15 @@ func (w *Write) getArrivalTime() time.Time {
 
 // isExpired counts the age of record until this copy arrived, so that a pause does not make the copy a new request.
 func (w *Write) isExpired(record *repostate.Record) bool {
-	return w.getArrivalTime().Sub(record.Time.ToTime()) > RequestLifetime
+	return w.log.StoreClock.IsBefore(getRecordTime(w.log, record), w.getArrivalTime().Add(-RequestLifetime))
+}
+
+// getRecordTime returns the latest time at which record may have been written, by the clock of log. It ignores a LatestTime in the future.
+func getRecordTime(log *repolog.Log, record *repostate.Record) time.Time {
+	if record.LatestTime > record.Time && record.LatestTime.ToTime().Before(log.Runtime.ReadWallClock().Add(2*objstore.MaxClockSkew)) {
+		return record.LatestTime.ToTime()
+	}
+	return record.Time.ToTime()
 }
 
 func markOutcomeUnknown(err error) error { return fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, err) }

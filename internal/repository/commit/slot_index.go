@@ -63,7 +63,7 @@ func (x *slotIndex) hasSlot(slot uint64) bool {
 }
 
 func (x *slotIndex) addRecord(record *repostate.Record) {
-	entry := slotIndexEntry{slot: record.Slot, time: record.Time.ToTime()}
+	entry := slotIndexEntry{slot: record.Slot, time: getRecordTime(x.log, record)}
 	for _, decision := range record.Decisions {
 		if decision.Verdict.IsAccepted() {
 			entry.acceptedIDs = x.appendIDs(entry.acceptedIDs, decision.Operation)
@@ -96,7 +96,7 @@ func (x *slotIndex) scanEntries(query slotQuery, lastSlot uint64) (acceptedSlot,
 		switch {
 		case index < 0 || index == len(x.entries):
 			return 0, slot
-		case x.entries[index].slot >= slot && x.entries[index].time.Before(query.cutoff):
+		case x.entries[index].slot >= slot && x.log.StoreClock.IsBefore(x.entries[index].time, query.cutoff):
 			return 0, 0
 		case x.entries[index].slot != slot:
 			return 0, slot
