@@ -25,6 +25,8 @@ const (
 	maxForcedShare = 16
 	// maxStreamedFraction of admission.Refs is where AdmitStream refuses, so streams alone block no load.
 	maxStreamedFraction = 9.0 / 16
+	// A namespace that holds at most 1/lightNamespaceShare counts only 1/maxForcedShare for each state, so that a few huge ones do not refuse its streams.
+	lightNamespaceShare = 8
 	// A streamed state is admitted again when it has grown by streamedGrowthFactor.
 	streamedGrowthFactor = 5.0 / 4
 	// maxUnadmittedLoadSize is about what the connection of a request holds anyway.
@@ -262,7 +264,11 @@ func (a *StateAccount) AdmitStream(ctx context.Context) error {
 	if float64(charge.heldBytes) <= float64(charge.streamedBytes)*streamedGrowthFactor {
 		return nil
 	}
-	if float64(admission.GetUsage(ctx, admission.Refs).Held) > float64(charge.capacity)*maxStreamedFraction {
+	namespaceBytes, countedBytes := charge.refsLease.GetShareUsage()
+	if max(namespaceBytes, charge.heldBytes) > charge.capacity/lightNamespaceShare {
+		countedBytes = admission.GetUsage(ctx, admission.Refs).Held
+	}
+	if float64(countedBytes) > float64(charge.capacity)*maxStreamedFraction {
 		return admission.NewOverloadError("the memory for the refs of streamed repositories is in use")
 	}
 	charge.streamedBytes = charge.heldBytes

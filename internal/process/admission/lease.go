@@ -23,6 +23,8 @@ type Lease struct {
 	// overtakingAmount is the part of amount that was taken from the capacity of overtakenClaim.
 	overtakenClaim   *claim
 	overtakingAmount int64
+	// optionalAmount is the part of amount above the minAmount of ResizeWithinShare.
+	optionalAmount int64
 }
 
 // Release returns the amount. Further calls have no effect.
@@ -44,6 +46,7 @@ func (l *Lease) returnAmount() bool {
 		p.dequeue(l)
 	default:
 		l.addOvertakingAmount(-l.amount)
+		l.setOptionalAmountLocked(0)
 		p.addHeld(l.repository, -l.amount)
 		p.usage.RunningCount--
 	}
@@ -88,6 +91,25 @@ func (l *Lease) ResizeWithinShare(minAmount, maxAmount int64) {
 	increase := sort.Search(int(maxAmount-minAmount), func(index int) bool { return !l.repository.isWithinShare(int64(index)+1, free, nil) })
 	l.addOvertakingAmount(min(minAmount+int64(increase)-previousAmount, 0))
 	l.setAmountLocked(minAmount + int64(increase))
+	l.setOptionalAmountLocked(int64(increase))
+}
+
+// GetShareUsage returns what the namespace of l holds, and what all leases of the Pool hold without the parts above the minAmount of ResizeWithinShare.
+func (l *Lease) GetShareUsage() (namespaceAmount, requiredAmount int64) {
+	if l == nil {
+		return 0, 0
+	}
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if l.repository != nil {
+		namespaceAmount = l.repository.parent.held
+	}
+	return namespaceAmount, l.pool.usage.Held - l.pool.optionalAmount
+}
+
+func (l *Lease) setOptionalAmountLocked(amount int64) {
+	l.pool.optionalAmount += amount - l.optionalAmount
+	l.optionalAmount = amount
 }
 
 // tryResize ignores waiting leases unless respectsClaim is set.
@@ -118,6 +140,7 @@ func (l *Lease) tryResize(amount int64, respectsClaim bool) bool {
 }
 
 func (l *Lease) setAmountLocked(amount int64) {
+	l.setOptionalAmountLocked(0)
 	l.pool.addHeld(l.repository, amount-l.amount)
 	l.amount = amount
 	l.pool.grantWaiting()

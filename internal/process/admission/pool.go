@@ -34,6 +34,8 @@ type Pool struct {
 	// backlogged holds the repositories that have a waiting lease.
 	backlogged [priorityCount]map[*tenant]struct{}
 	claims     [priorityCount]*claim
+	// optionalAmount is the sum of Lease.optionalAmount.
+	optionalAmount int64
 }
 
 // NewPool returns a Pool of which nothing is held.
