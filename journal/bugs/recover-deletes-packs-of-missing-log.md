@@ -71,7 +71,7 @@ Dating those uploads too kept that push. It was reverted, because that test's bu
 
 **Fix.** While such a name exists, every other name is recovered as before, but its undecided packs and Git LFS objects are fenced instead of deleted, like those that a known fork has inherited.
 
-**Cost.** Those keys stay until the next collection, which deletes them unless a run has linked them by then.
+**Cost.** Those keys stayed only until the next collection, which [a later fix](collection-deletes-packs-of-fork-without-log.md) stops.
 
 **Test.** `TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited`.
 

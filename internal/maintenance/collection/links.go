@@ -34,13 +34,14 @@ func (c *collection) ownsLinks() bool {
 	return slices.ContainsFunc(c.links[c.Repository.Name], func(link keys.Link) bool { return link.Owner == c.Repository.Name && !link.IsUnchecked })
 }
 
-// listUncheckedHolders returns the holders of the name's unchecked links, or an error if a repair has yet to search for them.
+// listUncheckedHolders returns the holders of the name's unchecked links, or an error if a repair or recovery has yet to search for them.
 func (c *collection) listUncheckedHolders() (holders []reponame.Name, _ error) {
 	for _, link := range c.links[c.Repository.Name] {
 		switch {
 		case !link.IsUnchecked || link.Owner != c.Repository.Name:
 		case link.Holder == link.Owner:
-			return nil, fmt.Errorf("a repair of %s has not finished its search for forks, so %w: packlog repair %[1]s", link.Owner, errNeedsRepair)
+			return nil, fmt.Errorf("recover has reported %s as damaged, or a repair of it has not finished its search for forks, so %w: "+
+				"packlog recover, or else packlog repair %[1]s", link.Owner, errNeedsRepair)
 		default:
 			holders = append(holders, link.Holder)
 		}

@@ -22,7 +22,8 @@ func (p *Purger) listLinkedHolders(ctx context.Context, owner reponame.Name) (ho
 		if !ok || link.Holder == owner && !link.IsUnchecked {
 			continue
 		} else if link.Holder == owner {
-			return nil, fmt.Errorf("%w: a repair has not finished its search for forks; run: packlog repair %s", ErrNotErasable, owner)
+			return nil, fmt.Errorf("%w: recover has reported %s as damaged, or a repair has not finished its search for forks; "+
+				"run: packlog recover, or else packlog repair %[2]s", ErrNotErasable, owner)
 		}
 		holder, err := lineage.SyncRepository(ctx, p.Environment, link.Holder)
 		if err != nil {

@@ -45,6 +45,9 @@ func (p *planner) executePlan(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := p.deleteKeys(ctx, p.obsoleteLinkKeys); err != nil {
+		return err
+	}
 	return collection.ReplaceLocation(ctx, p.Store, p.Location)
 }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
@@ -17,7 +16,7 @@ func (p *planner) planGarbage(context.Context) error {
 	unknown := p.findUnknownState()
 	for _, d := range p.listUndamagedDrafts() {
 		if unknown != nil {
-			d.protectUndecidedObjects(isProtected, unknown.name)
+			d.protectUndecidedObjects(isProtected)
 		}
 		if err := d.planGarbage(isProtected); err != nil {
 			return err
@@ -26,17 +25,13 @@ func (p *planner) planGarbage(context.Context) error {
 	return nil
 }
 
-// protectUndecidedObjects adds to isProtected the undecided packs and Git LFS objects of d, which possibleFork may have inherited.
-// A run that finds the log of that fork links them. Otherwise collection deletes them.
-func (d *draft) protectUndecidedObjects(isProtected map[string]bool, possibleFork reponame.Name) {
-	isChanged := false
+// protectUndecidedObjects adds to isProtected the undecided packs and Git LFS objects of d, which a name with an unknown state may have inherited.
+// A run that finds the log of that fork links them, and one that discards it deletes them.
+func (d *draft) protectUndecidedObjects(isProtected map[string]bool) {
 	for _, key := range d.listUndecidedKeys() {
-		if mayHoldObjects(key) && !isProtected[getProtectionKey(key)] {
-			isProtected[getProtectionKey(key)], isChanged = true, true
+		if mayHoldObjects(key) {
+			isProtected[getProtectionKey(key)] = true
 		}
-	}
-	if isChanged {
-		d.report.addAction("leave the objects that no slot refers to until the next collection, since the damaged %s may be a fork", possibleFork)
 	}
 }
 

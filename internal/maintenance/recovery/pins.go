@@ -82,9 +82,8 @@ func (d *draft) appendUnpin(pinIDs []uint64, keepsLFSPrefixes bool) error {
 }
 
 // linkUnpinnedHolders plans the links that take the place of each pin that the copy lacks.
-func (p *planner) linkUnpinnedHolders(ctx context.Context) error {
-	stored, err := repository.ListLinks(ctx, p.Store)
-	if err != nil {
+func (p *planner) linkUnpinnedHolders(ctx context.Context) (err error) {
+	if p.storedLinks, err = repository.ListLinks(ctx, p.Store); err != nil {
 		return err
 	}
 	for _, holder := range p.listDrafts() {
@@ -93,7 +92,7 @@ func (p *planner) linkUnpinnedHolders(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if links := stored.ListMissing(origin.state, holder.name, holder.state, source); len(links) > 0 {
+			if links := p.storedLinks.ListMissing(origin.state, holder.name, holder.state, source); len(links) > 0 {
 				holder.report.addAction("protect what it inherited from %s, whose log lacks its pin", source.Name)
 				holder.links = append(holder.links, links...)
 			}

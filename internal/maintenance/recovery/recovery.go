@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -64,6 +65,9 @@ type planner struct {
 	// slotTimes holds the time of the newest slot of each name, and newestSlotTime approximates the time of the copy.
 	slotTimes      map[reponame.Name]time.Time
 	newestSlotTime time.Time
+	// storedLinks holds the links before the run, and obsoleteLinkKeys the unchecked ones that it deletes.
+	storedLinks      repository.Links
+	obsoleteLinkKeys []string
 }
 
 // Run recovers the whole bucket, and returns the count of its names. After a crash, a second call finishes the work.
@@ -76,7 +80,7 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 
 	steps := []func(context.Context) error{
 		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.recreateRenameTargets,
-		p.releasePins, p.linkUnpinnedHolders, p.planGarbage, p.reportPlan,
+		p.releasePins, p.linkUnpinnedHolders, p.planUncheckedLinks, p.planGarbage, p.reportPlan,
 	}
 	if !options.DryRun {
 		steps = append(steps, p.executePlan)

@@ -48,16 +48,6 @@ func (p *planner) keepPacksOfUnknownForks(ctx context.Context) error {
 	return nil
 }
 
-// findUnknownState returns a damaged draft whose last state cannot be read, and so protects none of its packs, or nil.
-func (p *planner) findUnknownState() *draft {
-	for _, d := range p.listDrafts() {
-		if d.isDamaged() && d.state.Slot < max(d.report.LastKnownSlot, 1) {
-			return d
-		}
-	}
-	return nil
-}
-
 // keepOldPins marks as damaged each name without a slot that has an old pin. A fork needs no key but its log.
 func (p *planner) keepOldPins(ctx context.Context) error {
 	for _, owner := range p.listDrafts() {

@@ -67,7 +67,8 @@ func (s *holderSearch) linkHolders(ctx context.Context, name reponame.Name) erro
 		} else if err != nil {
 			return err
 		}
-		if link.Holder != link.Owner {
+		isHolderUnknown := link.Holder != name && slices.Contains(s.links[link.Holder], keys.NewUncheckedLink(link.Holder, link.Holder))
+		if link.Holder != link.Owner && !isHolderUnknown { // Its log may have yet to be copied.
 			checkedLinks = append(checkedLinks, link)
 		}
 	}
