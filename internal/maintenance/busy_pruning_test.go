@@ -11,17 +11,24 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // startBesideSquashMerges returns an instance before each of whose prunings 10 packs of contentSize arrive. Like those of a squash merge from a fork, no ref reaches their objects.
 func (c *cluster) startBesideSquashMerges(contentSize int) *maintenancetest.Instance {
+	return c.startBesideUnreachablePushes(contentSize, func(content []byte) []byte { return maintenancetest.NewCommit(string(content), baseCommit).Pack })
+}
+
+// startBesideUnreachablePushes is startBesideSquashMerges for the packs that buildPack returns.
+func (c *cluster) startBesideUnreachablePushes(contentSize int, buildPack func(content []byte) []byte) *maintenancetest.Instance {
 	discardTopic(c)
 	time.Sleep(2 * maintenance.DefaultRetention)
 	agent, pushCount := c.startCompactingInstances(1)[0], 0
@@ -30,8 +37,7 @@ func (c *cluster) startBesideSquashMerges(contentSize int) *maintenancetest.Inst
 		for range 10 {
 			pushCount++
 			_, _ = random.Read(content)
-			squashed := maintenancetest.NewCommit(string(content), baseCommit)
-			agent.Push(project, fmt.Sprint("agent-", pushCount), noCommit, maintenancetest.Commit{ID: baseCommit.ID, Pack: squashed.Pack})
+			agent.Push(project, fmt.Sprint("agent-", pushCount), noCommit, maintenancetest.Commit{ID: baseCommit.ID, Pack: buildPack(content)})
 		}
 		time.Sleep(5 * time.Second)
 	}
@@ -45,14 +51,6 @@ func (c *cluster) startBesideSquashMerges(contentSize int) *maintenancetest.Inst
 		}
 		return send(ctx)
 	}))
-}
-
-func TestPruningEndsWhileEveryTinyPackHasUnreachableObjects(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		_, violation = c.startBesideSquashMerges(16).TryCollect(t.Context(), project, namedCollectionPolicy)
-	})
-	knownbug.ExpectFailure(t, violation, "superseded by a concurrent operation in each of 8 attempts")
 }
 
 func TestPruningEndsWhileEveryNewPackHasUnreachableObjects(t *testing.T) {
@@ -72,13 +70,43 @@ func TestPruningEndsWhileEveryNewPackHasUnreachableObjects(t *testing.T) {
 		"all unreachable": runPurge(purge.Request{}),
 		"one object":      runPurge(purge.Request{ObjectIDs: []object.ID{topicCommit.BlobID}, KeepsOtherObjects: true}),
 	} {
-		t.Run(name, func(t *testing.T) {
-			runOnCluster(t, func(t *testing.T, c *cluster) {
-				prune(t, c.startBesideSquashMerges(2<<10))
+		for _, contentSize := range []int{16, 2 << 10} {
+			if name == "sweep" && contentSize == 16 { // A sweep leaves the work to the next one after 8 attempts.
+				continue
+			}
+			t.Run(fmt.Sprintf("%s beside %d bytes", name, contentSize), func(t *testing.T) {
+				runOnCluster(t, func(t *testing.T, c *cluster) {
+					prune(t, c.startBesideSquashMerges(contentSize))
 
-				assert.False(t, c.HasObject(project, topicCommit.BlobID))
-				c.requireIntact(project)
+					assert.False(t, c.HasObject(project, topicCommit.BlobID))
+					c.requireIntact(project)
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestPurgeOfOneObjectEndsWithItsRemovalWhileEveryNewPackHasAnUnreachableBlob(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		content := make([]byte, repository.SmallPackSize) // No merge of the new packs includes its pack.
+		_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+		leak := maintenancetest.NewCommit(string(content), baseCommit)
+		c.Push(project, "leak", noCommit, leak)
+		c.Push(project, "leak", leak, noCommit)
+		instance := c.startBesideUnreachablePushes(16, func(content []byte) []byte {
+			var builder packtest.Builder
+			builder.AddObject(object.TypeBlob, content)
+			return builder.BuildPack()
+		})
+		attemptCount := 0
+		observer := maintenance.Observer{OnProgress: func(_ reponame.Name, message string) { attemptCount += strings.Count(message, "for unreachable objects") }}
+
+		_, err := instance.PurgeStore(t.Context(), project, purge.Request{ObjectIDs: []object.ID{leak.BlobID}, KeepsOtherObjects: true}, observer)
+
+		require.NoError(t, err)
+		assert.Equal(t, 1, attemptCount)
+		assert.False(t, c.HasObject(project, leak.BlobID))
+		assert.False(t, c.HasObject(project, leak.ID))
+		c.requireIntact(project)
+	})
 }

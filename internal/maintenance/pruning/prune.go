@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -28,6 +29,8 @@ type Pruner struct {
 	intactKeys []string
 	// lastPrunedSequence, unless 0, makes a pruning keep the unoptimized packs whose objects were all added after that sequence number.
 	lastPrunedSequence uint64
+	// smallInputSize is the size of the largest input of the last plan that is below repository.SmallPackSize.
+	smallInputSize int64
 }
 
 // NewPruner returns a Pruner that builds its packs in queues.
@@ -50,9 +53,13 @@ const pruneDelayDivisor = 4
 // PruneObjects drops the objects that have been unreachable for the retention
 // period, in two operations: Condemn and Retire. It first finishes a pruning
 // that another instance left between the two.
+//
+// A busy repository merges a small input again after every few pushes, until it has repository.SmallPackSize.
+// So an exhaustive run does not count an attempt in which that input has grown, which can happen only finitely often.
 func (p *Pruner) PruneObjects(ctx context.Context) error {
 	startSequence := p.GetState().Sequence
-	for range job.MaxStepAttempts {
+	for attemptCount := 0; attemptCount < job.MaxStepAttempts; {
+		previousInputSize := p.smallInputSize
 		err := p.ResumePruning(ctx, p.GetState())
 		if err == nil {
 			err = p.pruneIfDue(ctx, p.GetState())
@@ -60,10 +67,13 @@ func (p *Pruner) PruneObjects(ctx context.Context) error {
 		if !errors.Is(err, job.ErrSuperseded) {
 			return err
 		}
-		if p.Policy.LastPurgedSlot > 0 && p.areRequiredObjectsGone(ctx) {
+		if (p.Policy.LastPurgedSlot > 0 || len(p.Policy.PurgedIDs) > 0) && p.areRequiredObjectsGone(ctx) {
 			return nil
 		}
 		p.lastPrunedSequence = startSequence // A busy repository merges its newest packs before any plan can commit.
+		if !p.Policy.Exhaustive || p.smallInputSize <= previousInputSize {
+			attemptCount++
+		}
 	}
 	if p.Policy.Exhaustive {
 		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", job.ErrSuperseded, job.MaxStepAttempts)
@@ -77,7 +87,8 @@ func (p *Pruner) areRequiredObjectsGone(ctx context.Context) bool {
 	if state.HasCondemnedPacks() || len(p.unreadableKeys) > 0 {
 		return false
 	}
-	ids, err := inventory.ExcludeReachableSince(ctx, lineage.SyncedRepository{Repository: p.Repository, State: state}, p.Policy.LastPurgedSlot, p.Policy.RequiredIDs)
+	requiredIDs := slices.Concat(p.Policy.RequiredIDs, p.Policy.PurgedIDs)
+	ids, err := inventory.ExcludeReachableSince(ctx, lineage.SyncedRepository{Repository: p.Repository, State: state}, p.Policy.LastPurgedSlot, inventory.NewObjectIDs(requiredIDs))
 	stored := reach.NewSet(p.Repository.OpenObjects(state))
 	return err == nil && stored.AddPresent(ctx, ids) == nil && stored.Len() == 0
 }
@@ -142,6 +153,12 @@ func (p *Pruner) pruneIfDue(ctx context.Context, state *repostate.State) error {
 		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
 	}
 	p.Report.InheritedObjectCount = plan.inheritedObjectCount
+	p.smallInputSize = 0
+	for _, input := range plan.inputs {
+		if input.Size < repository.SmallPackSize {
+			p.smallInputSize = max(p.smallInputSize, input.Size)
+		}
+	}
 	if len(plan.inputs) > 0 {
 		p.ReportProgress("pruning %d objects from %d packs", len(plan.prunedObjects), len(plan.inputs))
 	}
