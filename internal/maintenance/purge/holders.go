@@ -79,20 +79,24 @@ func (m packMatches) listDeletionSlots(member lineage.SyncedRepository, scope se
 	return slots
 }
 
-// searchPacks reads the index of each protected pack once, however many forks share it.
-func (p *Purger) searchPacks(ctx context.Context, network []lineage.SyncedRepository, ids inventory.ObjectIDs) (packMatches, error) {
-	var packs []inventory.ProtectedPack
+func appendProtectedPacks(list []inventory.ProtectedPack, owner lineage.SyncedRepository, packs []*repostate.Pack) []inventory.ProtectedPack {
+	for _, pack := range packs {
+		list = append(list, inventory.ProtectedPack{Pack: pack, Owner: owner})
+	}
+	return list
+}
+
+// searchPacks reads the index of each of packs once, however many forks share it. It modifies packs.
+func (p *Purger) searchPacks(ctx context.Context, packs []inventory.ProtectedPack, ids inventory.ObjectIDs) (packMatches, error) {
 	matches := make(packMatches)
 	if len(ids) == 0 {
 		return matches, nil
 	}
-	for _, member := range network {
-		for _, pack := range member.State.GetProtectedPacks() {
-			if _, isListed := matches[pack.Key]; !isListed {
-				matches[pack.Key], packs = nil, append(packs, inventory.ProtectedPack{Pack: pack, Owner: member})
-			}
-		}
-	}
+	packs = slices.DeleteFunc(packs, func(pack inventory.ProtectedPack) bool {
+		_, isListed := matches[pack.Key]
+		matches[pack.Key] = nil
+		return isListed
+	})
 	lists, err := job.MapConcurrently(ctx, p.CollectionConcurrency, packs, func(ctx context.Context, pack inventory.ProtectedPack) ([]object.ID, error) {
 		stored, err := inventory.FindStoredObjectIDs(ctx, pack.Owner, pack.Pack, ids)
 		if errors.Is(err, odb.ErrPackMissing) {

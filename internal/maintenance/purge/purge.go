@@ -84,6 +84,7 @@ type Request struct {
 	// ObservedSlots is RequiresUnusedName for the repositories that a name has gained after its slot.
 	ObservedSlots map[reponame.Name]uint64
 	// IgnoresOtherNamespaces does not attribute to a deleted fork the objects that a source in another namespace stores or has dropped.
+	// It also ignores the other forks of that source, and what a repository has discarded after a rename to another namespace.
 	IgnoresOtherNamespaces bool
 	// Concurrency is the number of names that are processed at once. The default is CollectionConcurrency.
 	Concurrency int

@@ -76,7 +76,17 @@ func (s searchScope) isUnrelated(root repositoryRoot, id object.ID) bool {
 }
 
 // loadPackRoots returns the roots of the packs of network that have an object in matches.
+// With Request.IgnoresOtherNamespaces, a repository that provably descends from no name of the tenant is its own root.
 func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRepository, matches packMatches) (packRoots, error) {
+	isPurgedName := make(map[reponame.Name]bool)
+	for _, target := range p.targets {
+		for _, name := range target.plan.purgedNames {
+			isPurgedName[name] = true
+		}
+	}
+	isOfTenant := func(segment lineage.LogSegment) bool {
+		return isPurgedName[segment.Name] || isInSameNamespace(segment.Name, p.targets[0].initial.Name)
+	}
 	loaded, err := parallel.Map(ctx, p.pool, network, func(ctx context.Context, member lineage.SyncedRepository) (map[string]repositoryRoot, error) {
 		rootsByKey, rootsByID := make(map[string]repositoryRoot), make(map[uint64]repositoryRoot)
 		for _, pack := range member.State.GetProtectedPacks() {
@@ -94,7 +104,11 @@ func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRe
 				if err != nil {
 					return nil, err
 				}
-				root = findRoot(lineage.LogSegment{SyncedRepository: member, Incarnation: incarnation, Incarnations: incarnations}, formerNames, sources)
+				segment := lineage.LogSegment{SyncedRepository: member, Incarnation: incarnation, Incarnations: incarnations}
+				root = findRoot(segment, formerNames, sources)
+				if p.request.IgnoresOtherNamespaces && root.isKnown() && !isOfTenant(segment) && !slices.ContainsFunc(slices.Concat(formerNames, sources), isOfTenant) {
+					root = repositoryRoot{name: member.Name, repositoryID: incarnation.RepositoryID}
+				}
 				rootsByID[incarnation.RepositoryID] = root
 			}
 			rootsByKey[pack.Key] = root

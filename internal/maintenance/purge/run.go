@@ -244,7 +244,11 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 		search.isPurgedName[targets[index].initial.Name], search.isPurgedName[scope.currentName] = true, true
 	}
 	search.ids = inventory.NewObjectIDs(search.ids)
-	matches, err := p.searchPacks(ctx, network, search.ids)
+	var packs []inventory.ProtectedPack
+	for _, member := range network {
+		packs = appendProtectedPacks(packs, member, member.State.GetProtectedPacks())
+	}
+	matches, err := p.searchPacks(ctx, packs, search.ids)
 	if err != nil {
 		return nil, err
 	}

@@ -59,16 +59,22 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	if err != nil {
 		return purged, err
 	}
-	purged.own, purged.segments, purged.isDeleted = segment, append(purged.segments, segment), successor.Repository == nil
+	laterSegments, err := loadTargetSegments(ctx, successor)
+	purged.own, purged.segments, purged.isDeleted = segment, append(append(purged.segments, segment), laterSegments...), successor.Repository == nil
+	return purged, err
+}
+
+// loadTargetSegments returns the segment of a renamed repository under each of its later names.
+func loadTargetSegments(ctx context.Context, successor repository.Successor) (segments []lineage.LogSegment, _ error) {
 	for _, target := range successor.Targets {
 		incarnations, err := target.Repository.NameHistory.LoadRepositoryIDs(ctx, target.State)
 		if err != nil {
-			return purged, err
+			return nil, err
 		}
 		incarnation, _ := incarnations.FindByCreation(target.CreatedSlot)
-		purged.segments = append(purged.segments, lineage.LogSegment{SyncedRepository: lineage.SyncedRepository{Repository: target.Repository, State: target.State}, Incarnation: incarnation, Incarnations: incarnations})
+		segments = append(segments, lineage.LogSegment{SyncedRepository: lineage.SyncedRepository{Repository: target.Repository, State: target.State}, Incarnation: incarnation, Incarnations: incarnations})
 	}
-	return purged, nil
+	return segments, nil
 }
 
 // purgePlan is what a purge must remove, and the names that may hold it.
@@ -82,6 +88,8 @@ type purgePlan struct {
 	roots []repositoryRoot
 	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the zero root apply to all.
 	idsByRoot map[repositoryRoot]inventory.ObjectIDs
+	// purgedNames holds each name that a purged repository has had.
+	purgedNames []reponame.Name
 	// hasEarlierObjects means that ObjectIDs includes those of an unfinished purge, which may have had other roots.
 	hasEarlierObjects bool
 }
@@ -98,6 +106,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	} else if current.Repository != nil && current.Name == name {
 		plan.slot = current.State.Slot
 	}
+	isTransferred := request.IgnoresOtherNamespaces && current.Repository != nil && !isInSameNamespace(current.Name, name)
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
 	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
 	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
@@ -106,6 +115,9 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	for _, purged := range scope {
 		for _, segment := range slices.Concat(purged.segments, purged.sources) {
 			plan.Names = append(plan.Names, segment.Name)
+		}
+		for _, segment := range purged.segments {
+			plan.purgedNames = append(plan.purgedNames, segment.Name)
 		}
 		isSelected, err := request.selectsRepository(ctx, purged.own)
 		if err != nil {
@@ -119,7 +131,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if !isSelected || request.hasOnlyStatedObjects() || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
-		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
+		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current, isTransferred && !purged.isDeleted)
 		if err == nil && purged.isDeleted {
 			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
@@ -138,6 +150,9 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	plan.addEarlierObjects(earlierIDs, earlier.Origins)
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
+	if err == nil && isTransferred { // A value that a ref has had in the other namespace belongs to that tenant, who may restore it.
+		plan.ObjectIDs, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), plan.ObjectIDs)
+	}
 	plan.Origins = plan.listOrigins()
 	return plan, err
 }
@@ -173,12 +188,12 @@ func (p *Purger) excludeObjectsOfSources(
 		if err == nil && successor.Repository != previous { // A source has a segment for each of its former names.
 			ids, err = inventory.ExcludeReachable(ctx, lineage.SyncedRepository{Repository: successor.Repository, State: successor.State}, ids)
 		}
-		logs := []lineage.SyncedRepository{sources[index].SyncedRepository}
+		lastName := sources[index].Name
 		for _, target := range successor.Targets {
-			logs = append(logs, lineage.SyncedRepository{Repository: target.Repository, State: target.State})
+			lastName = target.Repository.Name
 		}
-		if err == nil && request.IgnoresOtherNamespaces && !isInSameNamespace(logs[len(logs)-1].Name, name) {
-			ids, err = p.excludeKnownObjects(ctx, logs, ids)
+		if err == nil && request.IgnoresOtherNamespaces && !isInSameNamespace(lastName, name) {
+			ids, err = p.excludeKnownObjects(ctx, sources[index], successor, ids)
 		}
 		if err != nil {
 			return nil, err
@@ -188,47 +203,67 @@ func (p *Purger) excludeObjectsOfSources(
 	return ids, nil
 }
 
-// excludeKnownObjects returns those of ids that none of logs stores or has dropped. It reads the records after the states.
-func (p *Purger) excludeKnownObjects(ctx context.Context, logs []lineage.SyncedRepository, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
-	matches, err := p.searchPacks(ctx, logs, ids)
+// excludeKnownObjects returns those of ids that the repository of source neither stores nor has dropped, under that name or a later one.
+// Other repositories of those names do not count, since they may descend from the purged one. It reads the records after the states.
+func (p *Purger) excludeKnownObjects(ctx context.Context, source lineage.LogSegment, successor repository.Successor, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+	laterSegments, err := loadTargetSegments(ctx, successor)
 	if err != nil {
 		return nil, err
 	}
-	knownIDs := slices.Concat(slices.Collect(maps.Values(matches))...)
-	for _, log := range logs {
-		records, err := inventory.LoadPurgeRecords(ctx, p.Environment, log.Name)
+	var packs []inventory.ProtectedPack
+	var knownIDs []object.ID
+	for _, segment := range append(laterSegments, source) {
+		packs = appendProtectedPacks(packs, segment.SyncedRepository, segment.ListProtectedPacks())
+		droppedIDs, err := p.listDroppedObjects(ctx, segment)
 		if err != nil {
 			return nil, err
 		}
-		for _, record := range records {
-			knownIDs = append(knownIDs, slices.DeleteFunc(record.ObjectIDs, func(id object.ID) bool { return record.Slot == 0 || !ids.Contains(id) })...)
+		knownIDs = append(knownIDs, slices.DeleteFunc(droppedIDs, func(id object.ID) bool { return !ids.Contains(id) })...)
+	}
+	matches, err := p.searchPacks(ctx, packs, ids)
+	knownIDs = append(knownIDs, slices.Concat(slices.Collect(maps.Values(matches))...)...)
+	return slices.DeleteFunc(slices.Clone(ids), inventory.NewObjectIDs(knownIDs).Contains), err
+}
+
+// listDroppedObjects returns the objects that collections have dropped from the repository of segment under its name.
+func (p *Purger) listDroppedObjects(ctx context.Context, segment lineage.LogSegment) (ids []object.ID, _ error) {
+	records, err := inventory.LoadPurgeRecords(ctx, p.Environment, segment.Name)
+	for _, record := range records {
+		if record.Slot != 0 && segment.ContainsSlot(record.Slot) {
+			ids = append(ids, record.ObjectIDs...)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(ids), inventory.NewObjectIDs(knownIDs).Contains), nil
+	return ids, err
 }
 
 // listCandidateObjects returns the objects in the packs of purged, and those that collections have dropped from them.
 // The refs of current reach none of unreachableIDs. otherIDs may omit objects that they reach.
 // A pruning writes its record before it changes the state, so the records are read after the states.
-func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedRepository, current lineage.SyncedRepository) (unreachableIDs, otherIDs []object.ID, _ error) {
+// isTransferred omits the records and retired packs under the name of current.
+func (p *Purger) listCandidateObjects(
+	ctx context.Context, purged purgedRepository, current lineage.SyncedRepository, isTransferred bool,
+) (unreachableIDs, otherIDs []object.ID, _ error) {
 	var packs []inventory.ProtectedPack
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
 	for _, segment := range purged.segments {
-		for _, pack := range segment.ListProtectedPacks() {
+		segmentPacks, omitsDropped := segment.ListProtectedPacks(), isTransferred && segment.Name == current.Name
+		if omitsDropped {
+			segmentPacks, _ = job.SplitPacks(segmentPacks, job.NewPackMatcher(segment.State.Packs))
+		}
+		for _, pack := range segmentPacks {
 			if _, isListed := createdSlots[pack.Key]; !isListed {
 				createdSlots[pack.Key], packs = segment.Incarnation.CreatedSlot, append(packs, inventory.ProtectedPack{Pack: pack, Owner: segment.SyncedRepository})
 			}
 		}
-		records, err := inventory.LoadPurgeRecords(ctx, p.Environment, segment.Name)
+		if omitsDropped {
+			continue
+		}
+		ids, err := p.listDroppedObjects(ctx, segment)
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, record := range records {
-			if record.Slot != 0 && segment.ContainsSlot(record.Slot) {
-				droppedIDs = append(droppedIDs, record.ObjectIDs...)
-			}
-		}
+		droppedIDs = append(droppedIDs, ids...)
 	}
 	unreachableIDs, packs = inventory.ListUnreachableObjects(ctx, current, packs)
 	if purged.isDeleted && len(purged.sources) > 0 { // Most packs of a deleted fork are live in its source.
