@@ -71,7 +71,7 @@ func (p *Pruner) PruneObjects(ctx context.Context) error {
 			return nil
 		}
 		p.lastPrunedSequence = startSequence // A busy repository merges its newest packs before any plan can commit.
-		if !p.Policy.Exhaustive || p.smallInputSize <= previousInputSize {
+		if hasGrown := previousInputSize > 0 && p.smallInputSize > previousInputSize; !hasGrown || !p.Policy.Exhaustive {
 			attemptCount++
 		}
 	}
