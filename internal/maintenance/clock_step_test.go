@@ -150,3 +150,15 @@ func TestTwoSlowClocksDoNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation, "cannot be restored")
 }
+
+func TestFastStoreClockDoesNotEndTheRetentionOfADeletedRepository(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		c.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
+		c.startInstanceWithClockSamples(0, month).RequireCollect(project, defaultPolicy)
+		if len(c.Sync(project).Pins) == 0 {
+			violation = errors.New("the repository cannot be restored directly after its deletion")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "cannot be restored")
+}

@@ -93,3 +93,20 @@ func TestPausedExpiryYieldsToAnUpdateAndToARemovedRule(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowStoreClockDuringAnUpdateDoesNotExpireItsRef(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		instance := startWithExpiringBranches(t, c.store, "main", "updated")
+		previous := maintenancetest.NewCommit("updated")
+		c.startInstanceWithClockSamples(-48*time.Hour).Push(expiringName, "updated", previous, maintenancetest.NewCommit("again", previous))
+		time.Sleep(12 * time.Hour)
+
+		report := instance.RequireCollect(expiringName, defaultPolicy)
+		require.Equal(t, []string{"main", "updated"}, listExpiringBranches(instance))
+		require.Greater(t, time.Until(report.DueAt), 30*time.Minute)
+
+		time.Sleep(13 * time.Hour)
+		instance.RequireCollect(expiringName, defaultPolicy)
+		require.Equal(t, []string{"main"}, listExpiringBranches(instance))
+	})
+}

@@ -2,6 +2,7 @@ package collection
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,10 +26,13 @@ func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.Sta
 	}
 	var deletions []repostate.RefUpdate
 	now := c.Clock.ReadTime()
-	for ref := range refs.All() {
-		if expiry := refs.GetExpiry(ref); !expiry.IsZero() && expiry.Before(now) {
+	err = c.visitExpiries(ctx, refs, now, func(ref repostate.Ref, expiry time.Time) {
+		if expiry.Before(now) {
 			deletions = append(deletions, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
 		}
+	})
+	if err != nil {
+		return err
 	}
 	for batch := range slices.Chunk(deletions, expiryBatchSize) {
 		c.ReportProgress("deleting %d expired refs", len(batch))
@@ -53,10 +57,39 @@ func (c *collection) findNextExpiry(ctx context.Context, state *repostate.State)
 	if err != nil {
 		return next, err
 	}
-	for ref := range refs.All() {
-		if expiry := refs.GetExpiry(ref); !expiry.IsZero() && (next.IsZero() || expiry.Before(next)) {
+	err = c.visitExpiries(ctx, refs, c.Clock.ReadTime(), func(_ repostate.Ref, expiry time.Time) {
+		if next.IsZero() || expiry.Before(next) {
 			next = expiry
 		}
+	})
+	return next, err
+}
+
+// visitExpiries visits each of refs that can expire. The store's clock may have been behind
+// during an update, so an expiry before now counts from the LatestTime of that slot, if it has one.
+func (c *collection) visitExpiries(ctx context.Context, refs repostate.RefView, now time.Time, visit func(repostate.Ref, time.Time)) error {
+	expiredBySlot := make(map[uint64][]repostate.Ref)
+	for ref := range refs.All() {
+		switch expiry := refs.GetExpiry(ref); {
+		case expiry.IsZero():
+		case expiry.Before(now):
+			expiredBySlot[ref.Slot] = append(expiredBySlot[ref.Slot], ref)
+		default:
+			visit(ref, expiry)
+		}
 	}
-	return next, nil
+	slots := slices.Sorted(maps.Keys(expiredBySlot))
+	times, err := c.ReadRetentionStarts(ctx, slots)
+	if err != nil {
+		return err
+	}
+	for index, slot := range slots {
+		for _, ref := range expiredBySlot[slot] {
+			if slot > refs.CreatedSlot && ref.UpdatedAt != 0 { // A fork, rename or restore keeps the time of an earlier update.
+				ref.UpdatedAt = max(ref.UpdatedAt, repostate.NewTimestamp(times[index]))
+			}
+			visit(ref, refs.GetExpiry(ref))
+		}
+	}
+	return nil
 }

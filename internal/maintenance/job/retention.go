@@ -73,7 +73,18 @@ func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate
 			distance *= 2
 		}
 	}
-	times, err := MapConcurrently(ctx, r.CollectionConcurrency, sampledSlots, func(ctx context.Context, slot uint64) (time.Time, error) {
+	times, err := r.ReadRetentionStarts(ctx, sampledSlots)
+	for _, sampled := range times {
+		if sampled.After(latest) && sampled.Before(now.Add(DefaultGrace)) {
+			latest = sampled
+		}
+	}
+	return latest, err
+}
+
+// ReadRetentionStarts returns GetRetentionStart for each of slots, or the zero time for a lost or damaged one.
+func (r *Run) ReadRetentionStarts(ctx context.Context, slots []uint64) ([]time.Time, error) {
+	return MapConcurrently(ctx, r.CollectionConcurrency, slots, func(ctx context.Context, slot uint64) (time.Time, error) {
 		record, err := r.Repository.Log.History.ReadRecord(ctx, slot)
 		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			return time.Time{}, nil
@@ -82,10 +93,4 @@ func (r *Run) ReadSlotTime(ctx context.Context, slot uint64, timestamp repostate
 		}
 		return r.GetRetentionStart(record), nil
 	})
-	for _, sampled := range times {
-		if sampled.After(latest) && sampled.Before(now.Add(DefaultGrace)) {
-			latest = sampled
-		}
-	}
-	return latest, err
 }
