@@ -99,7 +99,9 @@ func TestPurgeOfOneObjectEndsWithItsRemovalWhileEveryNewPackHasAnUnreachableBlob
 			return builder.BuildPack()
 		})
 		attemptCount := 0
-		observer := maintenance.Observer{OnProgress: func(_ reponame.Name, message string) { attemptCount += strings.Count(message, "for unreachable objects") }}
+		observer := maintenance.Observer{OnProgress: func(_ reponame.Name, message string) {
+			attemptCount += strings.Count(message, "for unreachable objects")
+		}}
 
 		_, err := instance.PurgeStore(t.Context(), project, purge.Request{ObjectIDs: []object.ID{leak.BlobID}, KeepsOtherObjects: true}, observer)
 

@@ -106,19 +106,14 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	} else if current.Repository != nil && current.Name == name {
 		plan.slot = current.State.Slot
 	}
-	isTransferred := request.IgnoresOtherNamespaces && current.Repository != nil && !isInSameNamespace(current.Name, name)
+	isTransferred := request.isTransferred(name, current)
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
 	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
 	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
 		plan.idsByRoot = map[repositoryRoot]inventory.ObjectIDs{}
 	}
 	for _, purged := range scope {
-		for _, segment := range slices.Concat(purged.segments, purged.sources) {
-			plan.Names = append(plan.Names, segment.Name)
-		}
-		for _, segment := range purged.segments {
-			plan.purgedNames = append(plan.purgedNames, segment.Name)
-		}
+		plan.addNames(purged)
 		isSelected, err := request.selectsRepository(ctx, purged.own)
 		if err != nil {
 			return plan, err
@@ -131,7 +126,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if !isSelected || request.hasOnlyStatedObjects() || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
-		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current, isTransferred && !purged.isDeleted)
+		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current, isTransferred)
 		if err == nil && purged.isDeleted {
 			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
@@ -155,6 +150,20 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	}
 	plan.Origins = plan.listOrigins()
 	return plan, err
+}
+
+func (p *purgePlan) addNames(purged purgedRepository) {
+	for _, segment := range purged.segments {
+		p.Names, p.purgedNames = append(p.Names, segment.Name), append(p.purgedNames, segment.Name)
+	}
+	for _, source := range purged.sources {
+		p.Names = append(p.Names, source.Name)
+	}
+}
+
+// isTransferred reports whether current, the last repository of name, exists in a namespace that the request ignores.
+func (r Request) isTransferred(name reponame.Name, current lineage.SyncedRepository) bool {
+	return r.IgnoresOtherNamespaces && current.Repository != nil && !isInSameNamespace(current.Name, name)
 }
 
 // selectsRepository reports whether the purge removes objects from the repository of segment.
@@ -247,7 +256,7 @@ func (p *Purger) listCandidateObjects(
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
 	for _, segment := range purged.segments {
-		segmentPacks, omitsDropped := segment.ListProtectedPacks(), isTransferred && segment.Name == current.Name
+		segmentPacks, omitsDropped := segment.ListProtectedPacks(), isTransferred && !purged.isDeleted && segment.Name == current.Name
 		if omitsDropped {
 			segmentPacks, _ = job.SplitPacks(segmentPacks, job.NewPackMatcher(segment.State.Packs))
 		}
