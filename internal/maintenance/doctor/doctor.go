@@ -45,6 +45,7 @@ var checks = []check{
 	{"durability", (*examination).checkDurability, StatusFailed, false, "see docs/stores.md"},
 	{"write", (*examination).checkWrite, StatusFailed, true, "allow s3:PutObject under the prefix"},
 	{"read", (*examination).checkRead, StatusFailed, true, "allow s3:GetObject under the prefix, and pass Range headers through any proxy"},
+	{"key prefixes", (*examination).checkPrefixes, StatusFailed, false, "allow s3:ListBucket, s3:GetObject, s3:PutObject and s3:DeleteObject for every key under the store's prefix"},
 	{"clock", (*examination).checkClock, StatusWarning, false, "synchronize this machine's clock: S3 refuses signatures that are 15 minutes off"},
 	{"latency", (*examination).checkLatency, StatusWarning, false, "run packlog in the bucket's region: a push takes at least three round trips"},
 	{"multipart upload", (*examination).checkMultipartUpload, StatusFailed, false, "use a store with multipart uploads, and allow requests of 16 MiB through any proxy"},

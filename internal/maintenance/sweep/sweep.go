@@ -134,7 +134,10 @@ func (s *Sweeper) CollectActive(ctx context.Context, policy job.Policy, observer
 
 // deleteExpiredKeys deletes the keys of the whole bucket that no state refers to.
 func (s *Sweeper) deleteExpiredKeys(ctx context.Context, policy job.Policy) error {
-	return errors.Join(s.collector.DeleteDerivedKeys(ctx, keys.DerivedRoot, policy), s.collector.DeleteDerivedKeys(ctx, keys.RatesRoot, policy))
+	if err := s.collector.DeleteDerivedKeys(ctx, keys.RatesRoot, policy); err != nil && ctx.Err() == nil { // They hold no data of a repository.
+		s.Logger.WarnContext(ctx, "expired tickets of write rates may remain", "error", err)
+	}
+	return s.collector.DeleteDerivedKeys(ctx, keys.DerivedRoot, policy)
 }
 
 // collectVisits passes the error of each repository to observer.
