@@ -55,7 +55,9 @@ MinIO's median rose by about 200 ms, as expected from [the advertisement's wait 
 | `land --minio` | merge p99 | 5,170, 3,380, 3,540 | 5,970, 5,640, 4,260 |
 | | merge p50 | 3,620, 3,180, 3,330 | 5,650, 5,120, 3,740 |
 
-Merges on MinIO took 0.4 to 2 s longer in each pair. The cause was not traced; a candidate is [the later takeover](bugs/merge-calls-time-out-on-saturated-store.md). MinIO's push p99 was 60 to 110 ms higher in each pair, within the spread of the runs.
+Merges on MinIO took 0.4 to 2 s longer in each pair. [The later takeover](bugs/merge-calls-time-out-on-saturated-store.md) is not the cause: in six alternating runs, p99 was 6,900, 3,630, 6,010, 7,890, 4,600 and 7,540 ms before `6de73843`,
+and 6,250, 5,200, 5,690, 4,500, 4,330 and 6,430 ms with it. One commit's runs thus differ by more than the pairs above, and three runs cannot show a cost of that size.
+MinIO's push p99 was 60 to 110 ms higher in each pair, within the spread of the runs.
 These workloads have no token with a write rate, no object of 0.4.0, no Ceph and no HAProxy.
 
 The fixes were not measured one by one, and no workload covers backups, repairs, purges, imports or the API's reads. Each [entry](bugs/README.md) counts its own requests.
