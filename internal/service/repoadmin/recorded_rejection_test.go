@@ -3,6 +3,7 @@ package repoadmin_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,5 +64,24 @@ func TestCopyOfARejectedRefRestorationGetsTheSameRejection(t *testing.T) {
 		require.ErrorContains(t, rejection, "did not exist after slot 1")
 		sendRequests(t, other, newDeleteRequest(sourceName), newCreateRequest(sourceName))
 		require.Equal(t, rejection, send(t.Context(), startInstance(t, store)))
+	})
+}
+
+func TestCopyOfARefRestorationPastRetentionGetsTheSameRejection(t *testing.T) {
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		unrelated := maintenancetest.NewCommit("unrelated")
+		other.Push(sourceName, "main", firstCommit, unrelated)
+		time.Sleep(time.Second)
+		other.RequireCollect(sourceName, purgePolicy)
+		restoreMain := func(ctx context.Context, i instance) error {
+			_, err := i.admin.RestoreRef(ctx, actor, sourceName, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
+			return err
+		}
+		send := addKey(restoreMain)
+		rejection := send(t.Context(), other)
+		require.ErrorContains(t, rejection, "past its retention period")
+		other.Push(sourceName, "topic", noCommit, firstCommit)
+		require.Equal(t, rejection, send(t.Context(), startInstance(t, store)))
+		sendRequests(t, other, restoreMain)
 	})
 }

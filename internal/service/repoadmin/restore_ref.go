@@ -56,21 +56,22 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return nil, err
 	}
 	pastID, err := findRestoredValue(ctx, repo, state, refName, slot)
-	if err != nil {
-		return nil, err
+	if err == nil && pastID.IsZero() {
+		err = newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)
 	}
-	if pastID.IsZero() {
-		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)))
+	if err != nil {
+		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, err))
 	}
 	if pastID == current.ID && s.request.ID == 0 {
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
 	}
+	updates := []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
 		IsRefLimited:       options.IsRefLimited,
 		Policy:             options.Policy,
 		Format:             state.Format,
-		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
+		Updates:            updates,
 		Options:            []string{fmt.Sprint(repostate.RestoreOptionPrefix, slot)},
 		RequiresRepository: true,
 		RestoresRefs:       true,
@@ -83,7 +84,8 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return nil, err
 	}
 	if result.Verdict.Code == repostate.Invalid { // The name was valid, and so were the objects.
-		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period", refName, slot)
+		rejection := newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period", refName, slot)
+		return describeRestoration(s.ConfirmRejection(ctx, actor, name, updates, rejection))
 	}
 	return describeRestoration(result, CheckVerdict(name, result.Verdict))
 }
