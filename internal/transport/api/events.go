@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -237,9 +236,7 @@ func (s *eventStream) sendMessageLocked(message []byte) error {
 	s.heartbeat.Stop()
 	defer s.heartbeat.Reset(heartbeatInterval)
 	if len(message) > maxUnreservedPageSize {
-		output := clientio.NewOutput(s.ctx, s.SpoolDirectory, s.response)
-		_, err := output.Write(message)
-		s.reservation.Release()
+		output, err := s.writeReserved(message)
 		return cmp.Or(err, output.Flush(), output.Drain())
 	}
 	if _, err := s.response.Write(message); err != nil {

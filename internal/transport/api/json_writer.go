@@ -36,11 +36,13 @@ var jsonWriters = sync.Pool{New: func() any { return new(jsonWriter) }}
 // writePage responds with an object that has the members of addMembers, and link. It calls addMembers
 // twice for a page above maxBufferedPageBytes: to compute the ETag and the length, and to stream the body.
 func (c *call) writePage(link pageLink, addMembers func(*jsonWriter) error) error {
-	w := jsonWriters.Get().(*jsonWriter)
+	w, waitForClient := jsonWriters.Get().(*jsonWriter), func() {}
+	defer func() { waitForClient() }()
 	defer func() {
 		if w.flush = nil; cap(w.data) <= maxPooledBodyBytes {
 			jsonWriters.Put(w)
 		}
+		w = nil
 	}()
 	hash, flushedSize := sha256.New(), 0
 	err := w.encodePage(link, addMembers, func(data []byte) error {
@@ -53,7 +55,7 @@ func (c *call) writePage(link pageLink, addMembers func(*jsonWriter) error) erro
 		return err
 	}
 	if flushedSize == 0 {
-		c.writeEncoded(http.StatusOK, w.data)
+		waitForClient = c.writeEncoded(http.StatusOK, w.data)
 		return nil
 	}
 	if hash.Write(w.data); c.respondIfUnmodified(formatETag(hash.Sum(nil))) {

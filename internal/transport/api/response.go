@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -17,18 +18,34 @@ func (c *call) writeResult(status int, value any, err error) error {
 	if err != nil {
 		return err
 	}
-	c.writeEncoded(status, encodeJSON(value))
+	c.writeEncoded(status, encodeJSON(value))()
 	return nil
 }
 
 // writeEncoded gives the response to a GET the hash of body as its ETag.
-func (c *call) writeEncoded(status int, body []byte) {
+// The caller must call waitForClient once it no longer references body.
+func (c *call) writeEncoded(status int, body []byte) (waitForClient func()) {
 	isRead := c.request.Method == http.MethodGet || c.request.Method == http.MethodHead
 	if isRead && c.respondIfUnmodified(computeETag(body)) {
-		return
+		return func() {}
 	}
 	c.reservation.Shrink(int64(cap(body)))
-	writeJSON(c.response, status, body)
+	if len(body) <= maxUnreservedPageSize {
+		writeJSON(c.response, status, body)
+		return func() {}
+	}
+	writeJSONHeader(c.response, status, len(body))
+	output, _ := c.writeReserved(body) // Only a disconnected client fails.
+	return func() { _ = output.Drain() }
+}
+
+// writeReserved writes data and releases the reservation that covers it. What a slow
+// client has not accepted is then on disk, and the caller must end with output.Drain.
+func (c *call) writeReserved(data []byte) (output *clientio.Output, _ error) {
+	defer c.reservation.Release()
+	output = clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response)
+	_, err := output.Write(data)
+	return output, err
 }
 
 func computeETag(content []byte) string {
@@ -71,8 +88,12 @@ func encodeJSON(value any) []byte {
 }
 
 func writeJSON(response http.ResponseWriter, status int, body []byte) {
-	response.Header().Set("Content-Type", "application/json")
-	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	response.WriteHeader(status)
+	writeJSONHeader(response, status, len(body))
 	_, _ = response.Write(body) // Only a disconnected client fails.
+}
+
+func writeJSONHeader(response http.ResponseWriter, status, bodySize int) {
+	response.Header().Set("Content-Type", "application/json")
+	response.Header().Set("Content-Length", strconv.Itoa(bodySize))
+	response.WriteHeader(status)
 }
