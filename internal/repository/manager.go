@@ -95,7 +95,7 @@ func (m *Manager) newRepository(name reponame.Name) *Repository {
 		NameHistory: NameHistory{name: name, log: log},
 		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges},
 		Tip:         TipLoader{name: name, log: log, objects: m.objects},
-		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1),
+		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, FeedSemaphore: make(chan struct{}, 1), renameSemaphore: make(chan struct{}, 1),
 	}
 }
 

@@ -33,6 +33,8 @@ type Repository struct {
 	NameHistory NameHistory
 	PackMerges  PackMergeWaiter
 	Tip         TipLoader
+	// FeedSemaphore admits one of the large pages of events to the queue for memory.
+	FeedSemaphore chan struct{}
 
 	objects *odb.Cache
 	// openOther is Manager.Open.

@@ -1,10 +1,8 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/logevent"
@@ -28,40 +26,27 @@ type sharedEventPage struct {
 	// reader has the memory for the page. If wasCanceled is set, its error is that of no other call.
 	reader      *call
 	wasCanceled bool
-	// getMessage returns all events as server-sent events. Callers must not modify it.
-	getMessage func() []byte
+	encoded     *encodedEvents
 }
 
 // readEventPage shares the reads of slots, their memory and their encoding: the streams of one repository poll at the same instants.
-func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int, needsMessage bool) (sharedEventPage, error) {
+func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (sharedEventPage, error) {
 	key := fmt.Sprintf("%p %s %d %d", c.repo, after, state.Slot, limit)
 	for {
 		result, err, _ := c.eventPageReads.Do(key, func() (any, error) {
 			page, err := c.loadEventPage(ctx, after, state, limit)
-			getMessage := sync.OnceValue(func() []byte { return encodeStreamMessage(page.Events) })
-			if needsMessage {
-				getMessage() // The other streams join this call meanwhile.
-			}
-			return sharedEventPage{page, c, ctx.Err() != nil, getMessage}, err
+			return sharedEventPage{page, c, ctx.Err() != nil, encodeEvents(page.Events)}, err
 		})
 		switch shared := result.(sharedEventPage); {
 		case ctx.Err() != nil:
 			return sharedEventPage{}, context.Cause(ctx)
 		case shared.wasCanceled:
-		case err != nil || shared.reader == c || len(shared.getMessage()) <= maxUnreservedPageSize:
+		case err != nil || shared.reader == c || len(shared.encoded.message) <= maxUnreservedPageSize:
 			return shared, err
 		default:
-			return shared, c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memoryPerPageByte*int64(len(shared.getMessage()))), admission.None)
+			return shared, c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memoryPerPageByte*int64(len(shared.encoded.message))), admission.None)
 		}
 	}
-}
-
-func encodeStreamMessage(events []logevent.FeedEvent) []byte {
-	var message bytes.Buffer
-	for _, event := range events {
-		fmt.Fprintf(&message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
-	}
-	return bytes.Clone(message.Bytes()) // A stream reserves memory for the length, not the capacity.
 }
 
 // loadEventPage reserves memory first, for the slots that it reads at once. A page ends early among large slots.
@@ -85,7 +70,7 @@ func (c *call) loadEventPage(ctx context.Context, after logevent.Position, state
 		return logevent.Page{}, err
 	}
 	memory := max(memoryPerSlot*int64(min(scan.LastSlot+1-firstSlot, maxReservedSlotCount)), memoryPerSlotByte*scan.WindowBytes)
-	if err := c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memory), admission.None); err != nil {
+	if err := c.reservePageMemory(ctx, memory); err != nil {
 		return logevent.Page{}, err
 	}
 	scanned := *state
@@ -93,4 +78,19 @@ func (c *call) loadEventPage(ctx context.Context, after logevent.Position, state
 	page, err := logevent.ReadPage(ctx, c.repo.Log, after, &scanned, limit)
 	page.HasMore = page.HasMore || scan.LastSlot < state.Slot
 	return page, err
+}
+
+// reservePageMemory lets only one large page of a repository wait for memory. The repository's reads
+// are admitted in order, so a clone would otherwise wait for every consumer that is catching up.
+func (c *call) reservePageMemory(ctx context.Context, byteCount int64) error {
+	if byteCount >= maxReservedSlotCount*memoryPerSlot {
+		c.reservation.Release()
+		select {
+		case c.repo.FeedSemaphore <- struct{}{}:
+			defer func() { <-c.repo.FeedSemaphore }()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return c.reservation.Reserve(ctx, admission.ClampMemory(ctx, byteCount), admission.None)
 }

@@ -76,8 +76,12 @@ func listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	page, err := c.readEventPage(c.ctx, after, state, request.limit, false)
-	return c.writeResult(http.StatusOK, c.getEventFilter().SelectEvents(page.Page), err)
+	page, err := c.readEventPage(c.ctx, after, state, request.limit)
+	if err != nil {
+		return err
+	}
+	c.writeEncoded(http.StatusOK, page.encoded.formatPage(c.getEventFilter().SelectEvents(page.Page)))()
+	return nil
 }
 
 // streamEvents sends server-sent events until the client disconnects, its
@@ -212,17 +216,11 @@ func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) 
 
 // encodeNextPage returns the page without its events, which take several times the memory of message.
 func (s *eventStream) encodeNextPage(ctx context.Context, state *repostate.State) (message []byte, _ logevent.Page, _ error) {
-	filter := s.getEventFilter()
-	isUnfiltered := filter == logevent.Filter{}
-	page, err := s.readEventPage(ctx, s.position, state, maxPageSize, isUnfiltered)
-	switch {
-	case err != nil:
+	page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
+	if err != nil {
 		return nil, logevent.Page{}, err
-	case isUnfiltered:
-		message = page.getMessage()
-	default:
-		message = encodeStreamMessage(filter.SelectEvents(page.Page).Events)
 	}
+	message = page.encoded.formatMessage(s.getEventFilter().SelectEvents(page.Page).Events)
 	page.Events = nil
 	return message, page.Page, nil
 }

@@ -79,12 +79,16 @@ func (c *call) abortOnError(err error) {
 // encodeJSON returns value as one line.
 func encodeJSON(value any) []byte {
 	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
+	appendJSON(&encoded, value)
+	return encoded.Bytes()
+}
+
+func appendJSON(buffer *bytes.Buffer, value any) {
+	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(value); err != nil {
 		panic(fmt.Sprintf("api: encode %T: %v", value, err))
 	}
-	return encoded.Bytes()
 }
 
 func writeJSON(response http.ResponseWriter, status int, body []byte) {
