@@ -179,3 +179,9 @@ One replaced check hid a regression, and one new test fails now and then because
 | Check | Change | Reason |
 |---|---|---|
 | `maintenancetest.HasMissingLog` | A name for which `recover` asks for the flag must lack its first slot. Before, it had to lack every slot. | The seeded replica has no modification times, so a log without slot 1 equals one that has [lost its old history](bugs/recover-rolls-back-old-gap.md). `TestRecentCreationWithoutItsFirstSlotIsRolledBack` requires that a copy with times needs no flag. The seeds and workload are unchanged. |
+
+## The copy of a forbidden merge
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestCopyOfARejectedMergeGetsItsRejection`, "forbidden deletion" | It required the same 403 after the source had become a tag, which needs no deletion. `TestForbiddenDeletionOfASourceLeavesTheKeyUnused` requires that 403 while the source is a branch, and a verdict of its own for a wider token. | The manual gives a request that failed without a verdict one of its own. The stored first copy that the former case needed was [the bug](bugs/forbidden-keyed-merge-fixes-its-source.md). |

@@ -27,6 +27,16 @@ func (t *target) checkDependencies(ctx context.Context, write *commit.Write, req
 	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict))
 }
 
+// checkNotReplaced fails if the request of write may be meant for an earlier repository of the name. It precedes
+// the copy of a fork's history, which has the files of that repository, and which a refusal does not remove.
+func (t *target) checkNotReplaced(ctx context.Context, write *commit.Write) error {
+	verdict, err := write.CheckRecords(ctx, t.state.DeletedSlot, func(record *repostate.Record) (bool, error) { return record.Slot == t.state.DeletedSlot, nil })
+	if err == nil && verdict.IsAccepted() && t.state.DeletedSlot > write.GetObservedSlot() {
+		return t.newRejection(repostate.Stale, "repository was deleted or renamed during the request")
+	}
+	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict))
+}
+
 // checkRewrites fails if a slot that the client cannot have observed has deleted or rewritten the ref of one of sources, or has made its name
 // select another ref. They were resolved on r.state, and so would have commits that the client did not mean. write is that of the request in r.
 func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Write, sources []*repostate.MergeSource) (repostate.Verdict, error) {

@@ -48,8 +48,7 @@ func TestCopyOfAnAppliedMergeGetsItsAnswer(t *testing.T) {
 
 func TestCopyOfARejectedMergeGetsItsRejection(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
-	errForbidden := errors.New("forbidden")
-	for _, cause := range []string{"future slot", "source is a blob", "forbidden deletion"} {
+	for _, cause := range []string{"future slot", "source is a blob"} {
 		t.Run(cause, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				instance := maintenancetest.StartInstance(t, newStore(t))
@@ -60,8 +59,6 @@ func TestCopyOfARejectedMergeGetsItsRejection(t *testing.T) {
 					request.Precondition = commit.AtSlot(2)
 				case "source is a blob":
 					tag = replaceSourceWithBlob(t, instance)
-				default:
-					request.AuthorizeDeletion = func(string) error { return errForbidden }
 				}
 				_, firstErr := sendRequest(t.Context(), instance, request)
 				require.Error(t, firstErr)
@@ -85,5 +82,30 @@ func TestDryRunObeysTheObservedSlot(t *testing.T) {
 		request.IsDryRun = true
 		_, err := sendRequest(t.Context(), instance, request)
 		assert.Equal(t, repostate.Stale, getVerdictCode(err))
+	})
+}
+
+func TestForbiddenDeletionOfASourceLeavesTheKeyUnused(t *testing.T) {
+	newStore := exportWithdrawalHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		instance, errForbidden := maintenancetest.StartInstance(t, newStore(t)), errors.New("forbidden")
+		allowed := newDeletingRequest(instance, "0")
+		allowed.ID, allowed.Method = 1, repostate.ByFastForward
+		forbidden := allowed
+		forbidden.AuthorizeDeletion = func(string) error { return errForbidden }
+		_, err := sendRequest(t.Context(), instance, forbidden)
+		require.ErrorIs(t, err, errForbidden)
+		assert.ErrorContains(t, err, "refs/heads/0")
+		slot := instance.Sync(testRepository).Slot
+		_, copyErr := sendRequest(t.Context(), instance, forbidden)
+		assert.Equal(t, err, copyErr)
+		assert.Equal(t, slot, instance.Sync(testRepository).Slot)
+
+		sourceChanges["advanced"].applyChange(t, instance, testRepository)
+		result := requireResults(t, instance, allowed)[0]
+		assert.Equal(t, readBranch(t, instance, "descendant").ID, result.Tip)
+		assert.True(t, result.IsSourceDeleted)
+		_, err = sendRequest(t.Context(), instance, forbidden)
+		assert.ErrorIs(t, err, errForbidden, "a copy")
 	})
 }

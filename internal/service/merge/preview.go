@@ -36,9 +36,9 @@ func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeR
 	}
 }
 
-// previewRequest returns the results that request would have as the next update of the ref. failure is the error of resolveRequest.
-func (t *target) previewRequest(ctx context.Context, request Request, resolved *repostate.MergeRequest, failure error) ([]Result, error) {
-	if err := cmp.Or(failure, repoadmin.CheckVerdict(t.repo.Name, resolved.Refusal), authorizeDeletions(resolved.Sources, request.AuthorizeDeletion)); err != nil {
+// previewRequest returns the results that resolved would have as the next update of the ref. failure is the error of its resolution.
+func (t *target) previewRequest(ctx context.Context, resolved *repostate.MergeRequest, failure error) ([]Result, error) {
+	if err := cmp.Or(failure, repoadmin.CheckVerdict(t.repo.Name, resolved.Refusal)); err != nil {
 		return nil, err
 	}
 	results, err := t.trySources(ctx, resolved, false)

@@ -120,8 +120,11 @@ func (s *Service) mergeSources(
 		return nil, err
 	}
 	err = target.resolveRequest(ctx, write, request, resolved)
+	if err == nil && resolved.Refusal.IsAccepted() { // A forbidden request has no verdict, and so must not become the first copy.
+		err = authorizeDeletions(resolved.Sources, request.AuthorizeDeletion)
+	}
 	if request.IsDryRun {
-		return target.previewRequest(ctx, request, resolved, err)
+		return target.previewRequest(ctx, resolved, err)
 	}
 	if err == nil {
 		decideEarly(ctx, target, resolved)
@@ -194,13 +197,16 @@ func (s *Service) newStoredRequest(target *target, request Request, observedSlot
 // resolveRequest sets the sources of resolved, or the reason for its refusal. Its error is no final verdict.
 func (t *target) resolveRequest(ctx context.Context, write *commit.Write, request Request, resolved *repostate.MergeRequest) error {
 	err := t.checkWritable(ctx, request.Old)
+	if err == nil && t.hasForkSource(request) {
+		err = t.checkNotReplaced(ctx, write)
+	}
 	if err == nil {
 		resolved.Sources, err = resolveSources(ctx, t, write, request)
 	}
 	if err == nil {
 		err = t.checkDeniedPaths(ctx, resolved.Sources)
 	}
-	if err == nil && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != t.repo.Name }) {
+	if err == nil && t.hasForkSource(request) {
 		err = t.syncState(ctx) // The state lacks the sources that were copied from forks.
 	}
 	if err == nil && (!request.IsDryRun || request.Precondition.ObservedSlot != nil) { // A late dry run undoes nothing.
@@ -210,6 +216,11 @@ func (t *target) resolveRequest(ctx context.Context, write *commit.Write, reques
 		return nil
 	}
 	return err
+}
+
+// hasForkSource reports whether the resolution of request may copy objects into the target's repository.
+func (t *target) hasForkSource(request Request) bool {
+	return slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != t.repo.Name })
 }
 
 func markOutcomeUnknown(err error) error {

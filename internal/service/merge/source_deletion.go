@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ func authorizeDeletions(sources []repostate.MergeSource, authorize func(refName 
 	for _, source := range sources {
 		if authorize != nil && isLocalBranch(source) {
 			if err := authorize(source.Ref); err != nil {
-				return err
+				return fmt.Errorf("%w, and delete_sources would delete %s", err, source.Ref)
 			}
 		}
 	}
