@@ -1,12 +1,15 @@
 package ingest_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -33,5 +36,32 @@ func TestReservationFromAFastClockDelaysAPushOnlyForItsLifetime(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, result.Verdict)
 		require.InDelta(t, 10, time.Since(startedAt).Seconds(), 1)
+	})
+}
+
+func TestPushThatWaitsForAReservationIsValidatedAgainAfterAPruning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name, refName = "acme/app", "refs/heads/topic"
+		store, garbage := objstore.NewMemory(), maintenancetest.NewCommit("garbage")
+		instance, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		other.Push(name, "main", maintenancetest.Commit{}, maintenancetest.NewCommit("base"))
+		other.Push(name, "garbage", maintenancetest.Commit{}, garbage)
+		other.Push(name, "garbage", garbage, maintenancetest.Commit{})
+		other.Submit(name, repostate.Operation{ValidatedAt: other.Sync(name).Slot, ReserveRef: &repostate.ReserveRef{Ref: refName, LifetimeSeconds: 30}})
+		require.Len(t, instance.Sync(name).Reservations, 1)
+
+		var pushing sync.WaitGroup
+		var result repolog.Result
+		pushing.Go(func() {
+			var err error
+			result, err = instance.Node.Ingester.Push(t.Context(), instance.Open(name), ingest.Request{Updates: []repostate.RefUpdate{{Name: refName, New: garbage.ID}}})
+			assert.NoError(t, err)
+		})
+		time.Sleep(time.Second)
+		other.RequireCollect(name, maintenance.Policy{Exhaustive: true})
+		require.False(t, other.HasObject(name, garbage.ID))
+		pushing.Wait()
+		assert.Equal(t, repostate.Invalid, result.Verdict.Code, result.Verdict.Message)
+		maintenancetest.RequireIntact(t, store, name)
 	})
 }

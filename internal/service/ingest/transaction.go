@@ -77,11 +77,13 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	if (t.uploads.upload == nil || t.uploads.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 		t.reservation.Release()
 	}
+	validatedAt := t.basis.state.Slot // The wait advances the basis, and validates nothing.
 	if err := t.waitForReservedRefs(ctx); err != nil {
 		return commit.Upload{}, err
 	}
 	t.phases.startPhase(ctx, trace.PhaseCommit)
 	upload := commit.Upload{Operation: t.buildOperation()}
+	upload.Operation.ValidatedAt = validatedAt
 	// The log retains the operation, and another validation modifies the updates.
 	upload.Operation.Push.Updates = slices.Clone(t.request.Updates)
 	upload.Operation.Pack, upload.StoredPack = t.uploads.upload.getStoredPack()
