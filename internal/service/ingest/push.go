@@ -16,6 +16,8 @@ type pendingPush struct {
 	request     Request
 	basis       *validationBasis
 	reservation admission.Reservation
+	// dependsOnTrustedBranches is that of the repostate.Push, as of the last validation.
+	dependsOnTrustedBranches bool
 	indexedPack
 }
 
@@ -68,7 +70,7 @@ func (p *pendingPush) buildOperation() repostate.Operation {
 		Push: &repostate.Push{
 			Format: p.request.Format, Updates: p.request.Updates, Options: p.request.Options, Configure: p.request.Configure,
 			DependsOnSettings: p.request.DependsOnSettings, RefQuota: p.getRefQuota(), RetainedIDs: p.request.RetainedIDs,
-			ChecksPeeledTags: p.mayNeedChecksOfTags(),
+			ChecksPeeledTags: p.mayNeedChecksOfTags(), DependsOnTrustedBranches: p.dependsOnTrustedBranches,
 		},
 	}
 }

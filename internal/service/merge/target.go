@@ -144,12 +144,17 @@ func (t *target) commitRequests(
 	if err != nil {
 		return nil, 0, err
 	}
+	requiredRefs, usesTrustedBranches := sources.listRequiredRefs(outcomes), slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)
+	head := repostate.RequiredRef{Name: t.state.Head, ID: t.state.GetHeadID()}
+	if usesTrustedBranches && update.New != update.Old && head.Name != t.refName && !head.ID.IsZero() && !slices.Contains(requiredRefs, head) {
+		requiredRefs = append(requiredRefs, head) // A rewind withdraws the changes of denied paths that the ref may take from it.
+	}
 	result, err := t.commitPush(ctx, ingest.Request{
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
-		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
+		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: requiredRefs},
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
 		// A frozen repository rejects the fence of a withdrawal. Its freeze, which may be canceled, changes the settings.
-		DependsOnSettings: update.New != update.Old && (len(noticeKeys) > 0 || slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)),
+		DependsOnSettings: update.New != update.Old && (len(noticeKeys) > 0 || usesTrustedBranches),
 	})
 	if err != nil {
 		return nil, 0, err
