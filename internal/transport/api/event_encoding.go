@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/logevent"
 )
@@ -34,7 +33,7 @@ func encodeEvents(events []logevent.FeedEvent) *encodedEvents {
 	return &encodedEvents{bytes.Clone(message.Bytes()), offsets} // A stream reserves memory for the length, not the capacity.
 }
 
-// formatMessage returns selected, a subsequence of the page's events, as server-sent events, or nil if it is empty.
+// formatMessage returns selected, a subsequence of the page's events, as server-sent events.
 func (e *encodedEvents) formatMessage(selected []logevent.FeedEvent) []byte {
 	if len(selected) == len(e.offsets) {
 		return e.message
@@ -44,7 +43,7 @@ func (e *encodedEvents) formatMessage(selected []logevent.FeedEvent) []byte {
 		offsets := e.offsets[event.ID]
 		parts[index] = e.message[offsets.start:offsets.end]
 	}
-	return slices.Concat(parts...)
+	return bytes.Join(parts, nil)
 }
 
 // formatPage is encodeJSON for a page with a subsequence of the events.
@@ -60,5 +59,5 @@ func (e *encodedEvents) formatPage(selected logevent.Page) []byte {
 		offsets := e.offsets[event.ID]
 		parts = append(parts, e.message[offsets.jsonStart:offsets.end-len(eventTerminator)])
 	}
-	return slices.Concat(append(parts, []byte("]"), suffix)...)
+	return bytes.Join(append(parts, []byte("]"), suffix), nil)
 }

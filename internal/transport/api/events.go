@@ -208,7 +208,7 @@ func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) 
 	s.reservation.Shrink(int64(len(message)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.position = page.Next; message == nil {
+	if s.position = page.Next; len(message) == 0 {
 		return page.HasMore, nil
 	}
 	return page.HasMore, s.sendMessageLocked(message)
