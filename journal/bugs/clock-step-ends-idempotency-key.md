@@ -9,13 +9,14 @@ They undid a rollback, discarded a commit, deleted the next repository of the na
 
 **Fix.** An instance remembers the last 8 forward steps that its samples show against its monotonic clock. A timestamp that can precede such a step counts as old only if it also is with the step added.
 An instance that starts later uses the slot's `LatestTime`, which a writer stores if its host was ahead of the store, unless that is in the future.
+The state has no such time. So for its first 12 minutes, an instance also searches an idle log for a forgotten key, and dates a rename by the slot of its freeze.
 
 **Rejected, by reading.** Dating the request by the earlier of the host's and the store's clock, or by the clock before the step: a host that is a day behind, or one wrong `Date` header, would make each search read a day of slots.
 
 **Still open.** An instance that starts after the step. If the hosts were not ahead before it, the log and the store's replies equal those of a verdict that old, seen from a host whose clock is behind, and such a key must expire.
-`TestKeyLastsOnAnInstanceThatStartsAfterTheStoreClockWentAhead` is expected to fail. If they were ahead, that instance still misses a copy under a former name, and one that the state has forgotten while no slot follows the step.
-Those two shortcuts use times of the state, which has no `LatestTime`. Reading the slot of each rename for every keyed push was not tried.
+`TestKeyLastsOnAnInstanceThatStartsAfterTheStoreClockWentAhead` is expected to fail.
+Such an instance can also miss a rejection from before two renames, whose copy then gets a verdict of its own, and a copy under a former name whose freeze it cannot read within 2 s.
 
-**Test.** `TestKeyLastsTenMinutesAcrossAForwardStepOfTheStoreClock`, and `TestBriefErrorOfTheStoreClockDoesNotExtendTheSearchForACopy`.
+**Test.** `TestKeyLastsTenMinutesAcrossAForwardStepOfTheStoreClock` and `TestCopyUnderAFormerNameIsFoundAfterACorrectionOfTheStoreClock` failed without the fix. The bounds are in `TestNewInstanceIgnoresTheLostLogOfAnOldRename` and `TestBriefErrorOfTheStoreClockDoesNotExtendTheSearchForACopy`.
 
-**Cost.** No store request without a step. A key that a host wrote with a clock that is ahead can last longer by that error.
+**Cost.** In an instance's first 12 minutes, one GET and round trip for its first keyed push to a renamed repository, and for a keyed write to an idle one whose state may have forgotten keys. Counted, not timed. A key that a host wrote with a clock that is ahead can last longer by that error.

@@ -14,6 +14,10 @@
 - **Its regression.** A tester of changes (a model) throttled a load that had reserved 3/4 of the share, and another tenant's load waited 21 s. A load now starts if 4 MiB are free, and takes as much more as its namespace may.
   The peak stayed at 236 to 242 MiB in three runs.
 - **Still open.** That one load reserves 4 MiB whatever its size, and a write's load nothing. Knowing the size takes a listing before every cold read. `TestLoadReservesMemoryForAllLFSEntries` is expected to fail. After the load, [its entries are charged](refs-of-slow-clients-memory.md).
+- **Two failed attempts**, on real processes with a limit of 256 MiB and 16 uncached repositories of 250,000 objects, two runs each. Concurrent reads peaked at 230 and 240 MiB, and concurrent changes of settings at 1,268 and 1,287 MiB in 3.5 s.
+  The first charged every load, also a write's, four times the size of each object that it had read, before decoding. That satisfied the test above, but the peaks were 239 and 240, and 1,030 and 1,390 MiB: the writes still all ran at once.
+  The second also let writes wait as reads do. They then peaked at 894 and 879 MiB and took 15.5 s, so most would count as late writes, which a concurrent change refuses. What holds the rest was not profiled. Both were reverted.
+  `TestLoadOfAWriteReservesMemory` is expected to fail.
 - **Test.** `TestStalledLoadsOfOneNamespaceDelayNoLoadOfAnother`, `TestConcurrentLoadsAreAdmittedByTheirStoredSize`, `TestStatesWithManyLFSObjectsAreEvictedAfterTheirRequests`, `TestListWaitsForMemoryAndThenEndsItsPage`,
   `TestRepositoryIsNotEvictedBetweenItsAdmissionAndItsLoad`.
 - **Cost.** One more LIST and round trip for each uncached name of a page, beyond about 24 per GiB of the limit. Large states load

@@ -10,6 +10,8 @@ A request that was paused between its sync and its lookup of a ref also replayed
 **Fix.** The instance always skips, so reads never wait for an author. Reservations, Git LFS registrations, refusals and settings that are still in effect continue on the later state.
 Any other author replays the log by itself, and gets the same states as before. `GetRef` takes a ref from the fresh state if that proves it unchanged, and the background task first skips to the latest checkpoint.
 
+On real processes with 17,000 refs and 1,500 slots, at 30-40 ms, a read after the paused change of a setting took 0.3 s in place of 2.2 s. Beside a paused fork's replay of 400 slots it took 0.3 s, and the fork 1.3 s. One run each.
+
 **What remains, by necessity.** A request that needs an exact old state, such as a fork, a rename, a maintenance step or the old value of a changed ref, replays the log once its table and the checkpoints before it are deleted. No other stored object holds that state. Only that request waits.
 
 **Wrong guess.** That reads also waited for the background replay: they skipped to the checkpoint beside it.

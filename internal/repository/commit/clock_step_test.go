@@ -24,6 +24,8 @@ type keyedWriteAcrossStep struct {
 	// isDisplaced makes the state forget the key. isNewInstance sends the copy to an instance that starts after the step.
 	isDisplaced, isNewInstance bool
 	copyDelay                  time.Duration
+	// isIdle means that no slot follows the step.
+	isIdle bool
 }
 
 // openSampledCommitter returns a Committer whose clock follows that of the store, which is ahead by offset nanoseconds.
@@ -64,7 +66,9 @@ func (s keyedWriteAcrossStep) sendCopy(t *testing.T) (violation error) {
 			displaceKeys(t, committer)
 		}
 		offset.Store(int64(s.finalOffset))
-		requireCommits(t, committer, newPush(2, 1, 0, 1))
+		if !s.isIdle {
+			requireCommits(t, committer, newPush(2, 1, 0, 1))
+		}
 		time.Sleep(s.copyDelay)
 		if s.isNewInstance {
 			committer = openSampledCommitter(t, memory, &offset, &requestCount)
@@ -82,6 +86,7 @@ func TestKeyLastsTenMinutesAcrossAForwardStepOfTheStoreClock(t *testing.T) {
 	for _, write := range []keyedWriteAcrossStep{
 		{initialOffset: -15 * time.Minute},
 		{initialOffset: -15 * time.Minute, isNewInstance: true},
+		{initialOffset: -15 * time.Minute, isNewInstance: true, isIdle: true},
 		{initialOffset: -40 * 24 * time.Hour, finalOffset: -time.Hour},
 		{finalOffset: 5 * time.Minute},
 		{finalOffset: 40 * 24 * time.Hour},
@@ -121,4 +126,54 @@ func TestBriefErrorOfTheStoreClockDoesNotExtendTheSearchForACopy(t *testing.T) {
 			assert.Less(t, requestCount.Load(), int64(15), briefOffset)
 		})
 	}
+}
+
+func TestCopyUnderAFormerNameIsFoundAfterACorrectionOfTheStoreClock(t *testing.T) {
+	for _, isNewInstance := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 1)
+			var offset, requestCount atomic.Int64
+			offset.Store(int64(-15 * time.Minute))
+			committer := openSampledCommitter(t, memory, &offset, &requestCount)
+			result, err := commitKeyed(t, committer, 1, newPush(1, 1, 1, 2))
+			require.NoError(t, err)
+			renamed := &repostate.State{}
+			renamed.CreatedSlot, renamed.CreatedAt, renamed.RenamedFrom, renamed.OriginSlot = 1, result.State.Time, testRepository, result.Slot
+			offset.Store(0)
+			if isNewInstance {
+				committer = openSampledCommitter(t, memory, &offset, &requestCount)
+			}
+			findCopy := func() *slotAddress {
+				address, err := committer.StartWrite(t.Context(), Request{Precondition: AtSlot(0)}).findCopyUnderFormerName(t.Context(), renamed, 1)
+				require.NoError(t, err)
+				return address
+			}
+			time.Sleep(9 * time.Minute)
+			syncLog(t, committer)
+			assert.Equal(t, &slotAddress{testRepository, result.Slot}, findCopy())
+
+			time.Sleep(4 * time.Minute)
+			requestCount.Store(0)
+			assert.Nil(t, findCopy())
+			assert.Zero(t, requestCount.Load())
+		})
+	}
+}
+
+func TestNewInstanceIgnoresTheLostLogOfAnOldRename(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 1)
+		var offset, requestCount atomic.Int64
+		committer := openSampledCommitter(t, memory, &offset, &requestCount)
+		syncLog(t, committer)
+		renamed := &repostate.State{}
+		renamed.CreatedSlot, renamed.CreatedAt, renamed.RenamedFrom, renamed.OriginSlot = 1, repostate.NewTimestamp(time.Now().Add(-time.Hour)), "acme/lost", 7
+		for range 2 {
+			requestCount.Store(0)
+			address, err := committer.StartWrite(t.Context(), Request{Precondition: AtSlot(0)}).findCopyUnderFormerName(t.Context(), renamed, 1)
+			require.NoError(t, err)
+			assert.Nil(t, address)
+		}
+		assert.Zero(t, requestCount.Load(), "the slot of the rename is read once")
+	})
 }

@@ -25,6 +25,8 @@ type Committer struct {
 	// formerScan is nil unless the repository was renamed recently.
 	formerScan      atomic.Pointer[formerRequests]
 	formerScanMutex sync.Mutex
+	// lastFreezeTime is nil until isRenamedBefore has read a slot.
+	lastFreezeTime atomic.Pointer[freezeTime]
 }
 
 // NewCommitter returns the Committer of log, which must not have been read yet.

@@ -24,7 +24,7 @@ type CopyHints struct {
 // push that has no verdict yet, it finds only a copy after which the old values can hold again.
 func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
 	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
-	if w.log.StoreClock.IsBefore(state.Time.ToTime(), cutoff) {
+	if clock := w.log.StoreClock; clock.IsBefore(state.Time.ToTime(), cutoff) && !clock.StartedAfter(cutoff) { // Only slots have a LatestTime.
 		return 0, nil
 	}
 	horizon := state.GetPushHorizon()

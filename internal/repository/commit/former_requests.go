@@ -15,6 +15,9 @@ import (
 // minFormerSlotCount is how many slots of former names are searched also for a push of a new commit, whose copy was at most rejected.
 const minFormerSlotCount = 56
 
+// freezeReadTimeout bounds the delay of a push if the store fails the reads of a former name.
+const freezeReadTimeout = 2 * time.Second
+
 // slotAddress is a slot in the log of any name.
 type slotAddress struct {
 	name reponame.Name
@@ -65,7 +68,7 @@ func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.
 
 func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {
 	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
-	if w.log.StoreClock.IsBefore(state.CreatedAt.ToTime(), cutoff) {
+	if w.isRenamedBefore(ctx, state, cutoff) {
 		w.committer.formerScan.Store(nil)
 		return nil, nil
 	}
@@ -86,6 +89,34 @@ func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.St
 			return w.findRejectionUnderFormerName(ctx, scan, id, cutoff)
 		}
 	}
+}
+
+// freezeTime is the getRecordTime of the slot at address, or the zero time if that cannot be read.
+type freezeTime struct {
+	address slotAddress
+	time    time.Time
+}
+
+// isRenamedBefore reports whether the last rename of state precedes cutoff. A new instance cannot rule out that the
+// store's clock was behind then, so it reads the slot of the freeze once. A lost log of the former name fails no write.
+func (w *Write) isRenamedBefore(ctx context.Context, state *repostate.State, cutoff time.Time) bool {
+	clock, origin := w.log.StoreClock, slotAddress{state.RenamedFrom, state.OriginSlot}
+	if isOld := clock.IsBefore(state.CreatedAt.ToTime(), cutoff); !isOld || !clock.StartedAfter(cutoff) {
+		return isOld
+	}
+	freeze := w.committer.lastFreezeTime.Load()
+	if freeze == nil || freeze.address != origin {
+		freeze = &freezeTime{address: origin}
+		readContext, cancel := context.WithTimeout(ctx, freezeReadTimeout)
+		defer cancel()
+		if record, err := w.committer.openLog(origin.name).History.ReadRecord(readContext, origin.slot); err == nil {
+			freeze.time = getRecordTime(w.log, record)
+		}
+		if ctx.Err() == nil {
+			w.committer.lastFreezeTime.Store(freeze)
+		}
+	}
+	return freeze.time.Before(cutoff)
 }
 
 // openFormerScan returns the shared scan, which it replaces unless that starts at origin.

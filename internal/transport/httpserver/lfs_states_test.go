@@ -98,6 +98,22 @@ func TestLoadReservesMemoryForAllLFSEntries(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "unreserved bytes")
 }
 
+func TestLoadOfAWriteReservesMemory(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		manager := startManager(t, createLFSRepositories(t, 30_000, "acme/a"), 0)
+		ctx, states := admissiontest.NewContext(t, admission.States, 1<<30)
+		repo := manager.Open("acme/a")
+		defer repo.Account.AdmitWrite(ctx)()
+		_, err := repo.Log.ReadState(ctx, repolog.Fresh)
+		require.NoError(t, err)
+		if states.GetUsage().Held == 0 {
+			violation = fmt.Errorf("the load took %d unreserved bytes", manager.GetByteCount())
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "unreserved bytes")
+}
+
 func TestConcurrentLoadsAreAdmittedByTheirStoredSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 32 << 20
