@@ -79,7 +79,7 @@ type Request struct {
 	DeletionSlots []uint64
 	// AwaitsDelayedUploads repeats the search after MaxUploadDelay. Otherwise a sweep deletes such an upload.
 	AwaitsDelayedUploads bool
-	// RequiresUnusedName changes nothing if a repository of the name exists or can be restored.
+	// RequiresUnusedName changes nothing if a repository of the name exists, also under a later name in its namespace, or can be restored.
 	RequiresUnusedName bool
 	// ObservedSlots is RequiresUnusedName for the repositories that a name has gained after its slot.
 	ObservedSlots map[reponame.Name]uint64
@@ -160,6 +160,9 @@ func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request
 		if target.initial, err = lineage.SyncRepository(ctx, p.Environment, root); err == nil {
 			err = request.checkName(target.initial)
 		}
+		if err == nil && request.RequiresUnusedName {
+			err = checkNotRenamedWithinNamespace(ctx, target.initial)
+		}
 		if err == nil && len(names) > 1 {
 			root, err = p.findRootName(ctx, target.initial)
 		}
@@ -194,6 +197,15 @@ func (r Request) checkName(repo lineage.SyncedRepository) error {
 		return ErrNameInUse
 	}
 	return nil
+}
+
+// checkNotRenamedWithinNamespace returns ErrNameInUse if the last repository of repo exists under another name of its namespace.
+func checkNotRenamedWithinNamespace(ctx context.Context, repo lineage.SyncedRepository) error {
+	successor, err := repo.LocateRepository(ctx, repo.State, repo.State.FirstSlot)
+	if err == nil && successor.Repository != nil && isInSameNamespace(successor.Repository.Name, repo.Name) {
+		return fmt.Errorf("%w; its name is now %s", ErrNameInUse, successor.Repository.Name)
+	}
+	return err
 }
 
 // findRootName returns the earliest name from which the last repository of repo descends by forks and renames.

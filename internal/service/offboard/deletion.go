@@ -63,7 +63,7 @@ func (p Purger) deleteNames(ctx context.Context, names []reponame.Name) (observe
 
 // listUnlistedRenames returns the names that a repository has taken after the listing of listedNames, and before the state of its old name in states.
 func (p Purger) listUnlistedRenames(ctx context.Context, listedNames []reponame.Name, states map[reponame.Name]*repostate.State) ([]*Remainder, error) {
-	names, err := p.ListNames(ctx)
+	names, err := p.listNamesWithLog(ctx)
 	if err != nil {
 		return nil, err
 	}

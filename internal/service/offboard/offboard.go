@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
-	"github.com/veltrane/packlog/internal/repository/namescan"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -41,18 +40,6 @@ type Remainder struct {
 	IsShared bool `json:"shared,omitempty"`
 }
 
-// ListNames returns every name of the namespace that has a log, also the deleted and renamed ones.
-func (p Purger) ListNames(ctx context.Context) (names []reponame.Name, _ error) {
-	query := namescan.Query{Prefixes: []string{p.Namespace + "/"}, Limit: objstore.MaxPageKeys}
-	for name, err := range namescan.ScanNames(ctx, objstore.ConfirmListings(p.Store), query) {
-		if err != nil {
-			return nil, err
-		}
-		names = append(names, name)
-	}
-	return names, nil
-}
-
 // PurgeNames deletes all of names first, so that no fork among them keeps another's objects. It can be repeated after a crash.
 // It leaves unchanged each repository that a name gains after its first read.
 func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
@@ -72,6 +59,11 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
 		return nil, err
 	}
+	_, namesWithoutLog, err := p.listNamesByKind(ctx) // The network may have delayed a first push.
+	if err != nil {
+		return nil, err
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(append(names, namesWithoutLog...))))
 	if remainders, err = p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true, ObservedSlots: observedSlots}); err != nil || len(remainders) > 0 {
 		return remainders, err
 	}
