@@ -89,9 +89,9 @@ type NameHistory struct {
 // last creation or deletion that no earlier call has read, so callers first try to answer from state alone.
 func (h *NameHistory) LoadIncarnations(ctx context.Context, state *repostate.State) (Incarnations, error) {
 	if state.Exists() {
-		return h.scanIncarnations(ctx, state.CreatedSlot)
+		return h.scanIncarnations(ctx, state, state.CreatedSlot)
 	}
-	incarnations, err := h.scanIncarnations(ctx, state.DeletedSlot)
+	incarnations, err := h.scanIncarnations(ctx, state, state.DeletedSlot)
 	if errors.Is(err, repostate.ErrDamaged) {
 		return h.scanAcrossDamage(ctx, state, err)
 	}
@@ -101,10 +101,10 @@ func (h *NameHistory) LoadIncarnations(ctx context.Context, state *repostate.Sta
 // LoadRepositoryIDs is LoadIncarnations for a caller that only attributes slots and sequence numbers to
 // repositories. It stops at the first slot of the last repository, whose deletions it may therefore omit.
 func (h *NameHistory) LoadRepositoryIDs(ctx context.Context, state *repostate.State) (Incarnations, error) {
-	return h.scanIncarnations(ctx, state.FirstSlot)
+	return h.scanIncarnations(ctx, state, state.FirstSlot)
 }
 
-func (h *NameHistory) scanIncarnations(ctx context.Context, lastSlot uint64) (Incarnations, error) {
+func (h *NameHistory) scanIncarnations(ctx context.Context, state *repostate.State, lastSlot uint64) (Incarnations, error) {
 	var scan incarnationScan
 	cached := h.scannedIncarnations.Load()
 	if cached != nil {
@@ -113,6 +113,11 @@ func (h *NameHistory) scanIncarnations(ctx context.Context, lastSlot uint64) (In
 	}
 	defer h.scannedIncarnations.CompareAndSwap(cached, &scan)
 	for record, err := range h.log.History.ReadRecords(ctx, scan.slot+1, lastSlot) {
+		if errors.Is(err, repostate.ErrDamaged) && scan.slot+1 < state.CreatedSlot {
+			if err = h.scanAcrossGap(ctx, state, &scan, err); err == nil {
+				break
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -130,10 +135,14 @@ func (s *incarnationScan) addRecord(name reponame.Name, record *repostate.Record
 	}
 }
 
+func (s *incarnationScan) hasRepository() bool {
+	return len(s.incarnations) > 0 && s.incarnations[len(s.incarnations)-1].DeletedSlot == 0
+}
+
 func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.Operation) {
 	s.sequence++
 	lastIndex := len(s.incarnations) - 1
-	exists := lastIndex >= 0 && s.incarnations[lastIndex].DeletedSlot == 0
+	exists := s.hasRepository()
 	switch {
 	case operation.IsErasure():
 		*s = incarnationScan{slot: s.slot, time: s.time, sequence: operation.Reset.State.Metadata.Sequence + 1}

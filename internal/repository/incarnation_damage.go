@@ -3,7 +3,6 @@ package repository
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -12,27 +11,23 @@ import (
 // scanAcrossDamage is LoadIncarnations for a deleted or renamed repository with lost or damaged slots after its creation.
 // It returns damageErr if one of those has ended the repository. It caches nothing, since it cannot count their operations.
 func (h *NameHistory) scanAcrossDamage(ctx context.Context, state *repostate.State, damageErr error) (Incarnations, error) {
-	incarnations, err := h.scanIncarnations(ctx, state.CreatedSlot)
+	incarnations, err := h.scanIncarnations(ctx, state, state.CreatedSlot)
 	if err != nil || len(incarnations) == 0 {
 		return nil, cmp.Or(err, damageErr)
 	}
 	scan := incarnationScan{slot: state.CreatedSlot, incarnations: slices.Clone(incarnations)}
 	reopened := &scan.incarnations[len(incarnations)-1] // The cached scan may have passed its end.
 	reopened.DeletedSlot, reopened.DeletedSequence, reopened.Rename = 0, 0, Rename{}
-	for scan.slot < state.DeletedSlot {
-		for record, err := range h.log.History.ReadRecords(ctx, scan.slot+1, state.DeletedSlot) {
-			if errors.Is(err, repostate.ErrDamaged) {
-				scan.slot++
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			if scan.addRecord(h.name, record); endsWithUnknownRename(record, scan.lastRename) {
-				return nil, damageErr
-			}
-		}
+	hasUnknownRename := false
+	_, err = h.visitReadableRecords(ctx, scan.slot+1, state.DeletedSlot, func(record *repostate.Record) bool {
+		scan.addRecord(h.name, record)
+		hasUnknownRename = endsWithUnknownRename(record, scan.lastRename)
+		return !hasUnknownRename
+	})
+	if err != nil {
+		return nil, err
 	}
-	if len(scan.incarnations) != len(incarnations) {
+	if hasUnknownRename || len(scan.incarnations) != len(incarnations) {
 		return nil, damageErr
 	}
 	last := &scan.incarnations[len(incarnations)-1]
