@@ -18,3 +18,11 @@ Both showed that the check relied on the same scan by git-lfs as the copy. It no
 **Cost.** One more download of the files.
 
 **Test.** `TestManualRemovesOnlyTheLFSFileThatNoRefReaches` runs the manual's commands, copies the result again, and requires that the check fails for a copy without the files.
+It was later run against former steps, and failed with each:
+
+| Steps | Failure |
+|---|---|
+| The whole second version | Its check does not name the object that the copy lacks |
+| The copy of the first or the second version | It stops at the pointer whose object the original lacks, before the test reaches their other defects |
+| Today's, without the two `lfs` URLs of the copy, as in the first version | The check finds none of the files in the copy |
+| Today's, without `core.useReplaceRefs=false`, as in the second version | The check fails |

@@ -20,3 +20,4 @@ The manual's steps remove the data with the backup's credentials; see [a bug in 
 **Cost.** None.
 
 **Test.** `TestWriteWithAnyVersionIDShowsVersioning`, `TestPurgeFailsForALargeObjectThatNoRefReaches`.
+`TestPurgeCommandsReportOnlyAVersionedBucket` runs both purge commands, and fails if either does not copy the flag to its result.
