@@ -185,3 +185,10 @@ One replaced check hid a regression, and one new test fails now and then because
 | Check | Change | Reason |
 |---|---|---|
 | `TestCopyOfARejectedMergeGetsItsRejection`, "forbidden deletion" | It required the same 403 after the source had become a tag, which needs no deletion. `TestForbiddenDeletionOfASourceLeavesTheKeyUnused` requires that 403 while the source is a branch, and a verdict of its own for a wider token. | The manual gives a request that failed without a verdict one of its own. The stored first copy that the former case needed was [the bug](bugs/forbidden-keyed-merge-fixes-its-source.md). |
+
+## Changes of the tests of purges after `dd7fd986`
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestPruningEndsWhileEveryTinyPackHasUnreachableObjects` | The expected failure became the cases of 16 bytes of `TestPruningEndsWhileEveryNewPackHasUnreachableObjects`, on the same workload, for `gc` and both purges. | Stricter, by its author |
+| `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` | The expected failure became an assertion, and the earlier repository has a fork. A new expected failure loses the slot of the deletion. | Stricter, by its author |
