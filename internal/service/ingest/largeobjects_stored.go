@@ -72,6 +72,8 @@ type MergedCommit struct {
 	Gitattributes []object.ID
 	// HasLFSConfig means that one of the merged trees names a .lfsconfig.
 	HasLFSConfig bool
+	// IgnoresLaterSlots means that the state is that of a decided merge.
+	IgnoresLaterSlots bool
 }
 
 // ListMissingPointerPaths returns a path for each Git LFS pointer without an object that merged.NewTip has
@@ -91,10 +93,13 @@ func ListMissingPointerPaths(ctx context.Context, repo *repository.Repository, s
 	// Usually the source has such a pointer at the same path, which this shows without a walk of its whole tree.
 	absentFromSource, err := comparison.findMissingPointers(ctx, state, merged.Source, tips)
 	maps.DeleteFunc(pointers, func(id object.ID, _ missingPointer) bool { return !absentFromSource[id].isFiltered })
-	if err = cmp.Or(err, comparison.removeInheritedPointers(ctx, pointers, []object.ID{merged.Source, merged.OldTip})); len(pointers) == 0 {
+	if err = cmp.Or(err, comparison.removeInheritedPointers(ctx, pointers, []object.ID{merged.Source, merged.OldTip})); err != nil || len(pointers) == 0 {
 		return nil, err
 	}
-	fresh, err := repo.Log.ReadState(ctx, repolog.Fresh) // The builder's state may predate an upload.
+	fresh := state
+	if !merged.IgnoresLaterSlots { // The builder's state may predate an upload.
+		fresh, err = repo.Log.ReadState(ctx, repolog.Fresh)
+	}
 	if err != nil || fresh.MissingLFSObjects == repostate.AllowMissingLFS {
 		return nil, err
 	}

@@ -70,7 +70,11 @@ func (s oversizedBlobSearch) checkBlob(ctx context.Context, path string, id obje
 	if err != nil || limitErr == nil {
 		return Conflict{}, err
 	}
-	if infos, err := s.objects.Lookup(ctx, []object.ID{id}); err != nil || !infos[0].IsAbsent() {
+	objects := s.objects
+	if s.isRepetition {
+		objects = s.target.repo.OpenObjects(s.target.state)
+	}
+	if infos, err := objects.Lookup(ctx, []object.ID{id}); err != nil || !infos[0].IsAbsent() {
 		return Conflict{}, err
 	}
 	return Conflict{Paths: []string{path}, Reason: limitErr.Error()}, nil

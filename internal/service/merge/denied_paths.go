@@ -17,21 +17,26 @@ func hasDeniedPaths(request *repostate.MergeRequest) bool { return len(request.D
 
 // applyWithinLimits is applyMethod, but skips a source whose result the credential of request could not push.
 func (b *batch) applyWithinLimits(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (mergedTree, error) {
-	limits := writelimit.Limits{DeniedPaths: request.DeniedPaths, MaxBlobSize: request.MaxBlobSize}
 	oldTip, oldHead := b.tip, b.head
 	merged, err := b.applyMethod(ctx, request, source)
 	if err != nil || merged.status != repostate.Merged {
 		return merged, err
 	}
-	conflict, err := b.findLimitConflict(ctx, limits, oldTip)
-	if err == nil && len(conflict.Paths) == 0 {
-		conflict, err = b.findPointerConflict(ctx, oldTip, source.Commit)
-	}
+	conflict, err := b.findCleanMergeConflict(ctx, request, oldTip, source.Commit)
 	if len(conflict.Paths) > 0 {
 		b.tip, b.head = oldTip, oldHead
 		merged = mergedTree{status: repostate.Conflict, Conflict: conflict}
 	}
 	return merged, err
+}
+
+// findCleanMergeConflict checks the merge of source, which has moved the tip from oldTip, against the target's state. The result has no paths if that is allowed.
+func (b *batch) findCleanMergeConflict(ctx context.Context, request *repostate.MergeRequest, oldTip, source object.ID) (Conflict, error) {
+	conflict, err := b.findLimitConflict(ctx, writelimit.Limits{DeniedPaths: request.DeniedPaths, MaxBlobSize: request.MaxBlobSize}, oldTip)
+	if err != nil || len(conflict.Paths) > 0 {
+		return conflict, err
+	}
+	return b.findPointerConflict(ctx, oldTip, source)
 }
 
 // findLimitConflict checks the update from oldTip to the tip. The result has no paths if limits allow it.

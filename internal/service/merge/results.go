@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
@@ -14,6 +15,7 @@ import (
 func describeOutcome(ctx context.Context, target *target, request *repostate.MergeRequest, outcome slotOutcome) ([]Result, error) {
 	results := make([]Result, len(outcome.Results))
 	objects, remainingPathBytes := target.repo.OpenObjects(target.state), treemerge.MaxPathBytes
+	loadBasis := sync.OnceValues(func() (*repostate.State, error) { return target.loadBasis(ctx, outcome.basisSlot) })
 	checks := pastChecks{target: target, slot: outcome.basisSlot}
 	for index, result := range outcome.Results {
 		results[index] = Result{MergeResult: result, Slot: outcome.slot}
@@ -23,7 +25,7 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 		case repostate.Blocked:
 			merged.MissingChecks, err = checks.listMissingChecks(ctx, request.Sources[index].Commit)
 		case repostate.Conflict:
-			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip)
+			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip, loadBasis)
 		}
 		if err != nil {
 			return nil, markOutcomeUnknown(err)
@@ -33,16 +35,40 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 	return results, nil
 }
 
-// repeatConflict merges source into tip again.
+// loadBasis returns the state after slot, or the target's if a repair has lost that.
+func (t *target) loadBasis(ctx context.Context, slot uint64) (*repostate.State, error) {
+	if slot >= t.state.Slot {
+		return t.state, nil
+	}
+	state, err := t.repo.Log.History.LoadPartialStateAt(ctx, slot, func(repostate.RefView) {})
+	if errors.Is(err, repostate.ErrLostHistory) {
+		return t.state, nil
+	}
+	return state, err
+}
+
+// repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis, the state on which source was a conflict.
 func (t *target) repeatConflict(
 	ctx context.Context, objects *odb.Snapshot, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
+	loadBasis func() (*repostate.State, error),
 ) (merged mergedTree, _ error) {
 	err := odb.ErrNotFound // The objects of a later repository are not read.
 	if t.state.DeletedSlot <= request.ObservedSlot {
 		err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-			repeated, err := newBatch(ctx, newCommitMerger(objects, memory), t, tip)
+			repeated, err := newBatch(ctx, newCommitMerger(objects, memory), new(*t), tip)
 			if err == nil {
-				merged, err = repeated.applyWithinLimits(ctx, request, source)
+				merged, err = repeated.applyMethod(ctx, request, source)
+			}
+			if err != nil || merged.status == repostate.Conflict {
+				return err
+			}
+			if repeated.target.state, err = loadBasis(); err != nil {
+				return err
+			}
+			repeated.isRepetition, merged = true, newConflict("the paths are unknown, because the repository has changed since the merge")
+			conflict, err := repeated.findCleanMergeConflict(ctx, request, tip, source.Commit)
+			if len(conflict.Paths) > 0 {
+				merged.Conflict = conflict
 			}
 			return err
 		})
