@@ -31,6 +31,14 @@ func (p *pendingPush) checkDeniedPaths(ctx context.Context) error {
 	return p.basis.confirmTrustedBranches(ctx)
 }
 
+// mayPromoteUncheckedBranch reports whether the push must not choose the default branch, because it could
+// choose an existing one, whose denied paths it has not checked.
+func (p *pendingPush) mayPromoteUncheckedBranch() bool {
+	return len(p.request.Policy.DeniedPaths) > 0 && p.basis.state.Exists() && slices.ContainsFunc(p.request.Updates, func(update repostate.RefUpdate) bool {
+		return !update.Old.IsZero() && !update.New.IsZero() && strings.HasPrefix(update.Name, "refs/heads/")
+	})
+}
+
 func (p *pendingPush) runPathCheck(ctx context.Context) (dependsOnSettings bool, _ error) {
 	differ := newDeniedPathDiffer(p.request.Format, p.request.Policy.Limits, p.newObjectReader().readObject)
 	check := newPathCheck(differ, p.repo, p.basis.state, p.graph.parents, func() *revwalk.Walker { return revwalk.NewWalker(p.basis.objects.GetLive()) })

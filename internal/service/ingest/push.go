@@ -63,7 +63,7 @@ func (p *pendingPush) evaluateOnBasis() error {
 func (p *pendingPush) buildOperation() repostate.Operation {
 	return repostate.Operation{
 		Actor:        p.request.Actor,
-		IsRefLimited: p.request.IsRefLimited,
+		IsRefLimited: p.request.IsRefLimited || p.mayPromoteUncheckedBranch(),
 		Merges:       p.request.Merges,
 		RequestID:    p.request.RequestID,
 		ValidatedAt:  p.basis.state.Slot,

@@ -104,7 +104,7 @@ func (t *target) confirmAccess(ctx context.Context, requests ...*repostate.Merge
 
 // commitPush commits request if its refs have not changed since t.state.
 func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolog.Result, error) {
-	request.Actor, request.IsRefLimited, request.RequiresRepository = cmp.Or(request.Actor, t.actor), t.isRefLimited, true
+	request.Actor, request.IsRefLimited, request.RequiresRepository = cmp.Or(request.Actor, t.actor), request.IsRefLimited || t.isRefLimited, true
 	request.Format, request.Precondition = t.state.Format, commit.AtSlot(t.state.Slot)
 	if confirmAccess := request.ConfirmAccess; t.checkAccess != nil {
 		request.ConfirmAccess = func() error {
@@ -153,6 +153,7 @@ func (t *target) commitRequests(
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
 		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: requiredRefs},
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
+		IsRefLimited: usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
 		// A frozen repository rejects the fence of a withdrawal. Its freeze, which may be canceled, changes the settings.
 		DependsOnSettings: update.New != update.Old && (len(noticeKeys) > 0 || usesTrustedBranches),
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -62,7 +63,12 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err != nil {
 		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, err))
 	}
-	if pastID == current.ID && s.request.ID == 0 {
+	verdict, err := repo.Committer.StartWrite(ctx, commit.Request{Precondition: precondition}).CheckStatedSlot(ctx)
+	if err = cmp.Or(err, CheckVerdict(name, verdict)); err != nil {
+		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, err))
+	}
+	stated := precondition.ObservedSlot
+	if pastID == current.ID && s.request.ID == 0 && (stated == nil || *stated >= max(current.Slot, state.CreatedSlot)) {
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
 	}
 	updates := []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}}
