@@ -32,8 +32,9 @@ type history struct {
 	lastFreeze repository.Rename
 	// erasedGaps holds the missing and damaged slots before the last erasure.
 	erasedGaps []uint64
-	// lastServedAt is the time of the last operation that recovery did not append.
-	lastServedAt time.Time
+	// lastServedAt and lastServedSlot are those of the last operation that recovery did not append.
+	lastServedAt   time.Time
+	lastServedSlot uint64
 }
 
 type departure struct {
@@ -172,7 +173,7 @@ func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
 		if operation.Actor != actor {
-			h.lastServedAt = record.Time.ToTime()
+			h.lastServedAt, h.lastServedSlot = record.Time.ToTime(), record.Slot
 		}
 		if !decision.Verdict.IsAccepted() {
 			continue

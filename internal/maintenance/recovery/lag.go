@@ -84,10 +84,10 @@ func (p *planner) listDefects(ctx context.Context, d *draft) (defects []defect, 
 }
 
 // listPacksOfMissingSlots dates the packs whose writers knew a slot after those of d.head.
-// It leaves those of a name without a log to keepUndatedPacks.
+// It leaves those of a name without a log to keepUndatedPacks, and omits those on which an interrupted run has decided.
 func (p *planner) listPacksOfMissingSlots(ctx context.Context, d *draft) (defects []defect, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		if d.lacksWholeLog() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.head.state.Slot {
+		if d.lacksWholeLog() || d.hasUploadMarker() || !mayHoldObjects(key) || parseBaseSlot(key) <= d.head.state.Slot {
 			continue
 		}
 		writtenAt, err := p.readOriginalTime(ctx, d.content[key])

@@ -79,7 +79,7 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 	defer p.logs.Close()
 
 	steps := []func(context.Context) error{
-		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.recreateRenameTargets,
+		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.recreateRenameTargets, p.redirectRecreatedNames,
 		p.releasePins, p.linkUnpinnedHolders, p.planUncheckedLinks, p.planGarbage, p.reportPlan,
 	}
 	if !options.DryRun {

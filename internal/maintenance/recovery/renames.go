@@ -150,11 +150,14 @@ func (p *planner) loadPinnedState(ctx context.Context, source *draft, pin repost
 }
 
 // hasReturned reports whether a later rename has provably brought the repository of pinned back to this name.
-// No ID outlasts a rename, but two repositories share a key only if one is a fork.
 func (h *history) hasReturned(pinned *repostate.State) bool {
-	isShared := repostate.NewKeySet(slices.Concat(pinned.Packs, pinned.LFSPrefixes))
-	return pinned.ForkedFrom == "" && slices.ContainsFunc(h.arrivals, func(later arrival) bool {
-		return later.slot > pinned.Slot && later.Settings.ForkedFrom == "" &&
-			slices.ContainsFunc(later.Packs, func(pack *repostate.Pack) bool { return isShared[pack.Key] })
-	})
+	return slices.ContainsFunc(h.arrivals, func(later arrival) bool { return later.slot > pinned.Slot && later.continuesRepository(pinned) })
+}
+
+// continuesRepository reports whether a provably holds the repository of earlier.
+// No ID outlasts a rename, but two repositories share a key only if one is a fork.
+func (a arrival) continuesRepository(earlier *repostate.State) bool {
+	isShared := repostate.NewKeySet(slices.Concat(earlier.Packs, earlier.LFSPrefixes))
+	return earlier.ForkedFrom == "" && a.Settings.ForkedFrom == "" &&
+		slices.ContainsFunc(a.Packs, func(pack *repostate.Pack) bool { return isShared[pack.Key] })
 }

@@ -1,0 +1,80 @@
+package recovery_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// requireSuccessor requires that the renames of name lead to expected.
+func (f *fixture) requireSuccessor(name, expected reponame.Name) {
+	f.t.Helper()
+	successor, err := f.Open(name).FindSuccessor(f.t.Context(), f.Sync(name))
+	require.NoError(f.t, err)
+	require.NotNil(f.t, successor.Repository)
+	require.Equal(f.t, expected, successor.Repository.Name)
+}
+
+func TestMiddleNameOfTwoRenamesWithoutALogBecomesARedirect(t *testing.T) {
+	for description, age := range map[string]time.Duration{"recent": time.Minute, "old": month} {
+		for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
+			runWithFixture(t, fmt.Sprintf("%s, crash after %d writes", description, writeCount), func(t *testing.T, f *fixture) {
+				f.pushBranch(web, "main")
+				f.addLargeObject(web)
+				f.renameRepository(web, temporary)
+				for _, branch := range []string{"second", "third", "fourth"} {
+					f.pushBranch(temporary, branch)
+				}
+				f.renameRepository(temporary, site)
+				time.Sleep(age)
+				f.pushBranch(other, "main")
+				f.removeLog(temporary)
+
+				_, isFinished = f.crashRecovery(recovery.Options{DiscardsMissingLogs: true}, writeCount)
+				f.discardMissingLogs()
+
+				require.Equal(t, repostate.Redirected, f.Sync(temporary).Status)
+				f.requireSuccessor(web, site)
+				f.requireBranches(site, "main", "second", "third", "fourth")
+				require.Empty(t, f.collectForADay(web, temporary, site))
+				f.requireSuccessor(web, site)
+				for _, name := range []reponame.Name{web, temporary, site} {
+					maintenancetest.RequireIntact(t, f.store, name)
+				}
+			})
+		}
+	}
+}
+
+func TestMiddleNameIsNoRedirectToAnotherRepository(t *testing.T) {
+	for description, createOther := range map[string]func(*fixture){
+		"unrelated": func(f *fixture) { f.pushBranch(temporary, "unrelated") },
+		"a fork": func(f *fixture) {
+			_, err := f.Node.Admin.Fork(f.t.Context(), "tester", other, temporary)
+			require.NoError(f.t, err)
+		},
+	} {
+		runWithFixture(t, description, func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			f.Fork(web, other)
+			f.renameRepository(web, temporary)
+			_, err := f.Node.Admin.Delete(t.Context(), "tester", temporary)
+			require.NoError(t, err)
+			createOther(f)
+			f.renameRepository(temporary, site)
+			f.removeLog(temporary)
+
+			f.discardMissingLogs()
+
+			f.requireSuccessor(web, temporary)
+			f.requireBranches(temporary, "main")
+		})
+	}
+}
