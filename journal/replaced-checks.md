@@ -178,7 +178,8 @@ One replaced check hid a regression, and one new test fails now and then because
 
 | Check | Change | Reason |
 |---|---|---|
-| `maintenancetest.HasMissingLog` | A name for which `recover` asks for the flag must lack its first slot. Before, it had to lack every slot. | The seeded replica has no modification times, so a log without slot 1 equals one that has [lost its old history](bugs/recover-rolls-back-old-gap.md). `TestRecentCreationWithoutItsFirstSlotIsRolledBack` requires that a copy with times needs no flag. The seeds and workload are unchanged. |
+| `maintenancetest.HasMissingLog` | A name for which `recover` asks for the flag must lack its first slot. Before, it had to lack every slot. | The seeded replica has no modification times, so a log without slot 1 equals one that has [lost its old history](bugs/recover-rolls-back-old-gap.md). `TestRecentCreationWithoutItsFirstSlotIsRolledBack` and the seeded `TestLaggingReplicaOfAnIdleRepositoryNeedsTheFlagOnlyForASlotWithoutItsUpload` require that a copy with times needs no flag if it has that slot's upload. The seeds and workload are unchanged. |
+| `TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers` | The name is now reused before `recover`. | Its former case is fixed, and is asserted by `TestPurgeTellsALinkedForkFromARepositoryThatFollowsTheRecovery`. |
 
 ## The copy of a forbidden merge
 

@@ -49,10 +49,32 @@ func TestPurgeTellsALinkedForkFromARepositoryThatFollowsItsPin(t *testing.T) {
 	}
 }
 
+func TestPurgeTellsALinkedForkFromARepositoryThatFollowsTheRecovery(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		linkForkAndReuseSource(c, func() { recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) }) })
+		assert.Empty(t, purgeCommonObject(c, project, fork))
+	})
+}
+
+// reuseSourceBeforeRecovery gives the name of the source of fork to a repository whose sequence number precedes that of the lost pin.
+func reuseSourceBeforeRecovery(c *cluster) {
+	linkForkAndReuseSource(c, func() { loseLaterSlots(c, func() { c.forkRepository(project, fork) }) })
+	c.recoverBucket()
+}
+
+func TestPurgeFindsALinkedForkIfTheNameOfItsSourceIsReusedBeforeTheRecovery(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		reuseSourceBeforeRecovery(c)
+		c.Push(renamed, "topic", topicCommit, noCommit)
+		assert.Contains(t, c.purge(renamed), string(fork))
+	})
+}
+
 func TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers(t *testing.T) {
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
-		linkForkAndReuseSource(c, func() { recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) }) })
+		reuseSourceBeforeRecovery(c)
 		if holders := purgeCommonObject(c, project, fork); len(holders) > 0 {
 			violation = fmt.Errorf("the purge names the holders %v", holders)
 		}

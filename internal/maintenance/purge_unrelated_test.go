@@ -76,12 +76,18 @@ func TestPurgeOfAnotherDeletionKeepsTheRecordOfAnUnfinishedPurge(t *testing.T) {
 
 // recoverWithoutLaterSlots gives project 10 more slots, calls addHolder, and recovers a copy that lacks all those slots of project.
 func recoverWithoutLaterSlots(c *cluster, addHolder func()) {
+	loseLaterSlots(c, addHolder)
+	c.collectActive()
+	c.recoverBucket()
+}
+
+func loseLaterSlots(c *cluster, addHolder func()) {
 	lastSlot := c.Sync(project).Slot
 	for index := range 10 {
 		c.Push(project, fmt.Sprint("task-", index), noCommit, maintenancetest.Commit{ID: baseCommit.ID})
 	}
 	addHolder()
-	c.restoreCopy(map[reponame.Name]uint64{project: lastSlot})
+	c.truncateLogs(map[reponame.Name]uint64{project: lastSlot})
 }
 
 func TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused(t *testing.T) {

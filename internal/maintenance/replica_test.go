@@ -34,8 +34,10 @@ func (c *cluster) readBucket() map[string][]byte {
 }
 
 // replaceWithLaggingReplica makes random changes, and then removes a random subset of the keys that they wrote.
-func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
+// It gives each key a new modification time, and returns the original ones.
+func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) (originalTimes map[string]time.Time) {
 	contents, ctx := c.readBucket(), c.t.Context()
+	originalTimes = make(map[string]time.Time)
 	isReplicated := maps.Clone(contents)
 	for step := range 14 {
 		name, other := replicaNames[random.IntN(len(replicaNames))], replicaNames[random.IntN(len(replicaNames))]
@@ -54,6 +56,10 @@ func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
 			c.Push(name, fmt.Sprint("step-", step), noCommit, maintenancetest.NewCommit(fmt.Sprint(step), baseCommit))
 		}
 		maps.Copy(contents, c.readBucket())
+		for info, err := range objstore.ListAll(ctx, c.store, objstore.ListQuery{}) {
+			require.NoError(c.t, err)
+			originalTimes[info.Key] = info.ModifiedAt
+		}
 	}
 	c.Stop()
 	time.Sleep(10 * time.Minute)
@@ -64,6 +70,7 @@ func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
 		}
 	}
 	c.Instance = c.startInstance()
+	return originalTimes
 }
 
 func (c *cluster) requireReplicaIsWhole() {
@@ -97,6 +104,37 @@ func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
 
 				c.recoverWithOptions(options)
 				c.requireReplicaIsWhole()
+				c.runSweeps(4 * time.Hour)
+				c.requireReplicaIsWhole()
+			})
+		})
+	}
+}
+
+func TestLaggingReplicaOfAnIdleRepositoryNeedsTheFlagOnlyForASlotWithoutItsUpload(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				time.Sleep(30 * 24 * time.Hour)
+				originalTimes := c.replaceWithLaggingReplica(rand.New(rand.NewPCG(seed, 1)))
+				c.store = maintenancetest.ReportOriginalTimes(c.store, originalTimes)
+
+				for _, report := range maintenancetest.RequireRecover(t, c.store, recovery.Options{DryRun: true}) {
+					if !strings.Contains(report.Damage, "--discard-missing-logs") || len(c.listKeys(keys.GetSlotsPrefix(report.Repository))) == 0 {
+						continue
+					}
+					var headSlot uint64
+					for len(c.listKeys(keys.GetSlotKey(report.Repository, headSlot+1))) > 0 {
+						headSlot++
+					}
+					assert.True(t, headSlot == 0 || headSlot == 1 && report.Repository == project, "slot %d is recent: %s", headSlot, report.Damage)
+					for _, key := range c.listKeys(keys.GetPrefix(keys.UploadsRoot, report.Repository)) {
+						upload, _ := keys.ParseUploadKey(key)
+						assert.NotEqual(t, headSlot, upload.Base, report.Damage)
+					}
+				}
+				c.recoverWithOptions(recovery.Options{DiscardsMissingLogs: true})
 				c.runSweeps(4 * time.Hour)
 				c.requireReplicaIsWhole()
 			})

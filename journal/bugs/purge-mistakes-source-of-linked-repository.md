@@ -26,7 +26,10 @@ A further test found the same result if the copy lacks the creation of an interm
 
 **Fix.** An unknown root keeps the sequence numbers of its known descendants and of the lost pin. A repository that was created from nothing at a higher number in one of those logs is no ancestor, and so unrelated. That needs no clock, and no request.
 
-**What remains.** If the log has also lost operations before the pin, a later repository can get a lower number than the pin.
+If the log has also lost operations before the pin, a later repository could still get a lower number. So `recover` now appends empty fences, 256 to a slot, until the source's sequence number reaches the pin's:
+`TestPurgeTellsALinkedForkFromARepositoryThatFollowsTheRecovery`. It leaves a source without any log alone, since that log may still be copied.
+
+**What remains.** The name can get such a repository before `recover` runs, after a `repair` or restore without it, or if the source's whole log is lost.
 
 **Failed attempt.** I also ruled out each repository that is younger than the fork. The open test passed. But with the forking instance's clock 20 s behind, the source itself was younger, and its purge exited with 0 while the fork had the secret.
 A holder too many costs the operator a `purge --object`, so I reverted it.

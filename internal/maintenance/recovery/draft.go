@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
@@ -42,13 +41,21 @@ type draft struct {
 
 // appendOperation plans a slot that holds only operation.
 func (d *draft) appendOperation(operation repostate.Operation) error {
-	operation.Actor, operation.ValidatedAt = actor, d.state.Slot
-	window := repostate.UploadWindow{Base: d.state.Slot, Expiry: d.state.Slot + 1}
-	_, _ = rand.Read(window.ID[:]) // It never fails.
-	stamp := repostate.Stamp{Time: repostate.NewTimestamp(d.clock.ReadTime()), WriterID: binary.BigEndian.Uint64(window.ID[:])}
-	record := d.state.Decide([]repostate.Proposal{{UploadWindow: window, Operation: &operation}}, stamp)
-	if verdict := record.Decisions[0].Verdict; !verdict.IsAccepted() {
-		return fmt.Errorf("slot %d of %s rejects the operation %s: %s", record.Slot, d.name, operation.GetKind(), verdict.Message)
+	return d.appendSlot([]repostate.Operation{operation})
+}
+
+func (d *draft) appendSlot(operations []repostate.Operation) error {
+	proposals := make([]repostate.Proposal, len(operations))
+	for index, operation := range operations {
+		operation.Actor, operation.ValidatedAt = actor, d.state.Slot
+		proposals[index] = repostate.Proposal{UploadWindow: repostate.UploadWindow{Base: d.state.Slot, Expiry: d.state.Slot + 1}, Operation: &operation}
+		_, _ = rand.Read(proposals[index].UploadWindow.ID[:]) // It never fails.
+	}
+	record := d.state.Decide(proposals, repostate.Stamp{Time: repostate.NewTimestamp(d.clock.ReadTime()), WriterID: mathrand.Uint64()})
+	for _, decision := range record.Decisions {
+		if !decision.Verdict.IsAccepted() {
+			return fmt.Errorf("slot %d of %s rejects the operation %s: %s", record.Slot, d.name, decision.Operation.GetKind(), decision.Verdict.Message)
+		}
 	}
 	record.Seal()
 	d.applyRecord(d.name, record)
@@ -79,6 +86,18 @@ func (d *draft) fencePast(slot uint64) error {
 func (d *draft) extendTo(slot uint64) error {
 	for d.state.Slot < slot {
 		if err := d.appendOperation(repostate.Operation{Fence: &repostate.Fence{}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// extendToSequence appends empty fences until State.Sequence is at least sequence.
+func (d *draft) extendToSequence(sequence uint64) error {
+	const maxFencesPerSlot = 256
+	for d.state.Sequence < sequence {
+		fenceCount := int(min(sequence-d.state.Sequence, maxFencesPerSlot))
+		if err := d.appendSlot(slices.Repeat([]repostate.Operation{{Fence: &repostate.Fence{}}}, fenceCount)); err != nil {
 			return err
 		}
 	}

@@ -96,6 +96,12 @@ func (p *planner) linkUnpinnedHolders(ctx context.Context) (err error) {
 				holder.report.addAction("protect what it inherited from %s, whose log lacks its pin", source.Name)
 				holder.links = append(holder.links, links...)
 			}
+			// A purge takes a repository that was created after the pin's sequence number for unrelated to holder.
+			if !origin.isDamaged() && !origin.lacksWholeLog() {
+				if err := origin.extendToSequence(source.PinID); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
