@@ -114,6 +114,7 @@ func (r *Revocations) completeEntry(ctx context.Context, request RevocationReque
 	// Issue times are whole seconds, so it also covers all of the current second.
 	entry.RevokedAt = coveredTime.Truncate(time.Second).Add(time.Second).UTC()
 	entry.ClockLead, entry.ReplacesEarlier = entry.RevokedAt.Sub(r.clock.ReadTime()), request.ReplacesEarlier
+	entry.SystemClockSkew = r.clock.GetSkew()
 	if request.TTL > 0 {
 		entry.ExpiresAt = entry.RevokedAt.Add(-r.getHostLead(request).Truncate(time.Second)).Add(request.TTL)
 	}

@@ -50,7 +50,7 @@ func (s entrySet) mergeWith(others ...entrySet) entrySet {
 // withEntry returns s with entry, and without the entries that had expired at its time.
 func (s entrySet) withEntry(target Target, entry Entry) entrySet {
 	result := make(entrySet, len(s)+1)
-	hasExpired := func(earlier Entry) bool { return earlier.hasExpired(entry.getStoreTime()) }
+	hasExpired := func(earlier Entry) bool { return earlier.hasExpired(entry.getEarliestTime()) }
 	for other, entries := range s {
 		if entries = slices.DeleteFunc(slices.Clone(entries), hasExpired); len(entries) > 0 {
 			result[other] = entries

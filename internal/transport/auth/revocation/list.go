@@ -44,12 +44,17 @@ type Entry struct {
 
 	// ClockLead is how far RevokedAt is ahead of the store's clock. Only AddEntry reads it.
 	ClockLead time.Duration `json:"-"`
+	// SystemClockSkew is how far the writer's system clock is ahead of the store's. Only AddEntry reads it.
+	SystemClockSkew time.Duration `json:"-"`
 	// ReplacesEarlier ends the target's earlier entries, even those that would last longer.
 	ReplacesEarlier bool `json:"replaces_earlier,omitzero"`
 }
 
 // getStoreTime returns RevokedAt on the store's clock.
 func (e Entry) getStoreTime() time.Time { return e.RevokedAt.Add(-e.ClockLead) }
+
+// getEarliestTime returns RevokedAt on the earlier of the writer's two clocks. Either may be ahead, so only what has expired by both is dropped.
+func (e Entry) getEarliestTime() time.Time { return e.getStoreTime().Add(min(0, e.SystemClockSkew)) }
 
 func (e Entry) hasExpired(now time.Time) bool { return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) }
 
@@ -63,7 +68,7 @@ type List struct {
 	Revision uint32   `json:"revision"`
 	Entries  entrySet `json:"targets"`
 	// Receipts holds the entry of each recent request with an idempotency key. Release 0.4.0 drops the field.
-	Receipts map[uint64]Entry `json:"receipts,omitempty"`
+	Receipts map[uint64]receipt `json:"receipts,omitempty"`
 
 	// lostEntries is from revisions that the store no longer has.
 	lostEntries entrySet

@@ -22,8 +22,6 @@ const (
 	// minReadBackDelay and maxReadBackDelay bound the wait for competing writes of a revision.
 	minReadBackDelay = 250 * time.Millisecond
 	maxReadBackDelay = 2 * time.Second
-	// receiptLifetime is the promised 10 minutes of an idempotency key, and the largest difference between two clocks that are not corrected.
-	receiptLifetime = 10*time.Minute + 2*objstore.MaxClockSkew
 )
 
 // AddEntry stores a revision in which target has entry.
@@ -36,15 +34,13 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 // returns the entry of the first. A copy stores a revision too, because the one that it has read may not be confirmed yet.
 func addEntryOnce(ctx context.Context, store objstore.Store, requestID uint64, target Target, entry Entry) (first Entry, _ error) {
 	err := storeRevision(ctx, store, formatVersion, func(next *List) {
-		maps.DeleteFunc(next.Receipts, func(_ uint64, earlier Entry) bool {
-			return entry.getStoreTime().Sub(earlier.RevokedAt) > receiptLifetime
-		})
-		var isCopy bool
-		if first, isCopy = next.Receipts[requestID]; isCopy {
+		maps.DeleteFunc(next.Receipts, func(_ uint64, earlier receipt) bool { return earlier.hasExpiredBefore(entry) })
+		if stored, isCopy := next.Receipts[requestID]; isCopy {
+			first = stored.Entry
 			return
 		}
 		if first, next.Entries = entry, next.Entries.withEntry(target, entry); requestID != 0 {
-			next.Receipts[requestID] = entry
+			next.Receipts[requestID] = newReceipt(entry)
 		}
 	})
 	return first, err
@@ -59,7 +55,7 @@ func storeRevision(ctx context.Context, store objstore.Store, minVersion int, up
 		if err != nil {
 			return err
 		}
-		next := List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: newest.mergeCopies(), Receipts: map[uint64]Entry{}}
+		next := List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: newest.mergeCopies(), Receipts: map[uint64]receipt{}}
 		maps.Copy(next.Receipts, newest.Receipts)
 		update(&next)
 		data, err := encodeList(next)

@@ -1,0 +1,59 @@
+package auth_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
+)
+
+// revokeAtOffset sends request from a new process, while the clock of store has offset.
+func revokeAtOffset(t *testing.T, store *storetest.SkewedStore, offset time.Duration, request auth.RevocationRequest) auth.Revocation {
+	store.SetOffset(offset)
+	result, err := auth.NewRevocations(store.Connect()).Revoke(t.Context(), request)
+	require.NoError(t, err)
+	return result
+}
+
+func TestRevocationEntryIsDroppedOnlyAfterItsExpiryByBothClocks(t *testing.T) {
+	for _, isFromRemoteHost := range []bool{false, true} {
+		for _, offset := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				memory := objstore.NewMemory()
+				store := storetest.NewSkewedStore(memory)
+				first := revokeAtOffset(t, store, min(offset, 0), auth.RevocationRequest{Subject: "agent", TTL: time.Hour, IsFromRemoteHost: isFromRemoteHost})
+				isStoredAfterRevocation := func() bool {
+					revokeAtOffset(t, store, offset, auth.RevocationRequest{Subject: "other", IsFromRemoteHost: isFromRemoteHost})
+					list, err := revocation.NewCache(memory).LoadRecentList(t.Context())
+					require.NoError(t, err)
+					return len(list.Entries[first.Target]) > 0
+				}
+				assert.True(t, isStoredAfterRevocation(), offset)
+				time.Sleep(time.Hour + time.Minute)
+				assert.False(t, isStoredAfterRevocation(), offset)
+			})
+		}
+	}
+}
+
+func TestKeyOfARevocationLastsItsLifetimeAcrossAStepOfTheStoreClock(t *testing.T) {
+	const step = 2 * time.Hour
+	for _, offsets := range [][2]time.Duration{{-step, 0}, {0, step}, {-step, -step}, {step, step}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := storetest.NewSkewedStore(objstore.NewMemory())
+			request := auth.RevocationRequest{Subject: "agent", IsFromRemoteHost: true, ID: 1}
+			first := revokeAtOffset(t, store, offsets[0], request)
+			time.Sleep(10 * time.Minute)
+			assert.Equal(t, first.RevokedAt, revokeAtOffset(t, store, offsets[1], request).RevokedAt, offsets)
+			time.Sleep(2*time.Minute + max(0, offsets[0]))
+			assert.NotEqual(t, first.RevokedAt, revokeAtOffset(t, store, offsets[1], request).RevokedAt, offsets)
+		})
+	}
+}
