@@ -17,13 +17,15 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 	if policy.DryRun {
 		return nil
 	}
+	var markers clockMarkers
 	for page, err := range objstore.ListPages(ctx, c.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
 			return err
 		}
 		var expiredKeys []string
 		for _, info := range page.Objects {
-			if isDerivedKeyExpired(info, policy, c.Clock.ReadTime()) {
+			now := c.Clock.ReadTime()
+			if latestTime := markers.getLatestWriteTime(info, now); isDerivedKeyExpired(info, policy, now) && !c.mayBeRecentFirstCopy(info, latestTime, now) {
 				expiredKeys = append(expiredKeys, info.Key)
 			}
 		}
@@ -32,6 +34,13 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 		}
 	}
 	return nil
+}
+
+// mayBeRecentFirstCopy reports whether info is a keys.FirstMergeRequest that may look expired only because the store's clock has stepped forward.
+func (c *Collector) mayBeRecentFirstCopy(info objstore.ObjectInfo, latestWriteTime, now time.Time) bool {
+	kind, _, _ := keys.ParseDerivedKey(info.Key)
+	cutoff := now.Add(-job.DefaultGrace)
+	return kind == keys.FirstMergeRequest && (latestWriteTime.After(cutoff) || !c.Clock.IsBefore(info.ModifiedAt, cutoff))
 }
 
 func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.Time) bool {

@@ -3,7 +3,9 @@ package keys
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -54,7 +56,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
-	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32})$`),
+	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-clock-[0-9a-f]{1,16})$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
@@ -82,6 +84,23 @@ func ParseLFSWriteKey(key string) (slot uint64, ok bool) {
 	digits, _, _ := strings.Cut(name, "-")
 	slot, ok = parseNumber(digits)
 	return slot, ok && isDerived && kind == LFSWrite
+}
+
+// clockMarkerPrefix sorts before the name of every other FirstMergeRequest key.
+const clockMarkerPrefix = "0-clock-"
+
+// GetClockMarkerKey returns the key which states that the time may have been latestTime when the store dated the FirstMergeRequest keys of repository.
+// It rounds latestTime up to a minute, which bounds the number of such keys.
+func GetClockMarkerKey(repository reponame.Name, latestTime time.Time) string {
+	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x", clockMarkerPrefix, latestTime.Truncate(time.Minute).Add(time.Minute).Unix()))
+}
+
+// ParseClockMarkerKey returns the rounded latestTime of a result of GetClockMarkerKey.
+func ParseClockMarkerKey(key string) (latestTime time.Time, ok bool) {
+	kind, name, isDerived := ParseDerivedKey(key)
+	digits, isMarker := strings.CutPrefix(name, clockMarkerPrefix)
+	seconds, err := strconv.ParseInt(digits, 16, 64)
+	return time.Unix(seconds, 0), isDerived && kind == FirstMergeRequest && isMarker && err == nil
 }
 
 // ParseDerivedKey is the inverse of GetDerivedKey. It returns false for a key that packlog does not write.

@@ -18,6 +18,8 @@ type pendingPush struct {
 	reservation admission.Reservation
 	// dependsOnTrustedBranches is that of the repostate.Push, as of the last validation.
 	dependsOnTrustedBranches bool
+	// endedReservations is that of the Service.
+	endedReservations *reservationSet
 	indexedPack
 }
 

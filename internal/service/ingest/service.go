@@ -9,6 +9,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -44,6 +46,8 @@ type Options struct {
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
 	options Options
+	// endedReservations have outlived their lifetime on the monotonic clock. After a step of the store's clock, the state keeps them.
+	endedReservations *reservationSet
 }
 
 // NewService returns a Service.
@@ -54,7 +58,7 @@ func NewService(options Options) *Service {
 	if options.OnPhase == nil {
 		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
-	return &Service{options: options}
+	return &Service{options: options, endedReservations: otter.Must(&otter.Options[reservationKey, struct{}]{MaximumSize: maxEndedReservationCount})}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.

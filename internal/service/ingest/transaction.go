@@ -30,7 +30,7 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	if request.ConfirmAccess == nil {
 		request.ConfirmAccess = func() error { return nil }
 	}
-	push := &pendingPush{options: s.limitOptions(request.Policy), repo: repo, request: request}
+	push := &pendingPush{options: s.limitOptions(request.Policy), repo: repo, request: request, endedReservations: s.endedReservations}
 	t := &transaction{pendingPush: push, phases: phaseTimer{onPhase: s.options.OnPhase}, uploads: uploadBuilder{pendingPush: push}}
 	t.indexer = packIndexer{pendingPush: push, phases: &t.phases, uploads: &t.uploads}
 	t.write = repo.Committer.StartWrite(ctx, commit.Request{

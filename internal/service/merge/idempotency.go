@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -42,6 +44,9 @@ func (s *Service) chooseRequest(ctx context.Context, target *target, request Req
 		if failure != nil {
 			return nil, failure
 		}
+		if err := s.putClockMarker(ctx, target.repo.Name); err != nil {
+			return nil, err
+		}
 		if err := s.createFirstCopy(ctx, key, *own); !errors.Is(err, objstore.ErrExists) && !errors.Is(err, objstore.ErrOverwritten) {
 			return own, err
 		}
@@ -70,6 +75,15 @@ func restoreFirstCopy(first, own *repostate.MergeRequest, request Request) *repo
 		first.Sources[index].Message, first.Sources[index].Author = request.Sources[index].Message, request.Sources[index].Author
 	}
 	return first
+}
+
+// putClockMarker records that the store's clock may be behind, so that collection keeps a first copy of name after its correction.
+func (s *Service) putClockMarker(ctx context.Context, name reponame.Name) error {
+	latestTime := s.clock.ReadLatestTime()
+	if latestTime.Sub(s.clock.ReadTime()) <= objstore.MaxClockSkew {
+		return nil
+	}
+	return objstore.PutShared(ctx, s.store, keys.GetClockMarkerKey(name, latestTime), objstore.NewBody(nil))
 }
 
 func (s *Service) createFirstCopy(ctx context.Context, key string, request repostate.MergeRequest) error {
