@@ -152,7 +152,7 @@ func (r *RateLimiter) getBudget(policy Policy) *budget {
 	found, _ := r.budgets.ComputeIfAbsent(budgetKey{policy.Subject, limit}, func() (*budget, bool) {
 		return &budget{
 			Limiter: rate.NewLimiter(rate.Limit(float64(limit)/time.Minute.Seconds()), int(limit)),
-			writes:  newTicketSeries(r.store, policy, "writes"), uploadRetries: newTicketSeries(r.store, policy, "retries"),
+			writes:  newTicketSeries(r.store, r.clock, policy, "writes"), uploadRetries: newTicketSeries(r.store, r.clock, policy, "retries"),
 		}, false
 	})
 	return found

@@ -24,6 +24,7 @@ const (
 // See journal/bugs/write-rate-counts-per-instance.md.
 type ticketSeries struct {
 	store  objstore.Store
+	clock  *objstore.Clock
 	prefix string
 	period time.Duration
 	// candidateCount is the number of the oldest free tickets among which a claim chooses at random, so that concurrent ones rarely collide.
@@ -32,10 +33,10 @@ type ticketSeries struct {
 	cursor atomic.Int64
 }
 
-func newTicketSeries(store objstore.Store, policy Policy, kind string) *ticketSeries {
+func newTicketSeries(store objstore.Store, clock *objstore.Clock, policy Policy, kind string) *ticketSeries {
 	limit := policy.MaxWritesPerMinute
 	return &ticketSeries{
-		store: store, prefix: keys.GetRatePrefix(policy.Subject, limit, kind),
+		store: store, clock: clock, prefix: keys.GetRatePrefix(policy.Subject, limit, kind),
 		period: max(time.Minute/time.Duration(limit), 1), candidateCount: min(limit/2+1, maxCandidateCount),
 	}
 }
@@ -52,8 +53,10 @@ func (s *ticketSeries) getStartTime(ticket int64) time.Time {
 // If none is free, it returns the start of the next period.
 func (s *ticketSeries) claimTicket(ctx context.Context, start, end time.Time) (_ time.Time, isClaimed bool, err error) {
 	first, last := s.getTicket(start)+1, s.getTicket(end)
-	if cursor := s.cursor.Load(); cursor <= last+1 { // A later one precedes a backward step of the clock.
+	if cursor := s.cursor.Load(); cursor <= last+1 {
 		first = max(first, cursor)
+	} else { // It precedes a backward step of the clock.
+		s.cursor.CompareAndSwap(cursor, 0)
 	}
 	for candidates := s.appendCandidates(nil, first, last); len(candidates) > 0; {
 		ticket := candidates[mathrand.N(len(candidates))]
@@ -82,12 +85,16 @@ func (s *ticketSeries) appendCandidates(candidates []int64, first, last int64) [
 }
 
 // listCandidates returns the oldest free tickets from first to last, and advances the cursor.
+// It fails if one of them was claimed before a backward step of the store's clock, since that claim would count twice.
 func (s *ticketSeries) listCandidates(ctx context.Context, first, last int64) (candidates []int64, _ error) {
 	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: s.prefix, StartAfter: keys.GetRateKey(s.prefix, first-1)}) {
 		if err != nil {
 			return nil, err
 		}
 		if ticket, isTicket := keys.ParseRateKey(info.Key); isTicket {
+			if lead := info.ModifiedAt.Sub(s.clock.GetMaxStoreTime(time.Now())); ticket <= last && lead > objstore.MaxClockSkew {
+				return nil, fmt.Errorf("the store's clock has stepped back: the modification time of %s is %s in the future", info.Key, lead.Round(time.Second))
+			}
 			candidates, first = s.appendCandidates(candidates, first, min(ticket-1, last)), ticket+1
 		}
 		if first > last || int64(len(candidates)) == s.candidateCount {
