@@ -54,10 +54,7 @@ func (r *Run) areSuccessorsExpired(ctx context.Context, damagedSlot uint64, peri
 
 // GetRetentionStart returns the latest time at which record may have been written. It ignores a LatestTime that is over DefaultGrace in the future.
 func (r *Run) GetRetentionStart(record *repostate.Record) time.Time {
-	if record.LatestTime > record.Time && record.LatestTime.ToTime().Before(r.Clock.ReadTime().Add(DefaultGrace)) {
-		return record.LatestTime.ToTime()
-	}
-	return record.Time.ToTime()
+	return record.GetLatestTime(r.Clock.ReadTime().Add(DefaultGrace))
 }
 
 // ReadSlotTime returns the time from which period counts for slot. If period has passed since timestamp, its writer's clock may have been

@@ -208,10 +208,7 @@ func (w *Write) isExpired(record *repostate.Record) bool {
 
 // getRecordTime returns the latest time at which record may have been written, by the clock of log. It ignores a LatestTime in the future.
 func getRecordTime(log *repolog.Log, record *repostate.Record) time.Time {
-	if record.LatestTime > record.Time && record.LatestTime.ToTime().Before(log.Runtime.ReadWallClock().Add(2*objstore.MaxClockSkew)) {
-		return record.LatestTime.ToTime()
-	}
-	return record.Time.ToTime()
+	return record.GetLatestTime(log.Runtime.ReadWallClock().Add(2 * objstore.MaxClockSkew))
 }
 
 func markOutcomeUnknown(err error) error { return fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, err) }

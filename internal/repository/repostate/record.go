@@ -3,6 +3,7 @@ package repostate
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 // ErrLostHistory reports that an answer depends on the decisions of a slot that no repair could rebuild.
@@ -66,6 +67,14 @@ type Record struct {
 
 	// hash is set by Seal, and by DecodeRecord unless the record has a LegacyVersion.
 	hash SlotHash
+}
+
+// GetLatestTime returns the latest time at which r may have been written. It ignores a LatestTime that is not before limit, as from a fast clock.
+func (r *Record) GetLatestTime(limit time.Time) time.Time {
+	if r.LatestTime > r.Time && r.LatestTime.ToTime().Before(limit) {
+		return r.LatestTime.ToTime()
+	}
+	return r.Time.ToTime()
 }
 
 // SlotRange bounds the slot in which an upload was accepted.

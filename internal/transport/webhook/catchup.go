@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
@@ -125,6 +126,16 @@ func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutc
 	return counts, err
 }
 
+// precedesSubscription holds only if it does by both of the writer's clocks, since the store's may have been behind.
+// A LatestTime in the future comes from a fast system clock, unless the subscription is in the future too.
+func (c catchUp) precedesSubscription(record *repostate.Record) bool {
+	now := c.options.Clock.ReadTime()
+	if now.Before(c.subscribedAt) {
+		now = c.options.Clock.ReadLatestTime()
+	}
+	return record.GetLatestTime(now.Add(2 * objstore.MaxClockSkew)).Before(c.subscribedAt)
+}
+
 func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	record, err := c.repo.Log.History.ReadRecord(ctx, slot)
 	if err == nil {
@@ -134,7 +145,7 @@ func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 		c.failureLog.Do(func() { c.options.Logger.Warn("webhook delivery cannot read a slot", "error", err) })
 		return slotUndelivered
 	}
-	if record.Time.ToTime().Before(c.subscribedAt) {
+	if c.precedesSubscription(record) {
 		return slotBeforeSubscription
 	}
 	posted := newMessage(c.repo.Name, record)
