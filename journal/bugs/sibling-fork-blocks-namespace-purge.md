@@ -9,6 +9,6 @@
 **Fix.** In a namespace purge, a repository is a holder only if it or an ancestor has had a name in the namespace, or a name of a purged repository. One whose ancestry a log has lost still counts.
 `packlog purge` is unchanged, since a sibling may well have a secret.
 
-**Test.** `TestOnlyADescendantOfTheTenantHoldsAnEqualObject`. `TestForkOfAFormerNameInAnotherNamespaceIsAHolder` guards a true holder, and also passes without the fix.
+**Test.** `TestOnlyADescendantOfTheTenantHoldsAnEqualObject`, `TestDeletedSiblingWithAnEqualObjectIsNoHolder`. `TestForkOfAFormerNameInAnotherNamespaceIsAHolder` guards a true holder, and also passes without the fix.
 
 **Cost.** No request. What was pushed or merged from the tenant into such a sibling is not reported, as for [the source itself](template-blocks-namespace-purge.md).

@@ -3,6 +3,7 @@ package collection
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -67,7 +68,7 @@ func (c *pinReleaser) releaseOrphanPins(ctx context.Context, state *repostate.St
 	}
 	var pinIDs []uint64
 	for _, pin := range pins {
-		if repository.IsPinHeld(c.Repository.Name, pin, holders[pin.Holder]) {
+		if holder := holders[pin.Holder]; holder == nil || repository.IsPinHeld(c.Repository.Name, pin, holder) {
 			continue
 		}
 		if err := cmp.Or(c.consistency.checkUnheldPin(ctx, state, pin), c.consistency.checkDescendants(ctx, pin.Holder)); err != nil {
@@ -85,13 +86,20 @@ func (c *pinReleaser) releaseOrphanPins(ctx context.Context, state *repostate.St
 	return c.releasePins(ctx, pinIDs)
 }
 
-// syncHolders reads the state of each holder of pins once.
+// syncHolders reads the state of each holder of pins once. It is nil for a damaged log, whose pins must stay.
 func (c *pinReleaser) syncHolders(ctx context.Context, pins []repostate.Pin) (map[reponame.Name]*repostate.State, error) {
 	states := make(map[reponame.Name]*repostate.State)
 	for _, pin := range pins {
 		states[pin.Holder] = nil
 	}
-	holders, err := lineage.SyncRepositories(ctx, c.Environment, slices.Collect(maps.Keys(states)))
+	holders, err := job.MapConcurrently(ctx, c.CollectionConcurrency, slices.Sorted(maps.Keys(states)), func(ctx context.Context, name reponame.Name) (lineage.SyncedRepository, error) {
+		holder, err := lineage.SyncRepository(ctx, c.Environment, name)
+		if errors.Is(err, repostate.ErrDamaged) {
+			c.Logger.WarnContext(ctx, "a pin stays, because the log of its holder is damaged", "repository", c.Repository.Name, "holder", name, "error", err)
+			holder.State, err = nil, nil
+		}
+		return holder, err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -129,7 +129,8 @@ func ListAncestors(ctx context.Context, env *job.Environment, cache StateCache, 
 }
 
 // LoadForkNetwork returns the given names, and every name that redirects, links, or pins in either direction, connect to them.
-func LoadForkNetwork(ctx context.Context, env *job.Environment, names []reponame.Name) ([]SyncedRepository, error) {
+// It does not follow a pin to its holder if isIgnored returns true for it.
+func LoadForkNetwork(ctx context.Context, env *job.Environment, names []reponame.Name, isIgnored func(owner SyncedRepository, pin repostate.Pin) bool) ([]SyncedRepository, error) {
 	links, err := repository.ListLinks(ctx, env.Store)
 	if err != nil {
 		return nil, err
@@ -147,14 +148,15 @@ func LoadForkNetwork(ctx context.Context, env *job.Environment, names []reponame
 			if err != nil {
 				return nil, err
 			}
-			names = append(append(names, linked...), listLinkedNames(member.State)...)
+			names = append(append(names, linked...), listLinkedNames(member, isIgnored)...)
 		}
 		names = slices.DeleteFunc(names, func(name reponame.Name) bool { return members[name].State != nil })
 	}
 	return slices.SortedFunc(maps.Values(members), func(left, right SyncedRepository) int { return cmp.Compare(left.Name, right.Name) }), nil
 }
 
-func listLinkedNames(state *repostate.State) (names []reponame.Name) {
+func listLinkedNames(member SyncedRepository, isIgnored func(SyncedRepository, repostate.Pin) bool) (names []reponame.Name) {
+	state := member.State
 	if state.Status == repostate.Redirected {
 		names = append(names, state.RenameTarget)
 	}
@@ -162,7 +164,7 @@ func listLinkedNames(state *repostate.State) (names []reponame.Name) {
 		names = append(names, source.Name)
 	}
 	for _, pin := range state.Pins {
-		if pin.Holder != "" {
+		if pin.Holder != "" && !isIgnored(member, pin) {
 			names = append(names, pin.Holder)
 		}
 	}

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -75,6 +76,15 @@ func (s searchScope) isUnrelated(root repositoryRoot, id object.ID) bool {
 	})
 }
 
+// isPinOfSibling reports whether a namespace purge ignores the holder of pin, as another tenant's fork of a repository
+// that exists in another namespace and descends from nothing. If that name also has a fork of the tenant, another pin leads to it.
+func (p *purgeRun) isPinOfSibling(owner lineage.SyncedRepository, pin repostate.Pin) bool {
+	state, purgedName := owner.State, p.targets[0].initial.Name
+	isOriginal := state.Status == repostate.Active && state.ForkedFrom == "" && state.RenamedFrom == "" && len(state.Sources) == 0
+	return p.request.IgnoresOtherNamespaces && isOriginal && pin.Slot > state.CreatedSlot &&
+		!isInSameNamespace(owner.Name, purgedName) && !isInSameNamespace(pin.Holder, purgedName)
+}
+
 // loadPackRoots returns the roots of the packs of network that have an object in matches.
 // With Request.IgnoresOtherNamespaces, a repository that provably descends from no name of the tenant is its own root.
 func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRepository, matches packMatches) (packRoots, error) {
@@ -94,7 +104,9 @@ func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRe
 				continue
 			}
 			incarnations, err := member.NameHistory.LoadRepositoryIDs(ctx, member.State)
-			if err != nil {
+			if errors.Is(err, repostate.ErrDamaged) { // Without a root, its packs are related to all.
+				break
+			} else if err != nil {
 				return nil, err
 			}
 			incarnation, _ := incarnations.FindBySequence(pack.AddedAt)

@@ -229,7 +229,7 @@ func (p *purgeRun) searchThenCollect(ctx context.Context, names []reponame.Name)
 }
 
 func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*networkSearch, error) {
-	network, err := lineage.LoadForkNetwork(ctx, p.Environment, names)
+	network, err := lineage.LoadForkNetwork(ctx, p.Environment, names, p.isPinOfSibling)
 	if err != nil {
 		return nil, err
 	}

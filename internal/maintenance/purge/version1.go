@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -20,7 +21,19 @@ type version1History struct {
 	hasDroppedObjects bool
 }
 
-func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (history version1History, _ error) {
+// readVersion1History does without a lost or damaged first slot, unless version 1 wrote the second.
+// That release has then at most created the repository, and has removed neither a pin nor an object.
+func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (version1History, error) {
+	history, err := readVersion1Slots(ctx, repo)
+	if errors.Is(err, repostate.ErrDamaged) && repo.State.Slot > 1 {
+		if second, secondErr := repo.Log.History.ReadRecord(ctx, 2); secondErr == nil && second.LegacyVersion != 1 && !second.IsLost {
+			return version1History{}, nil
+		}
+	}
+	return history, err
+}
+
+func readVersion1Slots(ctx context.Context, repo lineage.SyncedRepository) (history version1History, _ error) {
 	for record, err := range repo.Log.History.ReadRecords(ctx, 1, repo.State.Slot) {
 		if err != nil || record.LegacyVersion != 1 {
 			return history, err
@@ -48,11 +61,11 @@ func (h *version1History) addOperation(operation *repostate.Operation) {
 }
 
 // loadVersion1Histories returns the history of each of names and of each relative, including those whose pins version 1 removed.
-func (p *Purger) loadVersion1Histories(ctx context.Context, names []reponame.Name) (map[reponame.Name]version1History, error) {
+func (p *purgeRun) loadVersion1Histories(ctx context.Context, names []reponame.Name) (map[reponame.Name]version1History, error) {
 	histories := make(map[reponame.Name]version1History)
 	isLoaded := func(name reponame.Name) bool { _, found := histories[name]; return found }
 	for ; len(names) > 0; names = slices.DeleteFunc(names, isLoaded) {
-		network, err := lineage.LoadForkNetwork(ctx, p.Environment, names)
+		network, err := lineage.LoadForkNetwork(ctx, p.Environment, names, p.isPinOfSibling)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +82,7 @@ func (p *Purger) loadVersion1Histories(ctx context.Context, names []reponame.Nam
 }
 
 // listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name, or it has lost a pack.
-func (p *Purger) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
+func (p *purgeRun) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
 	scope, err := p.loadPurgeScope(ctx, name)
 	hasUnknownObjects := false
 	for _, purged := range scope {
@@ -84,7 +97,7 @@ func (p *Purger) listUnverifiedRelatives(ctx context.Context, name reponame.Name
 	if err != nil || !hasUnknownObjects {
 		return nil, err
 	}
-	network, err := lineage.LoadForkNetwork(ctx, p.Environment, slices.Collect(maps.Keys(histories)))
+	network, err := lineage.LoadForkNetwork(ctx, p.Environment, slices.Collect(maps.Keys(histories)), p.isPinOfSibling)
 	for _, member := range network {
 		if member.Name != name && len(member.State.Packs)+len(listRestorablePacks(member.State)) > 0 {
 			relatives = append(relatives, member.Name)

@@ -2,7 +2,9 @@ package offboard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -10,7 +12,9 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 var repackPolicy = maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true}
@@ -50,9 +54,10 @@ func TestForkUnderAFormerNameOfTheSourceIsAHolder(t *testing.T) {
 }
 
 func TestOnlyADescendantOfTheTenantHoldsAnEqualObject(t *testing.T) {
-	for source, expected := range map[reponame.Name][]reponame.Name{templateName: nil, "globex/task": {"initech/task"}} {
+	for source, expected := range map[reponame.Name][]reponame.Name{"acme/original": nil, templateName: nil, "globex/task": {"initech/task"}} {
 		runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-			pushBranch(server, templateName, "main")
+			pushBranch(server, "acme/original", "main")
+			server.Fork("acme/original", templateName)
 			server.Fork(templateName, "globex/task")
 			server.Fork(source, "initech/task")
 			pushBranch(server, "globex/task", "equal")
@@ -111,5 +116,74 @@ func TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned(t *testing.T) 
 		server.RequireCollect("acme/sold", maintenance.Policy{Exhaustive: true})
 
 		assert.Empty(t, listHolderNames(t, store))
+	})
+}
+
+func TestDeletedSiblingWithAnEqualObjectIsNoHolder(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "acme/original", "main")
+		server.Fork("acme/original", templateName)
+		for _, name := range []reponame.Name{"globex/task", "initech/task"} {
+			server.Fork(templateName, name)
+			pushBranch(server, name, "equal")
+		}
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", "initech/task")
+		require.NoError(t, err)
+
+		assert.Empty(t, listHolderNames(t, store))
+
+		_, err = server.Node.Admin.Restore(t.Context(), "admin", "initech/task", repoadmin.RestoreOptions{})
+		require.NoError(t, err)
+		assert.Equal(t, 2, maintenancetest.RequireIntact(t, store, "initech/task").RefCount)
+	})
+}
+
+func TestLostFirstSlotOfARelativeDoesNotBlockThePurge(t *testing.T) {
+	for source, expected := range map[reponame.Name][]reponame.Name{"acme/original": nil, templateName: nil, "globex/task": {"initech/task"}} {
+		runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+			pushBranch(server, "acme/original", "main")
+			server.Fork("acme/original", templateName)
+			server.Fork(templateName, "globex/task")
+			pushBranch(server, "globex/task", "private")
+			server.Fork(source, "initech/task")
+			pushBranch(server, "initech/task", "other")
+			server.RequireCollect("initech/task", repackPolicy)
+			require.NoError(t, store.Delete(t.Context(), keys.GetSlotKey("initech/task", 1)))
+
+			assert.Equal(t, expected, listHolderNames(t, store))
+		})
+	}
+}
+
+func TestUnreadableLogOfASiblingDoesNotBlockThePurge(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, templateName, "main")
+		server.Fork(templateName, "globex/task")
+		server.Fork(templateName, "initech/task")
+		pushBranch(server, "initech/task", "other")
+		time.Sleep(time.Minute)
+		lastSlotKey := keys.GetSlotKey("initech/task", server.Sync("initech/task").Slot)
+		logKeys := maintenancetest.ListKeys(t, store, keys.GetPrefix(keys.LogRoot, "initech/task"))
+		require.NoError(t, store.Delete(t.Context(), slices.DeleteFunc(logKeys, func(key string) bool { return key == lastSlotKey })...))
+
+		require.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), true))
+		requireErased(t, store)
+		pins := server.Sync(templateName).Pins
+		require.Len(t, pins, 1)
+		assert.EqualValues(t, "initech/task", pins[0].Holder)
+	})
+}
+
+func TestNameOfASiblingThatNowHasAForkOfTheTenantIsAHolder(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, templateName, "main")
+		server.Fork(templateName, "globex/task")
+		pushBranch(server, "globex/task", "private")
+		server.Fork(templateName, "initech/task")
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", "initech/task")
+		require.NoError(t, err)
+		server.Fork("globex/task", "initech/task")
+
+		assert.Equal(t, []reponame.Name{"initech/task"}, listHolderNames(t, store))
 	})
 }
