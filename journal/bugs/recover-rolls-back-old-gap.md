@@ -22,6 +22,9 @@ Each old pack from after the gap's start is an old defect, whichever name protec
 - Counting every old open upload reported a fork whose copy lacked only a pin, which a link replaces.
 - The real-process test first showed no original times at all, because the development store's GET omits user metadata. It needs MinIO.
 
+**Regression.** An independent model test of the fix found that a replica of a restored bucket seemed to have no times, since each old slot was stored long after the time that it states.
+Times now also count if that slot was stored over `--max-lag` ago, and the upload precedes the next slot: `TestRecentGapAfterARestoredSlotIsRolledBack`. The second condition alone also holds for an old upload that a tool has copied just before a push.
+
 **What remains.** In each of these pairs, both histories leave the same keys with the same times, so no rule can tell them apart.
 
 | Lag | Old loss | `recover` | Expected to fail |

@@ -28,6 +28,8 @@ type draft struct {
 	lastValidSlot uint64
 	// substitutedKeys holds the missing packs that others replace, and unsubstitutedKeys the other missing keys of head.
 	substitutedKeys, unsubstitutedKeys []string
+	// mayLackLastSlot means that the name is damaged because of an old upload, although no key proves a further slot.
+	mayLackLastSlot bool
 	// undoneArrivals holds the creations by a rename among the undone slots.
 	undoneArrivals []arrival
 	clock          *objstore.Clock

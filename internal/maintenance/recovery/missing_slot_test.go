@@ -165,6 +165,23 @@ func TestRecentGapIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestRecentGapAfterARestoredSlotIsRolledBack(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		time.Sleep(month)
+		f.renewModificationTimes(t, "")
+		time.Sleep(month)
+		f.pushBranch(web, "topic")
+		f.pushBranch(web, "later")
+		f.removeSlots(web, 2, 2)
+
+		damagedNames, _ := f.recoverBucket()
+
+		require.Empty(t, damagedNames)
+		f.requireBranches(web, "main")
+	})
+}
+
 func TestRecentCreationWithoutItsFirstSlotIsRolledBack(t *testing.T) {
 	for _, method := range []string{"in place", "rclone"} {
 		runWithFixture(t, method, func(t *testing.T, f *fixture) {

@@ -24,6 +24,7 @@ func (p *planner) keepUndatedSlots(ctx context.Context, d *draft) error {
 	if err != nil || reason == "" {
 		return err
 	}
+	d.mayLackLastSlot = d.report.LastKnownSlot == head.Slot
 	return p.markDamaged(ctx, d, fmt.Sprintf("%s; copy %s; to discard the changes after slot %d instead, first copy every other missing log that you keep, "+
 		"and then run recover with --discard-missing-logs", reason, keys.GetPrefix(keys.LogRoot, d.name), head.Slot))
 }
@@ -46,11 +47,7 @@ func (p *planner) describeUndatedSlots(ctx context.Context, d *draft) (reason st
 	case len(uploadTimes) == 0 && !d.endsAtCheckpoint():
 		return fmt.Sprintf("its log lacks slot %d, and no upload shows that slot to be recent", headSlot+1), nil
 	}
-	// The original time of an upload is at most that of each later slot.
-	hasOriginalTimes := next != nil && slices.ContainsFunc(uploadTimes, func(writtenAt time.Time) bool { return !writtenAt.After(next.Time.ToTime()) })
-	if headSlot > 0 {
-		hasOriginalTimes, err = p.hasOriginalHeadTime(ctx, d)
-	}
+	hasOriginalTimes, err := p.hasOriginalTimes(ctx, d, next, uploadTimes)
 	if err != nil || hasOriginalTimes {
 		return "", err
 	}
@@ -106,14 +103,20 @@ func (p *planner) readCandidateUploadTimes(ctx context.Context, d *draft, later 
 	return uploadTimes, nil
 }
 
-// hasOriginalHeadTime reports whether the key of the last slot of d.head was stored within MaxLag of the time that the slot states.
-func (p *planner) hasOriginalHeadTime(ctx context.Context, d *draft) (bool, error) {
-	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetSlotKey(d.name, d.head.state.Slot)}) {
+// hasOriginalTimes reports whether uploadTimes are not those of a copying tool. next is the first intact record after d.head, or nil.
+func (p *planner) hasOriginalTimes(ctx context.Context, d *draft, next *repostate.Record, uploadTimes []time.Time) (bool, error) {
+	head := d.head.state
+	precedesNext := next != nil && slices.ContainsFunc(uploadTimes, func(writtenAt time.Time) bool { return !writtenAt.After(next.Time.ToTime()) })
+	if head.Slot == 0 {
+		return precedesNext, nil
+	}
+	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetSlotKey(d.name, head.Slot)}) {
 		if err != nil {
 			return false, err
 		}
 		storedAt, err := p.readOriginalTime(ctx, info)
-		return storedAt.Sub(d.head.state.Time.ToTime()) <= p.MaxLag, err
+		isOfEarlierCopy := p.exceedsMaxLag(storedAt) && precedesNext // Such as a restore from a backup.
+		return storedAt.Sub(head.Time.ToTime()) <= p.MaxLag || isOfEarlierCopy, err
 	}
 	return false, nil
 }

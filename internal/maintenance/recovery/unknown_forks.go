@@ -11,9 +11,9 @@ import (
 // A damaged name whose last state is unknown may be a fork whose pin the copy lacks. Until a run finds no such name, unchecked
 // links stop the collection of those names, and of each name whose log may lack a pin. See journal/bugs/collection-deletes-packs-of-fork-without-log.md.
 
-// hasUnknownState reports whether d is damaged and its last state cannot be read, so that it protects none of its packs.
+// hasUnknownState reports whether d is damaged and its last state cannot be read, so that it may use packs that its draft does not protect.
 func (d *draft) hasUnknownState() bool {
-	return d.isDamaged() && d.state.Slot < max(d.report.LastKnownSlot, 1)
+	return d.isDamaged() && (d.state.Slot < max(d.report.LastKnownSlot, 1) || d.mayLackLastSlot)
 }
 
 // findUnknownState returns the draft with an unknown state that has the fewest slots, which a repair is least likely to resolve, or nil.

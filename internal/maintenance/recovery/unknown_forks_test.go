@@ -99,6 +99,55 @@ func TestRepairOfASourceKeepsItsLinkToAForkWithoutALog(t *testing.T) {
 	})
 }
 
+func TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(other, "main")
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		f.Fork(web, site)
+		restoreOtherLog, restoreForkLog := f.removeLog(other), f.removeLog(site)
+		f.removeSlots(web, 2, 3)
+		f.recoverBucket()
+
+		restoreOtherLog()
+		f.repairLog(other)
+		require.Equal(t, []reponame.Name{web}, f.collectForADay(web, other))
+
+		restoreForkLog()
+		f.repairLog(site)
+		require.Empty(t, f.collectForADay(web, other, site))
+		f.requireBranches(site, "main", "topic")
+	})
+}
+
+func TestRepairOfAForkDoesNotPermitTheCollectionOfItsSourceWithoutALog(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		f.Fork(web, site)
+		f.removeLog(web)
+		f.recoverBucket()
+		f.deleteKeys(keys.Link{Owner: web, Holder: site, AddedAt: f.Sync(site).Sources[0].AddedAt}.GetKey()) // The repair then searches for the forks of web.
+
+		f.repairLog(site)
+
+		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.NewUncheckedLink(web, web).GetKey()))
+	})
+}
+
+func TestCollectionKeepsTheOldUploadOfAReportedLastSlot(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		_, restoreSlots := f.removeOldLastSlot()
+		f.recoverBucket()
+
+		require.Equal(t, []reponame.Name{web}, f.collectForADay(web, other))
+
+		restoreSlots()
+		f.recoverBucket()
+		require.Empty(t, f.collectForADay(web))
+		f.requireBranches(web, "main", "topic")
+	})
+}
+
 func TestInterruptedDiscardOfAMissingLogLeavesNoLink(t *testing.T) {
 	for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
 		runWithFixture(t, fmt.Sprintf("crash after %d writes", writeCount), func(t *testing.T, f *fixture) {

@@ -67,8 +67,7 @@ func (s *holderSearch) linkHolders(ctx context.Context, name reponame.Name) erro
 		} else if err != nil {
 			return err
 		}
-		isHolderUnknown := link.Holder != name && slices.Contains(s.links[link.Holder], keys.NewUncheckedLink(link.Holder, link.Holder))
-		if link.Holder != link.Owner && !isHolderUnknown { // Its log may have yet to be copied.
+		if link.Holder != link.Owner {
 			checkedLinks = append(checkedLinks, link)
 		}
 	}
@@ -77,11 +76,38 @@ func (s *holderSearch) linkHolders(ctx context.Context, name reponame.Name) erro
 			return fmt.Errorf("search for the forks of %v, which are not collected until that succeeds; run repair again: %w", slices.Sorted(maps.Keys(s.sources)), err)
 		}
 	}
+	return s.deleteUncheckedLinks(ctx, checkedLinks)
+}
+
+// wasBlocked reports whether name had an unchecked link to itself before this repair, as it has while recover finds its state unknown.
+func (s *holderSearch) wasBlocked(name reponame.Name) bool {
+	return slices.Contains(s.links[name], keys.NewUncheckedLink(name, name))
+}
+
+// deleteUncheckedLinks deletes checkedLinks, and the link of each source to itself unless its log is still missing.
+// A link to a blocked name stands for links to all of them, so it moves to one that stays blocked.
+func (s *holderSearch) deleteUncheckedLinks(ctx context.Context, checkedLinks []keys.Link) error {
 	var obsoleteKeys []string
+	isReleased := make(map[reponame.Name]bool)
 	for source := range s.sources {
-		obsoleteKeys = append(obsoleteKeys, keys.NewUncheckedLink(source, source).GetKey())
+		if s.wasBlocked(source) {
+			if state, err := s.logs.Open(source).ReadState(ctx, repolog.Fresh); err != nil && !s.mayReportDamage(err) {
+				return err
+			} else if err == nil && state.Slot == 0 {
+				continue
+			}
+		}
+		isReleased[source], obsoleteKeys = true, append(obsoleteKeys, keys.NewUncheckedLink(source, source).GetKey())
 	}
+	blocked := slices.DeleteFunc(slices.Sorted(maps.Keys(s.links)), func(name reponame.Name) bool { return !s.wasBlocked(name) || isReleased[name] })
 	for _, link := range checkedLinks {
+		if s.wasBlocked(link.Holder) && len(blocked) > 0 {
+			if !isReleased[link.Holder] {
+				continue
+			} else if err := repository.StoreLinks(ctx, s.store, keys.NewUncheckedLink(link.Owner, blocked[0])); err != nil {
+				return err
+			}
+		}
 		obsoleteKeys = append(obsoleteKeys, link.GetKey())
 	}
 	return s.store.Delete(ctx, obsoleteKeys...)
