@@ -45,6 +45,3 @@ func (c *Clock) IsBefore(timestamp, cutoff time.Time) bool {
 		return timestamp.Before(stepTime.Add(2*MaxClockSkew)) && !timestamp.Add(offset).Before(cutoff)
 	})
 }
-
-// StartedAfter reports whether the first sample follows cutoff, which is on the store's current clock. IsBefore may then have missed a step.
-func (c *Clock) StartedAfter(cutoff time.Time) bool { return c.GetStartTime().After(cutoff) }

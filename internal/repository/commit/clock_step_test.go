@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -155,7 +156,7 @@ func TestCopyUnderAFormerNameIsFoundAfterACorrectionOfTheStoreClock(t *testing.T
 			time.Sleep(4 * time.Minute)
 			requestCount.Store(0)
 			assert.Nil(t, findCopy())
-			assert.Zero(t, requestCount.Load())
+			assert.LessOrEqual(t, requestCount.Load(), int64(1), "only the slot of the freeze is read")
 		})
 	}
 }
@@ -175,5 +176,38 @@ func TestNewInstanceIgnoresTheLostLogOfAnOldRename(t *testing.T) {
 			assert.Nil(t, address)
 		}
 		assert.Zero(t, requestCount.Load(), "the slot of the rename is read once")
+	})
+}
+
+func TestSlotOfASlowClockHidesNoDisplacedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 1)
+		var offset, slowOffset, requestCount atomic.Int64
+		committer := openSampledCommitter(t, memory, &offset, &requestCount)
+		syncLog(t, committer)
+		time.Sleep(time.Hour)
+		_, err := commitKeyed(t, writer, 1, newPush(1, 1, 1, 2))
+		require.NoError(t, err)
+		requireCommits(t, writer, newPush(1, 1, 2, 1))
+		displaceKeys(t, writer)
+		slowOffset.Store(int64(-15 * time.Minute))
+		requireCommits(t, openSampledCommitter(t, memory, &slowOffset, &requestCount), newPush(2, 1, 0, 1))
+
+		_, err = commitKeyed(t, committer, 1, newPush(1, 1, 1, 2))
+		require.ErrorIs(t, err, ErrChangedAgain)
+	})
+}
+
+func TestLostSlotOfAnIdleLogFailsNoKeyedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 1)
+		displaceKeys(t, writer)
+		require.NoError(t, writer.log.Settle(t.Context()))
+		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, syncLog(t, writer).GetPushHorizon())))
+		time.Sleep(time.Hour)
+
+		result, err := commitKeyed(t, openCommitter(t, memory, repolog.Options{}), 1, newPush(1, 1, 1, 2))
+		require.NoError(t, err)
+		assert.Zero(t, result.Verdict)
 	})
 }

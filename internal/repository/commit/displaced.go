@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"errors"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,10 +24,6 @@ type CopyHints struct {
 // findDisplacedCopy returns the slot of an accepted copy of operation that state has forgotten, or 0. For a
 // push that has no verdict yet, it finds only a copy after which the old values can hold again.
 func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
-	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
-	if clock := w.log.StoreClock; clock.IsBefore(state.Time.ToTime(), cutoff) && !clock.StartedAfter(cutoff) { // Only slots have a LatestTime.
-		return 0, nil
-	}
 	horizon := state.GetPushHorizon()
 	if !w.request.CopyHints.MayLackFingerprint {
 		if err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { horizon = refs.GetRequestHorizon(operation) }); err != nil {
@@ -36,7 +33,8 @@ func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, o
 			horizon = min(horizon, max(state.LastDiscardSlot, state.DeletedSlot))
 		}
 	}
-	query := slotQuery{ids: appendRequestID(nil, operation), cutoff: cutoff}
+	// An old state.Time does not end the search: it may come from a slow clock, and only slots have a LatestTime.
+	query := slotQuery{ids: appendRequestID(nil, operation), cutoff: w.getArrivalTime().Add(-maxSearchedAge)}
 	acceptedSlot, missingSlot := w.committer.requests.scanEntries(query, horizon)
 	if missingSlot == 0 {
 		return acceptedSlot, nil
@@ -45,7 +43,11 @@ func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, o
 	if err != nil {
 		return 0, err
 	}
-	return w.committer.requests.findSlot(ctx, query, horizon)
+	acceptedSlot, err = w.committer.requests.findSlot(ctx, query, horizon)
+	if errors.Is(err, repostate.ErrDamaged) && w.log.StoreClock.IsBefore(state.Time.ToTime(), query.cutoff) {
+		return 0, nil // A lost slot of an idle log must not fail every keyed write.
+	}
+	return acceptedSlot, err
 }
 
 // limitSearch returns the last slot up to horizon in which a copy may have added its objects. state has dropped none after lossSlot.

@@ -97,14 +97,13 @@ type freezeTime struct {
 	time    time.Time
 }
 
-// isRenamedBefore reports whether the last rename of state precedes cutoff. A new instance cannot rule out that the
-// store's clock was behind then, so it reads the slot of the freeze once. A lost log of the former name fails no write.
+// isRenamedBefore reports whether the last rename of state precedes cutoff. An old state.CreatedAt may come from a slow
+// clock, so it reads the slot of the freeze once. A lost log of the former name fails no write.
 func (w *Write) isRenamedBefore(ctx context.Context, state *repostate.State, cutoff time.Time) bool {
-	clock, origin := w.log.StoreClock, slotAddress{state.RenamedFrom, state.OriginSlot}
-	if isOld := clock.IsBefore(state.CreatedAt.ToTime(), cutoff); !isOld || !clock.StartedAfter(cutoff) {
-		return isOld
+	if !w.log.StoreClock.IsBefore(state.CreatedAt.ToTime(), cutoff) {
+		return false
 	}
-	freeze := w.committer.lastFreezeTime.Load()
+	freeze, origin := w.committer.lastFreezeTime.Load(), slotAddress{state.RenamedFrom, state.OriginSlot}
 	if freeze == nil || freeze.address != origin {
 		freeze = &freezeTime{address: origin}
 		readContext, cancel := context.WithTimeout(ctx, freezeReadTimeout)
