@@ -15,10 +15,11 @@ The same mistake discarded an old corrupt last slot, old slots whose packs a for
 Both count only in a copy with original times. Otherwise the name is damage, until the operator copies its log or passes `--discard-missing-logs`.
 Each old pack from after the gap's start is an old defect, whichever name protects it. An old upload of a user's change whose window is still open after the last slot needs the flag too: collection would have fenced that of a failed push within hours.
 
+**Rejected without building.** Dating only the packs within the gap: ref updates leave no pack, and a recent repack deletes the old ones.
+Requiring the upload at the end of a log too: rclone may list `uploads/` after collection has emptied it. Hence the checkpoint.
+
 **Wrong guesses.**
 
-- Dating the packs within the gap passes the first test, but ref updates leave no pack, and a recent repack deletes the old ones.
-- Requiring the upload at the end of a log too reported valid copies: rclone may list `uploads/` after collection has emptied it. Hence the checkpoint.
 - Counting every old open upload reported a fork whose copy lacked only a pin, which a link replaces.
 - The real-process test first showed no original times at all, because the development store's GET omits user metadata. It needs MinIO.
 
