@@ -10,6 +10,8 @@ Concurrent pushes to that name could commit the upload, so the next repository h
 **Fix.** They also take the names under `uploads/` and `packs/`, and those of incomplete multipart uploads. The purge of such a name fences and deletes the upload. After its wait, the purge lists them again.
 A name that has packs and has lost its whole log now makes the command exit with 1 and name `recover`, instead of passing unnoticed.
 
-**Test.** `TestPurgeOfANamespaceRemovesAnUncommittedFirstPush`, `TestNamesOfANamespaceIncludeThatOfAMultipartUpload`, `TestPurgeOfANamespaceKeepsThePacksOfALostLogThatAForkUses`.
+**Regression.** `erase-logs` at first erased such a name too. An independent model test showed that this rejected a first push in flight, when the command ran on a live namespace. It now skips the name as one in use, and exits with 4.
 
-**Cost.** Two more listings for each 1,000 names and one of the multipart uploads; after the wait, those and the listing of the logs once more.
+**Test.** `TestErasureSkipsANameWhoseFirstPushIsInFlight`, `TestPurgeOfANamespaceRemovesAnUncommittedFirstPush`, `TestNamesOfANamespaceIncludeThatOfAMultipartUpload`, `TestPurgeOfANamespaceKeepsThePacksOfALostLogThatAForkUses`.
+
+**Cost.** Two more listings for each 1,000 names and one of the multipart uploads; `erase-logs` lists the logs twice; after the wait of a purge, those and the listing of the logs once more.

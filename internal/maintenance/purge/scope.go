@@ -106,7 +106,6 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	} else if current.Repository != nil && current.Name == name {
 		plan.slot = current.State.Slot
 	}
-	isTransferred := request.isTransferred(name, current)
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
 	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
 	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
@@ -126,7 +125,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if !isSelected || request.hasOnlyStatedObjects() || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
-		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current, isTransferred)
+		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
 		if err == nil && purged.isDeleted {
 			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
@@ -145,7 +144,8 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	plan.addEarlierObjects(earlierIDs, earlier.Origins)
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
-	if err == nil && isTransferred { // A value that a ref has had in the other namespace belongs to that tenant, who may restore it.
+	// A value that a ref has had in the other namespace belongs to that tenant, who may restore it. An earlier repository of name may have had it too.
+	if err == nil && len(scope) == 1 && request.isTransferred(name, current) {
 		plan.ObjectIDs, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), plan.ObjectIDs)
 	}
 	plan.Origins = plan.listOrigins()
@@ -248,25 +248,15 @@ func (p *Purger) listDroppedObjects(ctx context.Context, segment lineage.LogSegm
 // listCandidateObjects returns the objects in the packs of purged, and those that collections have dropped from them.
 // The refs of current reach none of unreachableIDs. otherIDs may omit objects that they reach.
 // A pruning writes its record before it changes the state, so the records are read after the states.
-// isTransferred omits the records and retired packs under the name of current.
-func (p *Purger) listCandidateObjects(
-	ctx context.Context, purged purgedRepository, current lineage.SyncedRepository, isTransferred bool,
-) (unreachableIDs, otherIDs []object.ID, _ error) {
+func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedRepository, current lineage.SyncedRepository) (unreachableIDs, otherIDs []object.ID, _ error) {
 	var packs []inventory.ProtectedPack
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
 	for _, segment := range purged.segments {
-		segmentPacks, omitsDropped := segment.ListProtectedPacks(), isTransferred && !purged.isDeleted && segment.Name == current.Name
-		if omitsDropped {
-			segmentPacks, _ = job.SplitPacks(segmentPacks, job.NewPackMatcher(segment.State.Packs))
-		}
-		for _, pack := range segmentPacks {
+		for _, pack := range segment.ListProtectedPacks() {
 			if _, isListed := createdSlots[pack.Key]; !isListed {
 				createdSlots[pack.Key], packs = segment.Incarnation.CreatedSlot, append(packs, inventory.ProtectedPack{Pack: pack, Owner: segment.SyncedRepository})
 			}
-		}
-		if omitsDropped {
-			continue
 		}
 		ids, err := p.listDroppedObjects(ctx, segment)
 		if err != nil {

@@ -68,3 +68,17 @@ func (p Purger) listNamesByKind(ctx context.Context) (namesWithLog, namesWithout
 	}
 	return namesWithLog, slices.Sorted(maps.Keys(hasContent)), err
 }
+
+// skipNamesWithoutLog returns those of names that have a log. The others count as in use, since an erasure would reject their first push.
+func (p Purger) skipNamesWithoutLog(ctx context.Context, names []reponame.Name) (selected []reponame.Name, skipped []*Remainder, _ error) {
+	namesWithLog, err := p.listNamesWithLog(ctx)
+	slices.Sort(namesWithLog)
+	for _, name := range names {
+		if _, hasLog := slices.BinarySearch(namesWithLog, name); hasLog {
+			selected = append(selected, name)
+		} else {
+			skipped = append(skipped, &Remainder{Name: name, IsInUse: true, Error: "the name has an upload but no log, so its first push may be in flight; 'packlog namespace purge' removes it"})
+		}
+	}
+	return selected, skipped, err
+}

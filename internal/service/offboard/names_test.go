@@ -108,3 +108,18 @@ func TestFormerNameOfALiveRepositoryDoesNotBlockOtherErasures(t *testing.T) {
 		assert.True(t, server.HasObject("globex/live", maintenancetest.NewCommit("draft").ID))
 	})
 }
+
+func TestErasureSkipsANameWhoseFirstPushIsInFlight(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		require.Empty(t, purgeNamespace(t, server, false))
+		buildFirstUpload(t, store)()
+
+		remainders := runOnAllNames(t, newPurger(maintenancetest.StartInstance(t, store)), offboard.Purger.EraseLogs)
+
+		require.Len(t, remainders, 1)
+		assert.True(t, remainders[0].IsInUse)
+		assert.Empty(t, maintenancetest.ListKeys(t, store, keys.GetPrefix(keys.LogRoot, uncreatedName)))
+		assert.Len(t, maintenancetest.ListKeys(t, store, keys.GetPrefix(keys.UploadsRoot, uncreatedName)), 1)
+		assert.Empty(t, maintenancetest.ListKeys(t, store, keys.GetPrefix(keys.UploadsRoot, erasedName)))
+	})
+}

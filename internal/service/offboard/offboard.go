@@ -73,7 +73,12 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 // EraseLogs erases the logs of the purged ones among names, or none while a relative holds their objects.
 // It deletes no repository, so it can be repeated after a name is used again.
 func (p Purger) EraseLogs(ctx context.Context, names []reponame.Name) ([]*Remainder, error) {
+	names, skipped, err := p.skipNamesWithoutLog(ctx, names)
+	if err != nil {
+		return nil, err
+	}
 	remainders, err := p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true})
+	remainders = append(remainders, skipped...)
 	if err != nil || slices.ContainsFunc(remainders, func(remainder *Remainder) bool { return !remainder.IsInUse }) {
 		return remainders, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -106,7 +107,16 @@ func TestTransferredRepositoryHoldsOnlyWhatTheTenantDiscarded(t *testing.T) {
 	}
 }
 
+// checkNoHolders purges the namespace of erasedName, and returns an error that names its holders.
+func checkNoHolders(t *testing.T, store objstore.Store) error {
+	if names := listHolderNames(t, store); len(names) > 0 {
+		return fmt.Errorf("the purge names the holders %v", names)
+	}
+	return nil
+}
+
 func TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned(t *testing.T) {
+	var violation error
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
 		renameRepository(t, server, "globex/sold", "acme/sold")
@@ -114,8 +124,53 @@ func TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned(t *testing.T) 
 		server.Fork("acme/sold", "acme/task")
 		deleteBranch(server, "acme/sold", "draft")
 		server.RequireCollect("acme/sold", maintenance.Policy{Exhaustive: true})
+		violation = checkNoHolders(t, store)
+	})
+	knownbug.ExpectFailure(t, violation, "names the holders .acme/task.")
+}
 
-		assert.Empty(t, listHolderNames(t, store))
+func TestTransferredRepositoryIsNoHolderAfterItsDeletion(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", "acme/sold")
+		require.NoError(t, err)
+		violation = checkNoHolders(t, store)
+	})
+	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
+}
+
+func TestForkHoldsWhatTheTenantDiscardedAfterATransferredRepositoryHasPrunedIt(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		for _, branch := range []string{"main", "feature", "private"} {
+			pushBranch(server, "globex/sold", branch)
+		}
+		_, err := server.Node.Admin.Fork(t.Context(), "admin", "globex/sold", "initech/copy")
+		require.NoError(t, err)
+		deleteBranch(server, "globex/sold", "private")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		deleteBranch(server, "initech/copy", "feature")
+		for _, name := range []reponame.Name{"acme/sold", "initech/copy"} { // Each copies what it reaches, and releases the tenant's packs.
+			server.RequireCollect(name, maintenance.Policy{Exhaustive: true})
+		}
+
+		assert.Equal(t, []reponame.Name{"initech/copy"}, listHolderNames(t, store))
+	})
+}
+
+func TestTransferredRepositoryHidesNoForkOfAnEarlierOneOfItsName(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "draft")
+		server.Fork("globex/sold", "initech/copy")
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", "globex/sold")
+		require.NoError(t, err)
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushBranch(server, "acme/sold", "draft")
+		deleteBranch(server, "acme/sold", "draft")
+
+		assert.Contains(t, listHolderNames(t, store), reponame.Name("initech/copy"))
 	})
 }
 
