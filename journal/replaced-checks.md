@@ -194,3 +194,13 @@ One replaced check hid a regression, and one new test fails now and then because
 | `TestPruningEndsWhileEveryTinyPackHasUnreachableObjects` | The expected failure became the cases of 16 bytes of `TestPruningEndsWhileEveryNewPackHasUnreachableObjects`, on the same workload, for `gc` and both purges. | Stricter, by its author |
 | `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` | The expected failure became an assertion, and the earlier repository has a fork. A new expected failure loses the slot of the deletion. | Stricter, by its author |
 | `TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned`, new since then | It became an expected failure, because its fix [hid a true holder](bugs/transferred-repository-blocks-namespace-purge.md) and was undone. | Follows that reversal, by its author |
+
+## The removed rule for trusted branches
+
+All four tests were added with [that rule](bugs/push-misses-change-of-trusted-branches.md), after `dd7fd986`.
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload` | Three of its eight cases became expected failures. | The rule was undone. |
+| `TestPushWithDeniedPathsIsAcceptedAfterSettingsChangeDuringSeveralValidations` | Replaced by `TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges`. | It required the repeated uploads that starved a push. |
+| `TestPushThatDependsOnTrustedBranchesIsStoredForTheRulesOfTheLastRelease`, `TestReleaseOfTheSameFormatVerifiesAPushThatWasValidatedAgainForItsDeniedPaths` | Removed. | The field and its verdict no longer exist. |

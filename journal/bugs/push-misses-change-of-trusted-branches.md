@@ -1,21 +1,33 @@
-# A push changed a denied path after the default branch had been replaced or rewound
+# A write changes a denied path after the default branch was replaced or rewound during its upload (open)
 
-**Found by** an independent model test of the core.
+**Found by** an independent model test of the core. A second one found the case of the implicit default branch, and the failures of the attempt.
 
-**Symptom.** A token with `--deny-path` moved a protected branch to `main`, which had another workflow. During its upload an administrator made that branch the default, or rolled `main` back, and then read the old workflow. The push committed afterwards. A merge missed only the rollback.
+**Symptom.** A token with `--deny-path` moves a protected branch to `main`, which has another workflow. During its upload an administrator makes that branch the default, or rolls `main` back, and then reads the old workflow. The push commits afterwards. A merge misses only the rollback.
+Likewise, a push moves `main` to the workflow of a protected branch, while the deletion of the implicit default branch `trunk` makes `main` the default. Release 0.4.0 has the same race.
 
-**Cause.** The [trusted branches were confirmed](denied-path-changes-with-default-branch.md) before the upload, and the log knew nothing of that dependency.
+**Cause.** The [trusted branches are confirmed](denied-path-changes-with-default-branch.md) before the upload, and the log knows nothing of that dependency.
 
-**Fix.** Such a push has the field `DependsOnTrustedBranches`. The log answers `revalidate` if the settings have changed or the default branch was rewound since its validation, and the push is checked again. A merge requires the default branch as it does a source, so only fast-forwards pass.
-A slot stores the rejected push with its first update twice, so that [`verify` of 0.4.0](release-reports-new-verdicts-as-damage.md) rejects it too.
+**Failed attempt: a rule of the log.** Such a push got a field `DependsOnTrustedBranches` (CBOR key 21). The log answered `revalidate` if the settings had changed or the default branch was rewound since the validation.
+A slot stored the rejected push with its first update twice, so that [`verify` of 0.4.0](release-reports-new-verdicts-as-damage.md) rejected it too. That closed the race for an explicit default branch, passed its tests, and failed in four ways on real instances:
 
-**Rejected.** `DependsOnSettings`, which release 0.4.0 knows. It counts from the observed slot, so any change of a setting would refuse a valid push as stale, and it misses a rewind. An update of the default branch to its own value, which each of its fast-forwards would defeat.
+| Failure | Cause |
+|---|---|
+| A push of a new branch with 6 MiB, whose upload took 3 s, never committed while a setting changed or `main` was amended every 2 s. It uploaded its pack 16 times in 50 s. | Every new ref had the field, any change counted, and each validation is followed by a new upload. |
+| After a rolling upgrade, `verify` and `repair` reported damage for good. | 0.4.0 accepted such an upload without the field, but stored only the pack's key, from which the new build decoded the field again. |
+| `repair` could not rebuild that slot once it was lost, and offered only to drop the push. 0.4.0 rebuilt it. | It decided the upload by the new rule. |
+| `repair` called such a push ambiguous beside the deletion of an unrelated branch. | An upload does not tell which branch was the default, so every discarding update counted as a possible cause. |
 
-**Wrong guesses.** That a second change during the validation could refuse a valid push: the confirmation reads only one fresh state, and the log finds the rest. That a rewind in the same slot counted. A writer decides on a state without a hash, which keeps no history of the default branch. It now has a placeholder hash if one of its uploads has the field.
+It also missed the implicit default branch, since a move of `HEAD` to a branch with the same commit is neither a setting nor a rewind. The rule and the field were removed before any release stored them.
 
-**Limit.** An instance of release 0.4.0 drops the field if it decides the upload, and accepts it as before.
+The same attempt made the default branch a required ref of such a merge. That was removed too: each forced update of `main` made a harmless merge into another branch upload again, as the last test below showed.
+By reading, `repair` also counts every update of a required ref as a possible cause of a rejection.
 
-**Test.** `TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload`, `TestPushWithDeniedPathsIsAcceptedAfterSettingsChangeDuringSeveralValidations`, `TestPushThatDependsOnTrustedBranchesIsStoredForTheRulesOfTheLastRelease`,
-and `TestReleaseOfTheSameFormatVerifiesAPushThatWasValidatedAgainForItsDeniedPaths` with that release's binary.
+**Wrong guess.** That 0.4.0 drops an unknown field when it decides an upload. It ignores it, and with `--manifest-in-key` its slot keeps it.
 
-**Cost.** No store request without such a change, and one more attempt after each. A push of such a token that does more than add new commits to a branch loses the compact form in its slot.
+**Not built.** `DependsOnSettings`, which release 0.4.0 knows. It counts from the observed slot, so any change of a setting would refuse a valid push as stale, and it misses a rewind. An update of the default branch to its own value, which each of its fast-forwards would defeat.
+A correct rule would name the branches and commits that the validation trusted, keep the stored pack across a second validation, and need a format version that 0.4.0 refuses.
+
+**Test.** `TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload` is expected to fail in three cases, and so is `TestPushObeysDeniedPathsOfABranchThatBecomesTheImplicitDefaultDuringItsUpload`.
+`TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges` fails with the attempt.
+
+**Cost.** None. The code is as before the attempt.

@@ -110,21 +110,3 @@ func TestReleaseOfTheSameFormatVerifiesAnExactRefQuota(t *testing.T) {
 	})
 	f.requireIntactForBothReleases()
 }
-
-func TestReleaseOfTheSameFormatVerifiesAPushThatWasValidatedAgainForItsDeniedPaths(t *testing.T) {
-	f := startMixedFleetOf(t, SameFormatReleaseVariable)
-	client, commitID := newAPIClient(t, f.cluster), f.ListRefs(".")["refs/heads/main"]
-	limited := client.withToken(f.cluster.CreateToken(t, "--repository", f.name, "--scope=write", "--deny-path=.github"))
-	f.runUntilRejection("the settings or the default branch changed", func(round int) {
-		var configuring sync.WaitGroup
-		configuring.Go(func() {
-			for index := range 3 {
-				client.sendRequest("PATCH /"+f.name, fmt.Sprintf(`{"protect": ["release-%d-%d"]}`, round, index))
-			}
-		})
-		time.Sleep(time.Duration(round%8) * 15 * time.Millisecond)
-		limited.call(http.StatusOK, "POST /"+f.name+"/refs", jsonObject{"updates": []jsonObject{{"ref": fmt.Sprint("task-", round), "old": "", "new": commitID}}})
-		configuring.Wait()
-	})
-	f.requireIntactForBothReleases()
-}

@@ -157,13 +157,10 @@ func canReject(earlier, later *candidate) bool {
 		!operation.CheckRecord(&repostate.Record{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
 }
 
-// changesDependency reports whether cause changes the settings, a trusted branch or a required ref, on which operation relies.
+// changesDependency reports whether cause changes the settings or a required ref, on which operation relies.
 func changesDependency(cause, operation *repostate.Operation) bool {
 	if cause.GetConfigure() != nil && operation.Push != nil && operation.Push.DependsOnSettings {
 		return true
-	}
-	if operation.Push != nil && operation.Push.DependsOnTrustedBranches {
-		return cause.GetConfigure() != nil || slices.ContainsFunc(listUpdates(cause), func(update repostate.RefUpdate) bool { return update.MayDiscardObjects() })
 	}
 	return operation.Merges != nil && slices.ContainsFunc(operation.Merges.RequiredRefs, func(required repostate.RequiredRef) bool {
 		return slices.ContainsFunc(listUpdates(cause), func(update repostate.RefUpdate) bool { return update.Name == required.Name })

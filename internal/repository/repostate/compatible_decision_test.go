@@ -33,7 +33,7 @@ func (l *storedLog) decideSlot(operations ...repostate.Operation) repostate.Verd
 	assert.Zero(l.t, l.state.CountContradictions(stored))
 	for _, decision := range stored.Decisions {
 		if push := decision.Operation.Push; push != nil {
-			if push.ChecksPeeledTags, push.DependsOnTrustedBranches = false, false; push.RefQuota != nil {
+			if push.ChecksPeeledTags = false; push.RefQuota != nil {
 				push.RefQuota.IsExact = false
 			}
 		}
@@ -114,36 +114,5 @@ func TestCheckedTagIsStoredForTheRulesOfTheLastRelease(t *testing.T) {
 		tag := newPushOperation(repostate.RefUpdate{Name: "refs/tags/" + peeled.String(), New: object.SHA1.HashObject(object.TypeTag, nil), Peeled: peeled})
 		tag.ValidatedAt, tag.Push.ChecksPeeledTags = observedSlot, true
 		assert.Equal(t, expected, log.decideSlot(tag))
-	}
-}
-
-func TestPushThatDependsOnTrustedBranchesIsStoredForTheRulesOfTheLastRelease(t *testing.T) {
-	first, second := hashCommit("first"), hashCommit("second")
-	moveMain := func(ancestry repostate.Ancestry) repostate.Operation {
-		return newPushOperation(repostate.RefUpdate{Name: "refs/heads/main", Old: first, New: second, Ancestry: ancestry})
-	}
-	for name, test := range map[string]struct {
-		change   repostate.Operation
-		expected repostate.VerdictCode
-	}{
-		"fast-forward": {moveMain(repostate.FastForward), repostate.Accepted},
-		"rewind":       {moveMain(repostate.Forced), repostate.Revalidate},
-		"setting":      {repostate.Operation{Configure: &repostate.Configure{Head: "refs/heads/topic"}}, repostate.Revalidate},
-	} {
-		for _, sharesSlot := range []bool{false, true} {
-			log := &storedLog{t, &repostate.State{}}
-			log.decideSlot(newPushOperation(repostate.RefUpdate{Name: "refs/heads/main", New: first}))
-			push := newPushOperation(repostate.RefUpdate{Name: "refs/heads/topic", New: first})
-			push.ValidatedAt, push.Push.DependsOnTrustedBranches = log.state.Slot, true
-			operations := []repostate.Operation{test.change, push}
-			if !sharesSlot {
-				require.Equal(t, repostate.Accepted, log.decideSlot(test.change))
-				operations = operations[1:]
-			}
-			require.Equal(t, test.expected, log.decideSlot(operations...), name)
-			if push.ValidatedAt = log.state.Slot; test.expected != repostate.Accepted {
-				assert.Equal(t, repostate.Accepted, log.decideSlot(push), name)
-			}
-		}
 	}
 }

@@ -72,7 +72,6 @@ func (o *Operation) fitsPushForm() bool {
 	}
 	pack := o.Pack
 	return len(o.Push.Options)+len(o.Push.RetainedIDs) == 0 && o.Push.Configure == nil && !o.Push.DependsOnSettings && !o.Push.ChecksPeeledTags &&
-		!o.Push.DependsOnTrustedBranches &&
 		*o == Operation{
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,

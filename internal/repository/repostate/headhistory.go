@@ -14,7 +14,7 @@ const (
 	maxHeadUploadCount = 40
 )
 
-// HeadHistory describes the last updates of the default branch. Of its fields, only RewindSlot affects the verdict of a push.
+// HeadHistory describes the last updates of the default branch. No verdict of a push depends on it.
 type HeadHistory struct {
 	// UpdateCount counts the changes of the default branch's value, except its creation.
 	UpdateCount uint64 `cbor:"1,keyasint,omitempty"`

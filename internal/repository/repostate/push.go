@@ -46,9 +46,6 @@ type Push struct {
 	RetainedIDs []object.ID `cbor:"7,keyasint,omitempty"`
 	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags. Release 0.4.0 drops the field, and decides an upload without it.
 	ChecksPeeledTags bool `cbor:"20,keyasint,omitempty"`
-	// DependsOnTrustedBranches means that the validation relied on the settings and on the history of the default branch.
-	// Release 0.4.0 drops the field, and decides an upload without it.
-	DependsOnTrustedBranches bool `cbor:"21,keyasint,omitempty"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -117,15 +114,7 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	if verdict := p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount); !verdict.IsAccepted() {
 		return verdict
 	}
-	return getFirstRejection(state.checkMergedSources(operation.Merges), state.checkValidation(operation), state.checkTrustedBranches(operation))
-}
-
-// checkTrustedBranches has a push validated again if it DependsOnTrustedBranches, and they may have changed other than by a fast-forward.
-func (s *State) checkTrustedBranches(operation *Operation) Verdict {
-	if changedSlot := max(s.ConfiguredSlot, s.HeadHistory.RewindSlot); operation.Push.DependsOnTrustedBranches && changedSlot > operation.ValidatedAt {
-		return reject(Revalidate, "validated at slot %d, and the settings or the default branch changed in slot %d", operation.ValidatedAt, changedSlot)
-	}
-	return Verdict{}
+	return getFirstRejection(state.checkMergedSources(operation.Merges), state.checkValidation(operation))
 }
 
 // getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".

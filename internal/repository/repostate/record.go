@@ -2,7 +2,6 @@ package repostate
 
 import (
 	"errors"
-	"slices"
 	"time"
 )
 
@@ -161,12 +160,7 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 // preconditions are known to hold, and advances required refs. The stored operation then gets its verdict from the rules alone.
 func (s *State) decideProposals(proposals []Proposal, stamp Stamp, isWriter bool) *Record {
 	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash, LastResetSlot: s.LastReset.Slot}
-	// No rule reads the hash. Without one the state keeps no HeadHistory, which only checkTrustedBranches reads.
-	var hash SlotHash
-	if slices.ContainsFunc(proposals, func(p Proposal) bool { return p.Operation.Push != nil && p.Operation.Push.DependsOnTrustedBranches }) {
-		hash[0] = 1
-	}
-	scratch := s.beginSlot(record.Slot, stamp, hash)
+	scratch := s.beginSlot(record.Slot, stamp, SlotHash{}) // No rule reads the hash, or a field that depends on it.
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
 		window := proposal.UploadWindow

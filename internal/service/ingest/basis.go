@@ -99,7 +99,7 @@ func (b *validationBasis) runCheck(ctx context.Context, check func() error) erro
 }
 
 // confirmTrustedBranches makes runCheck start again if a fresh state has other settings than the basis, or has
-// rewound or replaced the default branch. It is for a check that depends on those, and that a slot of release 0.4.0 does not repeat.
+// rewound or replaced the default branch. It is for a check that depends on those, and that the log does not repeat.
 func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
 	if err := b.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err

@@ -25,7 +25,7 @@ func (p *pendingPush) checkDeniedPaths(ctx context.Context) error {
 	prover := newAncestryProver(nil, nil, &p.reservation, 0)
 	reserve := func(byteCount int64) error { return prover.reserveMemory(ctx, byteCount) }
 	dependsOnSettings, err := revwalk.RunWithinBudget(ctx, reserve, p.runPathCheck)
-	if p.dependsOnTrustedBranches = dependsOnSettings; err != nil || !dependsOnSettings {
+	if err != nil || !dependsOnSettings {
 		return err
 	}
 	return p.basis.confirmTrustedBranches(ctx)

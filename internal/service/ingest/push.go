@@ -16,8 +16,6 @@ type pendingPush struct {
 	request     Request
 	basis       *validationBasis
 	reservation admission.Reservation
-	// dependsOnTrustedBranches is that of the repostate.Push, as of the last validation.
-	dependsOnTrustedBranches bool
 	// endedReservations is that of the Service.
 	endedReservations *reservationSet
 	indexedPack
@@ -72,7 +70,7 @@ func (p *pendingPush) buildOperation() repostate.Operation {
 		Push: &repostate.Push{
 			Format: p.request.Format, Updates: p.request.Updates, Options: p.request.Options, Configure: p.request.Configure,
 			DependsOnSettings: p.request.DependsOnSettings, RefQuota: p.getRefQuota(), RetainedIDs: p.request.RetainedIDs,
-			ChecksPeeledTags: p.mayNeedChecksOfTags(), DependsOnTrustedBranches: p.dependsOnTrustedBranches,
+			ChecksPeeledTags: p.mayNeedChecksOfTags(),
 		},
 	}
 }

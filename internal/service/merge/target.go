@@ -144,14 +144,10 @@ func (t *target) commitRequests(
 	if err != nil {
 		return nil, 0, err
 	}
-	requiredRefs, usesTrustedBranches := sources.listRequiredRefs(outcomes), slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)
-	head := repostate.RequiredRef{Name: t.state.Head, ID: t.state.GetHeadID()}
-	if usesTrustedBranches && update.New != update.Old && head.Name != t.refName && !head.ID.IsZero() && !slices.Contains(requiredRefs, head) {
-		requiredRefs = append(requiredRefs, head) // A rewind withdraws the changes of denied paths that the ref may take from it.
-	}
+	usesTrustedBranches := slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)
 	result, err := t.commitPush(ctx, ingest.Request{
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
-		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: requiredRefs},
+		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
 		IsRefLimited: usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
 		// A frozen repository rejects the fence of a withdrawal. Its freeze, which may be canceled, changes the settings.
