@@ -1,14 +1,11 @@
 package maintenance_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,33 +78,50 @@ func (c *cluster) requireReplicaIsWhole() {
 	}
 }
 
+// requireNoUploadWithBase requires that no upload of name dates the slot after baseSlot.
+func (c *cluster) requireNoUploadWithBase(name reponame.Name, baseSlot uint64) {
+	for _, key := range c.listKeys(keys.GetPrefix(keys.UploadsRoot, name)) {
+		upload, _ := keys.ParseUploadKey(key)
+		require.NotEqual(c.t, baseSlot, upload.Base, "recover asks for --discard-missing-logs despite %s", key)
+	}
+}
+
 func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
 	for seed := range uint64(100) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			runOnCluster(t, func(t *testing.T, c *cluster) {
-				random := rand.New(rand.NewPCG(seed, 0))
-				c.replaceWithLaggingReplica(random)
-				expected := c.readBucket()
-				maintenancetest.RequireRecover(t, c.store, recovery.Options{DryRun: true})
-				options := recovery.Options{DiscardsMissingLogs: maintenancetest.HasMissingLog(t, c.store, recovery.Options{})}
-				require.Equal(t, expected, c.readBucket())
-				var remainingWrites atomic.Int64
-				remainingWrites.Store(random.Int64N(20))
-				crashing := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-					if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && remainingWrites.Add(-1) < 0 {
-						return objstore.Response{}, errors.New("the process has crashed")
+		for _, mode := range []struct{ hasOriginalTimes, startsWithoutFlag bool }{{false, false}, {false, true}, {true, false}} {
+			t.Run(fmt.Sprintf("seed %d, %+v", seed, mode), func(t *testing.T) {
+				t.Parallel()
+				runOnCluster(t, func(t *testing.T, c *cluster) {
+					random := rand.New(rand.NewPCG(seed, 0))
+					if originalTimes := c.replaceWithLaggingReplica(random); mode.hasOriginalTimes {
+						c.store = maintenancetest.ReportOriginalTimes(c.store, originalTimes)
 					}
-					return send(ctx)
-				})
-				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), options)
+					expected := c.readBucket()
+					missingNames := maintenancetest.ListMissingLogs(t, c.store, recovery.Options{})
+					require.Equal(t, expected, c.readBucket())
+					for _, name := range missingNames {
+						if mode.hasOriginalTimes && len(c.listKeys(keys.GetSlotsPrefix(name))) > 0 {
+							c.requireNoUploadWithBase(name, 0)
+						}
+					}
+					options := recovery.Options{DiscardsMissingLogs: len(missingNames) > 0}
+					switch writeCount := random.Int64N(20); {
+					case !mode.startsWithoutFlag:
+						maintenancetest.RecoverUntilCrash(t, c.store, options, writeCount)
+					case len(missingNames) == 0: // The first mode is identical.
+						return
+					default:
+						maintenancetest.RecoverUntilCrash(t, c.store, recovery.Options{}, writeCount)
+						require.Equal(t, missingNames, maintenancetest.ListMissingLogs(t, c.store, recovery.Options{}))
+					}
 
-				c.recoverWithOptions(options)
-				c.requireReplicaIsWhole()
-				c.runSweeps(4 * time.Hour)
-				c.requireReplicaIsWhole()
+					c.recoverWithOptions(options)
+					c.requireReplicaIsWhole()
+					c.runSweeps(4 * time.Hour)
+					c.requireReplicaIsWhole()
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -129,10 +143,7 @@ func TestLaggingReplicaOfAnIdleRepositoryNeedsTheFlagOnlyForASlotWithoutItsUploa
 						headSlot++
 					}
 					assert.True(t, headSlot == 0 || headSlot == 1 && report.Repository == project, "slot %d is recent: %s", headSlot, report.Damage)
-					for _, key := range c.listKeys(keys.GetPrefix(keys.UploadsRoot, report.Repository)) {
-						upload, _ := keys.ParseUploadKey(key)
-						assert.NotEqual(t, headSlot, upload.Base, report.Damage)
-					}
+					c.requireNoUploadWithBase(report.Repository, headSlot)
 				}
 				c.recoverWithOptions(recovery.Options{DiscardsMissingLogs: true})
 				c.runSweeps(4 * time.Hour)

@@ -210,7 +210,11 @@ func (s *scenario) loseFile() {
 func (s *scenario) recoverBucket(source objstore.Store) {
 	time.Sleep(10 * time.Minute)
 	options := recovery.Options{MaxLag: 365 * 24 * time.Hour}
-	options.DiscardsMissingLogs = maintenancetest.HasMissingLog(s.t, source, options)
+	if source == s.source {
+		options.DiscardsMissingLogs = maintenancetest.HasMissingLog(s.t, source, options)
+	} else { // A replica has no original times that date a missing first slot.
+		options.DiscardsMissingLogs = len(maintenancetest.ListMissingLogs(s.t, source, options)) > 0
+	}
 	for _, report := range maintenancetest.RequireRecover(s.t, source, options) {
 		s.t.Logf("recover %s: keeps %d of %d, lacks %v: %v", report.Repository, report.KeptSlot, report.LastKnownSlot, report.MissingKeys, report.Actions)
 		require.Empty(s.t, report.Damage)

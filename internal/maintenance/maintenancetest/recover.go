@@ -2,7 +2,9 @@ package maintenancetest
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // TryRecover runs `packlog recover` in this instance, which must be cold.
@@ -32,17 +35,40 @@ func RequireRecover(t testing.TB, store objstore.Store, options recovery.Options
 	return reports
 }
 
-// HasMissingLog reports whether a dry run with options asks for --discard-missing-logs. That name must lack its first slot.
-func HasMissingLog(t testing.TB, store objstore.Store, options recovery.Options) (hasMissingLog bool) {
+// RecoverUntilCrash runs `packlog recover` in a cold instance that crashes after writeCount writes. It reports whether the run has finished.
+func RecoverUntilCrash(t testing.TB, store objstore.Store, options recovery.Options, writeCount int64) (reports []recovery.Report, isFinished bool) {
+	var attemptCount atomic.Int64
+	crashing := objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && attemptCount.Add(1) > writeCount {
+			return objstore.Response{}, errors.New("the process has crashed")
+		}
+		return send(ctx)
+	})
+	reports, err := StartInstance(t, crashing).TryRecover(t.Context(), options)
+	return reports, err == nil
+}
+
+// ListMissingLogs returns the names for which a dry run with options asks for --discard-missing-logs. Each must lack its first slot.
+func ListMissingLogs(t testing.TB, store objstore.Store, options recovery.Options) (names []reponame.Name) {
 	t.Helper()
 	options.DryRun = true
 	for _, report := range RequireRecover(t, store, options) {
 		if strings.Contains(report.Damage, "--discard-missing-logs") {
-			hasMissingLog = true
+			names = append(names, report.Repository)
 			require.Empty(t, ListKeys(t, store, keys.GetSlotKey(report.Repository, 1)), report.Damage)
 		}
 	}
-	return hasMissingLog
+	return names
+}
+
+// HasMissingLog reports whether ListMissingLogs returns a name. That name must have no slot.
+func HasMissingLog(t testing.TB, store objstore.Store, options recovery.Options) bool {
+	t.Helper()
+	names := ListMissingLogs(t, store, options)
+	for _, name := range names {
+		require.Empty(t, ListKeys(t, store, keys.GetSlotsPrefix(name)), "recover asks for --discard-missing-logs")
+	}
+	return len(names) > 0
 }
 
 // ListModificationTimes returns the original modification time of each key of store.

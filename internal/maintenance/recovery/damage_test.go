@@ -3,11 +3,9 @@ package recovery_test
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -290,15 +288,7 @@ func TestRollbackKeepsTheRepairedSlotsBeforeTheMissingPack(t *testing.T) {
 				f.pushBranch(web, branches[4])
 				f.deleteKeys(f.Sync(web).Packs[lostIndex].Key)
 
-				var remainingCount atomic.Int64
-				remainingCount.Store(writeCount)
-				crashing := objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-					if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && remainingCount.Add(-1) < 0 {
-						return objstore.Response{}, errors.New("the process has crashed")
-					}
-					return send(ctx)
-				})
-				reports, _ := maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), recovery.Options{})
+				reports, _ := maintenancetest.RecoverUntilCrash(t, f.store, recovery.Options{}, writeCount)
 				assert.Len(t, reports[0].Lost, len(branches)-lostIndex)
 				f.recoverBucket()
 				require.Empty(t, maintenancetest.RequireRecover(t, f.store, recovery.Options{DryRun: true}))

@@ -1,10 +1,8 @@
 package recovery_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -270,15 +268,7 @@ func TestCollectedUploadOfAFailedPushShowsNoMissingSlot(t *testing.T) {
 // crashRecovery runs recovery with options until it has made writeCount writes. It reports whether the run has finished.
 func (f *fixture) crashRecovery(options recovery.Options, writeCount int64) (reports []recovery.Report, isFinished bool) {
 	f.Stop()
-	var attemptCount atomic.Int64
-	crashing := objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && attemptCount.Add(1) > writeCount {
-			return objstore.Response{}, errors.New("the process has crashed")
-		}
-		return send(ctx)
-	})
-	reports, err := maintenancetest.StartInstance(f.t, crashing).TryRecover(f.t.Context(), options)
-	return reports, err == nil
+	return maintenancetest.RecoverUntilCrash(f.t, f.store, options, writeCount)
 }
 
 // The deletion of its recent slots leaves a log that ends at an old slot, and uploads from after it.
