@@ -71,9 +71,6 @@ func TestPruningEndsWhileEveryNewPackHasUnreachableObjects(t *testing.T) {
 		"one object":      runPurge(purge.Request{ObjectIDs: []object.ID{topicCommit.BlobID}, KeepsOtherObjects: true}),
 	} {
 		for _, contentSize := range []int{16, 2 << 10} {
-			if name == "sweep" && contentSize == 16 { // A sweep leaves the work to the next one after 8 attempts.
-				continue
-			}
 			t.Run(fmt.Sprintf("%s beside %d bytes", name, contentSize), func(t *testing.T) {
 				runOnCluster(t, func(t *testing.T, c *cluster) {
 					prune(t, c.startBesideSquashMerges(contentSize))

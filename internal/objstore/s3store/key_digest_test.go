@@ -153,9 +153,13 @@ func TestLargeContentWithoutADigestIsConfirmed(t *testing.T) {
 }
 
 func TestMultipartObjectMayBeListedWithAnotherETag(t *testing.T) {
-	store, _ := newStoreWithContent(t, "proxy", formatContents("own", "parts-2", multipartThreshold+1), strings.Repeat("x", multipartThreshold+1))
-	_, err := store.Get(t.Context(), "own", objstore.Range{Length: 2})
-	assert.NoError(t, err)
+	for _, serverName := range []string{"MinIO", "proxy"} {
+		store, _ := newStoreWithContent(t, serverName, formatContents("own", "parts-2", multipartThreshold+1), strings.Repeat("x", multipartThreshold+1))
+		for _, byteRange := range []objstore.Range{{}, {Offset: 1, Length: 2}, {Length: 8 << 20}} {
+			_, err := objstore.WithHedging(store).Get(t.Context(), "own", byteRange)
+			assert.NoError(t, err, serverName)
+		}
+	}
 }
 
 // newStoreBehindETagRewriting lists the key "own" with the ETag "stored". It answers a plain GET with firstContent, and one with If-Match through answerConditionalGet.

@@ -93,10 +93,10 @@ func TestForbiddenDeletionOfASourceLeavesTheKeyUnused(t *testing.T) {
 		allowed.ID, allowed.Method = 1, repostate.ByFastForward
 		forbidden := allowed
 		forbidden.AuthorizeDeletion = func(string) error { return errForbidden }
+		slot := instance.Sync(testRepository).Slot
 		_, err := sendRequest(t.Context(), instance, forbidden)
 		require.ErrorIs(t, err, errForbidden)
 		assert.ErrorContains(t, err, "refs/heads/0")
-		slot := instance.Sync(testRepository).Slot
 		_, copyErr := sendRequest(t.Context(), instance, forbidden)
 		assert.Equal(t, err, copyErr)
 		assert.Equal(t, slot, instance.Sync(testRepository).Slot)

@@ -60,6 +60,19 @@ func TestOldLostSlotDoesNotKeepADeletedRepository(t *testing.T) {
 	})
 }
 
+func TestOldLostSlotOfAnEarlierRepositoryWithoutForksLeavesNoRemainder(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		_, err := server.Node.Admin.Delete(t.Context(), "admin", erasedName)
+		require.NoError(t, err)
+		pushBranch(server, erasedName, "main")
+		loseOldSlot(t, store, server)
+
+		require.Empty(t, purgeNamespace(t, maintenancetest.StartInstance(t, store), false))
+
+		assert.Empty(t, maintenancetest.ListKeys(t, store, keys.PacksRoot))
+	})
+}
+
 // purgeReusedNameWithoutSlot deletes a forked erasedName, uses the name again, and purges it after the loss of one slot.
 func purgeReusedNameWithoutSlot(t *testing.T, store objstore.Store, server *maintenancetest.Instance, getLostSlot func(deletedSlot uint64) uint64) []*offboard.Remainder {
 	server.Fork(erasedName, "acme/fork")

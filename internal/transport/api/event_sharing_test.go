@@ -74,37 +74,3 @@ func TestStreamSendsHeartbeatsWhileItsPageWaits(t *testing.T) {
 		assert.Regexp(t, `^(id: 1\n\n)+id: 2\.0\nevent: push\n.*\n\n(id: 2\n\n)+$`, response.Body.String())
 	})
 }
-
-// stalledRecorder accepts no event until resumed is closed.
-type stalledRecorder struct {
-	*httptest.ResponseRecorder
-	resumed chan struct{}
-}
-
-func (r stalledRecorder) Write(data []byte) (int, error) {
-	if strings.Contains(string(data), "event:") {
-		<-r.resumed
-	}
-	return r.ResponseRecorder.Write(data)
-}
-
-func TestStalledStreamHoldsNoContendedMemory(t *testing.T) {
-	runWithHistory(t, func(t *testing.T, h *literalHistory) {
-		option := strings.Repeat("x", 200_000)
-		updates := []repostate.RefUpdate{{Name: "refs/heads/topic", New: h.createBranch(t, "main", "")}}
-		h.Submit(testRepository, repostate.Operation{Push: &repostate.Push{Updates: updates, Options: []string{option}}})
-		ctx, memory := admissiontest.NewContext(t, admission.Memory, 512<<10)
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-		defer cancel()
-		response := stalledRecorder{httptest.NewRecorder(), make(chan struct{})}
-		time.AfterFunc(time.Minute, func() {
-			assert.Zero(t, memory.GetUsage().Held)
-			close(response.resumed)
-		})
-
-		NewHandler(Options{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: h.Node.Repositories}).
-			ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, BasePath+"/repositories/"+testRepository+"/events/stream?after=1", nil))
-
-		assert.Equal(t, 1, strings.Count(response.Body.String(), option))
-	})
-}

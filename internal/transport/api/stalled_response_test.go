@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,30 +16,45 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
-// delayedRecorder accepts no byte before resumesAt.
-type delayedRecorder struct {
+// stalledRecorder accepts no byte from the first write that contains stallText until resumesAt.
+type stalledRecorder struct {
 	*httptest.ResponseRecorder
+	stallText string
 	resumesAt time.Time
 }
 
-func (r delayedRecorder) Write(data []byte) (int, error) {
-	time.Sleep(time.Until(r.resumesAt))
+func (r stalledRecorder) Write(data []byte) (int, error) {
+	if strings.Contains(string(data), r.stallText) {
+		time.Sleep(time.Until(r.resumesAt))
+	}
 	return r.ResponseRecorder.Write(data)
 }
 
-func TestStalledEventPageHoldsNoContendedMemory(t *testing.T) {
+// readStalledEvents requires that the response for path holds no memory while it stalls at stallText. It returns the body.
+func readStalledEvents(t *testing.T, path, stallText string) (body string) {
 	runWithHistory(t, func(t *testing.T, h *literalHistory) {
 		option := strings.Repeat("x", 200_000)
 		updates := []repostate.RefUpdate{{Name: "refs/heads/topic", New: h.createBranch(t, "main", "")}}
 		h.Submit(testRepository, repostate.Operation{Push: &repostate.Push{Updates: updates, Options: []string{option}}})
 		ctx, memory := admissiontest.NewContext(t, admission.Memory, 512<<10)
-		response := delayedRecorder{httptest.NewRecorder(), time.Now().Add(2 * time.Minute)}
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+		defer cancel()
+		response := stalledRecorder{httptest.NewRecorder(), stallText, time.Now().Add(2 * time.Minute)}
 		time.AfterFunc(time.Minute, func() { assert.Zero(t, memory.GetUsage().Held) })
 
 		NewHandler(Options{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Repositories: h.Node.Repositories}).
-			ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, BasePath+"/repositories/"+testRepository+"/events?after=1", nil))
+			ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, BasePath+"/repositories/"+testRepository+path, nil))
 
-		assert.Equal(t, 1, strings.Count(response.Body.String(), option))
-		assert.True(t, strings.HasSuffix(response.Body.String(), "}\n"), "the body is incomplete")
+		body = response.Body.String()
+		assert.Equal(t, 1, strings.Count(body, option))
 	})
+	return body
+}
+
+func TestStalledStreamHoldsNoContendedMemory(t *testing.T) {
+	readStalledEvents(t, "/events/stream?after=1", "event:")
+}
+
+func TestStalledEventPageHoldsNoContendedMemory(t *testing.T) {
+	assert.True(t, strings.HasSuffix(readStalledEvents(t, "/events?after=1", ""), "}\n"), "the body is incomplete")
 }
