@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -87,8 +88,12 @@ func (c *cluster) requireNoUploadWithBase(name reponame.Name, baseSlot uint64) {
 }
 
 func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
+	modes := []struct{ hasOriginalTimes, startsWithoutFlag bool }{{false, false}, {false, true}, {true, false}}
+	if os.Getenv("TEST_LONG") == "" {
+		modes = modes[:1]
+	}
 	for seed := range uint64(100) {
-		for _, mode := range []struct{ hasOriginalTimes, startsWithoutFlag bool }{{false, false}, {false, true}, {true, false}} {
+		for _, mode := range modes {
 			t.Run(fmt.Sprintf("seed %d, %+v", seed, mode), func(t *testing.T) {
 				t.Parallel()
 				runOnCluster(t, func(t *testing.T, c *cluster) {
