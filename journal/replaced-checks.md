@@ -204,3 +204,24 @@ All four tests were added with [that rule](bugs/push-misses-change-of-trusted-br
 | `TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload` | Three of its eight cases became expected failures. | The rule was undone. |
 | `TestPushWithDeniedPathsIsAcceptedAfterSettingsChangeDuringSeveralValidations` | Replaced by `TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges`. | It required the repeated uploads that starved a push. |
 | `TestPushThatDependsOnTrustedBranchesIsStoredForTheRulesOfTheLastRelease`, `TestReleaseOfTheSameFormatVerifiesAPushThatWasValidatedAgainForItsDeniedPaths` | Removed. | The field and its verdict no longer exist. |
+
+## Second reading, from `70ae747f` to `5c11f12a`
+
+This reading is model-labelled: a model that wrote none of the changes read every change to an existing test, fixture, limit or checker, including those above.
+
+| Check | Verdict | Change after the reading |
+|---|---|---|
+| `maintenancetest.HasMissingLog` | **Loosened for every caller.** The former check fails for 17 of the replica's 100 seeds and 3 of the 60 chained incidents, which follows the fix of old gaps. Those seeds no longer ran without the flag. Seeds 7 and 52 no longer noticed an interrupted run that reports a missing log. | It requires a name without slots again. Only the two tests of replicas use the weaker `ListMissingLogs`. With `TEST_LONG`, the 100 seeds also run with original times, where a name with slots may need the flag only if the upload of slot 1 is missing too; and with an interrupted run without the flag. Seeds 7 and 52 fail again without the upload marker. |
+| "forbidden deletion" | Follows a fix. A copy after a 403 can now apply if its source has ceased to be a branch, as the manual allows for a request without a verdict. The new test did not check that the first 403 changes nothing. | It checks that. |
+| `TestLargeContentWithoutADigestIsConfirmedOnMinIO` | Stricter against the leak. The multipart case had lost MinIO, two ranges and hedging. | They are back. |
+| `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` | Stricter, but the former workload without a fork no longer ran. | It is `TestOldLostSlotOfAnEarlierRepositoryWithoutForksLeavesNoRemainder`. |
+| `TestPruningEndsWhileEveryNewPackHasUnreachableObjects` | Stricter. It skipped a sweep beside 16 bytes, which passed 150 of 150 runs. | The case runs. |
+| The linked fork's expected failure; those on old gaps, lost pins, equal sizes and paused writes | Each former workload is an assertion now. | None |
+| Trusted branches; the fork of a transferred repository | They follow undone fixes. Their former workloads remain as expected failures, apart from the three tests of the removed rule. | None |
+| `lateWrite`, `newServerWithKeys`, `replaceWithLaggingReplica`, the simulation's rollback, changed signatures | As strict, or stricter | None |
+
+**Without their fixes.** The product changes of 33 commits after `dd7fd986` were reverted one at a time, or mutated in one case. Each made one of its tests fail. The change of `nginx.conf` was not reverted.
+
+**Repetitions.** The tests added after `dd7fd986` passed 20 times with `GOMAXPROCS=2` on a loaded machine, and with the race detector too, except as follows.
+With the race detector, the two tests of lagging replicas passed 12 times and the two end-to-end tests at least 9 times within the time allowed.
+The tests of the shared write rate choose instances without a seed, as the product chooses tickets; five of them passed 300 times.

@@ -9,7 +9,7 @@
 **Fix.** A push that has waited 10 s for one renewal reads its lifetime from the log. If the last 64 slots lack it, it assumes 30 s.
 The instance remembers the renewals that it has seen expire, because the state keeps them until its time passes their expiry. No rule of the log changed.
 
-**Wrong guess.** The first version of the test passed without the fix: its helper pushed through an ingester with the system clock.
+**Wrong guess.** The first version of the test passed without the fix: it pushed through an ingester with the system clock.
 
 **Test.** `TestReservationWithoutRenewalsEndsAfterABackwardStepOfTheStoreClock`.
 
