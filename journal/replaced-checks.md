@@ -223,5 +223,5 @@ This reading is model-labelled: a model that wrote none of the changes read ever
 **Without their fixes.** The product changes of 33 commits after `dd7fd986` were reverted one at a time, or mutated in one case. Each made one of its tests fail. The change of `nginx.conf` was not reverted.
 
 **Repetitions.** The tests added after `dd7fd986` passed 20 times with `GOMAXPROCS=2` on a loaded machine, and with the race detector too, except as follows.
-With the race detector, the two tests of lagging replicas passed 12 times and the two end-to-end tests at least 9 times within the time allowed.
+With the race detector, the two tests of lagging replicas passed 12 times within the time allowed.
 The tests of the shared write rate choose instances without a seed, as the product chooses tickets; five of them passed 300 times.
