@@ -51,12 +51,12 @@ type ProtectedPack struct {
 // listStoredObjectIDs returns the git objects in a pack or LFS prefix that repo.State protects,
 // or ErrSuperseded if it cannot be read because it has lost that protection.
 func listStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack) ([]object.ID, error) {
-	return readIndex(ctx, repo, pack, func(objects *odb.Snapshot) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
+	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.Snapshot) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
 }
 
 // FindStoredObjectIDs is listStoredObjectIDs for the objects among ids.
 func FindStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack, ids ObjectIDs) ([]object.ID, error) {
-	return readIndex(ctx, repo, pack, func(objects *odb.Snapshot) ([]object.ID, error) {
+	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.Snapshot) ([]object.ID, error) {
 		if len(ids) >= int(pack.ObjectCount) {
 			stored, err := listPackObjects(ctx, objects, pack)
 			return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.Contains(id) })), err
@@ -69,20 +69,35 @@ func FindStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pac
 	})
 }
 
-// readIndex calls read with a snapshot of pack alone.
-func readIndex(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack, read func(*odb.Snapshot) ([]object.ID, error)) ([]object.ID, error) {
-	if pack.IsLFSPrefix() {
+// FindReachedObjectIDs returns those of ids that tips reach in packs, which must have been live together, and must hold tips.
+func FindReachedObjectIDs(ctx context.Context, repo lineage.SyncedRepository, packs []*repostate.Pack, tips, ids ObjectIDs) (ObjectIDs, error) {
+	reachedIDs, err := readPacks(ctx, repo, packs, func(objects *odb.Snapshot) (found []object.ID, _ error) {
+		err := objects.Retry(ctx, func() (err error) {
+			reached, present := reach.NewSet(objects), reach.NewSet(objects)
+			if err = cmp.Or(reached.AddHistory(ctx, tips), present.AddPresent(ctx, ids)); err == nil {
+				found, err = present.Intersect(reached).ListIDs(ctx)
+			}
+			return err
+		})
+		return found, err
+	})
+	return NewObjectIDs(reachedIDs), err
+}
+
+// readPacks calls read with a snapshot of packs alone, which are either one LFS prefix or git packs of one format.
+func readPacks(ctx context.Context, repo lineage.SyncedRepository, packs []*repostate.Pack, read func(*odb.Snapshot) ([]object.ID, error)) ([]object.ID, error) {
+	if packs[0].IsLFSPrefix() {
 		return nil, nil
 	}
-	summary, err := storedpack.ParseSummary(pack.Summary)
+	summary, err := storedpack.ParseSummary(packs[0].Summary)
 	if err != nil {
 		return nil, err
 	}
 	visible := *repo.State
-	visible.Format, visible.Packs = summary.Format, []*repostate.Pack{pack}
+	visible.Format, visible.Packs = summary.Format, packs
 	ids, err := read(repo.OpenObjects(&visible))
 	if err != nil {
-		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !current.GetProtectedKeys()[pack.Key] {
+		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !job.AreLive(packs, current.GetProtectedPacks()) {
 			return nil, job.ErrSuperseded
 		}
 	}

@@ -37,7 +37,7 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	if target.recordKeys = recordKeys; err != nil {
 		return err
 	}
-	target.plan, err = job.RetrySuperseded(func() (purgePlan, error) { return p.planPurge(ctx, name, p.request, earlier, len(network) > 1) })
+	target.plan, err = job.RetrySuperseded(func() (purgePlan, error) { return p.planPurge(ctx, name, p.request, earlier, network) })
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ type purgePlan struct {
 }
 
 // planPurge selects the unreachable objects of request in the scope of name. earlier is the record of its unfinished purges.
-func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, earlier inventory.Record, hasRelatives bool) (plan purgePlan, _ error) {
+func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, earlier inventory.Record, network []reponame.Name) (plan purgePlan, _ error) {
 	scope, err := p.loadPurgeScope(ctx, name)
 	if err != nil {
 		return plan, err
@@ -122,16 +122,24 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 			plan.roots = append(plan.roots, purged.root)
 		}
 		// Without relatives, nothing needs the IDs of a deleted repository, which may be millions.
-		if !isSelected || request.hasOnlyStatedObjects() || !hasRelatives && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
+		if !isSelected || request.hasOnlyStatedObjects() || len(network) <= 1 && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
 		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
 		if err == nil && purged.isDeleted {
-			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
 				// A repository that still exists has records of the objects that an earlier purge has dropped.
 				earlierIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, earlierIDs)
 			}
+		}
+		if transferred := request.listTransferredSegments(purged); err == nil && len(transferred) > 0 {
+			if len(scope) == 1 { // Otherwise earlierIDs may belong to an earlier repository of name.
+				otherIDs, earlierIDs = append(otherIDs, earlierIDs...), nil
+			}
+			unreachableIDs, err = p.excludeTransferredObjects(ctx, purged, transferred, current, network, inventory.NewObjectIDs(append(otherIDs, unreachableIDs...)))
+			otherIDs = nil
+		} else if purged.isDeleted {
+			purged.addLFSPrefixes(plan.isPurgedPrefix)
 		}
 		if err != nil {
 			return plan, err
@@ -144,10 +152,6 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 	plan.addEarlierObjects(earlierIDs, earlier.Origins)
 	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
-	// A value that a ref has had in the other namespace belongs to that tenant, who may restore it. An earlier repository of name may have had it too.
-	if err == nil && len(scope) == 1 && request.isTransferred(name, current) {
-		plan.ObjectIDs, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), plan.ObjectIDs)
-	}
 	plan.Origins = plan.listOrigins()
 	return plan, err
 }
@@ -159,11 +163,6 @@ func (p *purgePlan) addNames(purged purgedRepository) {
 	for _, source := range purged.sources {
 		p.Names = append(p.Names, source.Name)
 	}
-}
-
-// isTransferred reports whether current, the last repository of name, exists in a namespace that the request ignores.
-func (r Request) isTransferred(name reponame.Name, current lineage.SyncedRepository) bool {
-	return r.IgnoresOtherNamespaces && current.Repository != nil && !isInSameNamespace(current.Name, name)
 }
 
 // selectsRepository reports whether the purge removes objects from the repository of segment.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -105,40 +104,6 @@ func TestTransferredRepositoryHoldsOnlyWhatTheTenantDiscarded(t *testing.T) {
 			})
 		}
 	}
-}
-
-// checkNoHolders purges the namespace of erasedName, and returns an error that names its holders.
-func checkNoHolders(t *testing.T, store objstore.Store) error {
-	if names := listHolderNames(t, store); len(names) > 0 {
-		return fmt.Errorf("the purge names the holders %v", names)
-	}
-	return nil
-}
-
-func TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned(t *testing.T) {
-	var violation error
-	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-		pushBranch(server, "globex/sold", "main")
-		renameRepository(t, server, "globex/sold", "acme/sold")
-		pushBranch(server, "acme/sold", "draft")
-		server.Fork("acme/sold", "acme/task")
-		deleteBranch(server, "acme/sold", "draft")
-		server.RequireCollect("acme/sold", maintenance.Policy{Exhaustive: true})
-		violation = checkNoHolders(t, store)
-	})
-	knownbug.ExpectFailure(t, violation, "names the holders .acme/task.")
-}
-
-func TestTransferredRepositoryIsNoHolderAfterItsDeletion(t *testing.T) {
-	var violation error
-	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-		pushBranch(server, "globex/sold", "main")
-		renameRepository(t, server, "globex/sold", "acme/sold")
-		_, err := server.Node.Admin.Delete(t.Context(), "admin", "acme/sold")
-		require.NoError(t, err)
-		violation = checkNoHolders(t, store)
-	})
-	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
 }
 
 func TestForkHoldsWhatTheTenantDiscardedAfterATransferredRepositoryHasPrunedIt(t *testing.T) {

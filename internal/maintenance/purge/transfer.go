@@ -1,0 +1,120 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// listTransferredSegments returns the segments of purged that follow its last name in the purged namespace, if the request ignores other namespaces.
+func (r Request) listTransferredSegments(purged purgedRepository) []lineage.LogSegment {
+	index := len(purged.segments)
+	for r.IgnoresOtherNamespaces && !isInSameNamespace(purged.segments[index-1].Name, purged.own.Name) {
+		index--
+	}
+	return purged.segments[index:]
+}
+
+// excludeTransferredObjects returns those of ids that no ref of purged is known to have reached in transferred, its segments in other
+// namespaces. The others belong to those tenants, also after a pruning or a deletion. current is the zero value if purged is deleted.
+func (p *Purger) excludeTransferredObjects(
+	ctx context.Context, purged purgedRepository, transferred []lineage.LogSegment, current lineage.SyncedRepository, network []reponame.Name, ids inventory.ObjectIDs,
+) (_ inventory.ObjectIDs, err error) {
+	if current.Repository != nil { // That usually leaves no object, and reads only the slots since the last pruning.
+		ids, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), ids)
+	}
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	relatives, err := p.loadNamesWithCopies(ctx, purged, network)
+	if err != nil {
+		return nil, err
+	}
+	var packs []inventory.ProtectedPack
+	for _, relative := range relatives {
+		packs = appendProtectedPacks(packs, relative, relative.State.GetProtectedPacks())
+	}
+	matches, err := p.searchPacks(ctx, packs, ids)
+	if err != nil {
+		return nil, err
+	}
+	var storedIDs inventory.ObjectIDs
+	for _, matchedIDs := range matches {
+		storedIDs = append(storedIDs, matchedIDs...)
+	}
+	if len(storedIDs) == 0 {
+		return ids, nil
+	}
+	values, err := inventory.ListRefValues(ctx, transferred, inventory.NewObjectIDs(storedIDs))
+	if err != nil {
+		return nil, err
+	}
+	for _, relative := range relatives {
+		if ids, err = matches.excludeHistory(ctx, relative, values, ids); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// loadNamesWithCopies returns the names of purged, those of its descendants that are in the sorted network, and those of its sources.
+func (p *Purger) loadNamesWithCopies(ctx context.Context, purged purgedRepository, network []reponame.Name) (relatives []lineage.SyncedRepository, _ error) {
+	isListed := make(map[reponame.Name]bool)
+	var level []lineage.SyncedRepository
+	for _, segment := range slices.Backward(purged.segments) {
+		level, isListed[segment.Name] = append(level, segment.SyncedRepository), true
+	}
+	for len(level) > 0 {
+		var holders []reponame.Name
+		for _, owner := range level {
+			for _, pin := range owner.State.Pins {
+				if _, isInNetwork := slices.BinarySearch(network, pin.Holder); isInNetwork && !isListed[pin.Holder] {
+					holders, isListed[pin.Holder] = append(holders, pin.Holder), true
+				}
+			}
+		}
+		next, err := lineage.SyncRepositories(ctx, p.Environment, holders)
+		if err != nil {
+			return nil, err
+		}
+		relatives, level = append(relatives, level...), next
+	}
+	for _, source := range purged.sources {
+		relatives = append(relatives, source.SyncedRepository)
+	}
+	return relatives, nil
+}
+
+// excludeHistory returns ids without what values reach in the existing and restorable repositories of member. It skips one with a lost or damaged pack.
+func (m packMatches) excludeHistory(ctx context.Context, member lineage.SyncedRepository, values, ids inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+	packLists := [][]*repostate.Pack{member.State.Packs}
+	for _, pin := range member.State.Pins {
+		if pin.Holder == "" {
+			packLists = append(packLists, slices.DeleteFunc(member.State.GetDeletedPacks(pin.ID), (*repostate.Pack).IsLFSPrefix))
+		}
+	}
+	for _, packs := range packLists {
+		var tips []object.ID
+		for _, pack := range packs {
+			// A value that ids lacks was excluded with its history.
+			tips = append(tips, slices.DeleteFunc(slices.Clone(m[pack.Key]), func(id object.ID) bool { return !values.Contains(id) || !ids.Contains(id) })...)
+		}
+		if len(tips) == 0 {
+			continue
+		}
+		reachedIDs, err := inventory.FindReachedObjectIDs(ctx, member, packs, inventory.NewObjectIDs(tips), ids)
+		if err == nil {
+			ids = slices.DeleteFunc(slices.Clone(ids), reachedIDs.Contains)
+		} else if !errors.Is(err, odb.ErrPackMissing) && !errors.Is(err, odb.ErrDamaged) {
+			return nil, err
+		}
+	}
+	return ids, nil
+}

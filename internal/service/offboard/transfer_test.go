@@ -1,0 +1,189 @@
+package offboard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/offboard"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+var zeroRetentionPolicy = maintenance.Policy{Exhaustive: true}
+
+func requireFork(t *testing.T, server *maintenancetest.Instance, source, fork reponame.Name) {
+	_, err := server.Node.Admin.Fork(t.Context(), "admin", source, fork)
+	require.NoError(t, err)
+}
+
+func requireDeletion(t *testing.T, server *maintenancetest.Instance, name reponame.Name) {
+	_, err := server.Node.Admin.Delete(t.Context(), "admin", name)
+	require.NoError(t, err)
+}
+
+func requireRestoration(t *testing.T, server *maintenancetest.Instance, name reponame.Name) {
+	_, err := server.Node.Admin.Restore(t.Context(), "admin", name, repoadmin.RestoreOptions{})
+	require.NoError(t, err)
+}
+
+// runAfterEachHistory calls check after acme/sold has gone through each history. prepare must create acme/sold with the branch main.
+func runAfterEachHistory(t *testing.T, prepare func(*testing.T, *maintenancetest.Instance), check func(*testing.T, objstore.Store)) {
+	for historyName, operations := range map[string][]string{
+		"deleted":                  {"delete"},
+		"pruned":                   {"prune"},
+		"pruned and deleted":       {"prune", "delete"},
+		"deleted and collected":    {"delete", "prune"},
+		"restored":                 {"delete", "restore"},
+		"restored and deleted":     {"delete", "restore", "discard", "delete"},
+		"renamed":                  {"rename"},
+		"renamed and deleted":      {"rename", "discard", "delete"},
+		"renamed and pruned":       {"rename", "prune"},
+		"deleted and name is used": {"delete", "create"},
+	} {
+		t.Run(historyName, func(t *testing.T) {
+			runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+				prepare(t, server)
+				name := reponame.Name("acme/sold")
+				for _, operation := range operations {
+					switch operation {
+					case "delete":
+						requireDeletion(t, server, name)
+					case "restore":
+						requireRestoration(t, server, name)
+					case "prune":
+						server.RequireCollect(name, zeroRetentionPolicy)
+					case "discard":
+						pushBranch(server, name, "later")
+						deleteBranch(server, name, "later")
+					case "rename":
+						renameRepository(t, server, name, "acme/renamed")
+						name = "acme/renamed"
+					case "create": // This repository is unrelated, although it has a commit that the tenant has had.
+						pushBranch(server, name, "private")
+					}
+				}
+				check(t, store)
+			})
+		})
+	}
+}
+
+func TestTransferredRepositoryAndItsForksDoNotHoldWhatItsRefsHaveReached(t *testing.T) {
+	runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		pushBranch(server, "globex/sold", "feature")
+		requireFork(t, server, "globex/sold", "initech/copy")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushBranch(server, "acme/sold", "draft")
+		requireFork(t, server, "acme/sold", "acme/task")
+		requireFork(t, server, "acme/task", "acme/subtask")
+		for _, name := range []reponame.Name{"acme/task", "acme/sold"} {
+			deleteBranch(server, name, "draft")
+			deleteBranch(server, name, "feature")
+		}
+		server.RequireCollect("acme/task", zeroRetentionPolicy)
+		requireDeletion(t, server, "acme/subtask")
+	}, func(t *testing.T, store objstore.Store) {
+		assert.Empty(t, listHolderNames(t, store))
+
+		requireRestoration(t, maintenancetest.StartInstance(t, store), "acme/subtask")
+		assert.Equal(t, 3, maintenancetest.RequireIntact(t, store, "acme/subtask").RefCount)
+	})
+}
+
+func TestForkHoldsWhatTheTenantDiscardedWhateverFollowsTheTransfer(t *testing.T) {
+	for _, hasOwnPacks := range []bool{false, true} {
+		runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
+			for _, branch := range []string{"main", "feature", "private"} {
+				pushBranch(server, "globex/sold", branch)
+			}
+			requireFork(t, server, "globex/sold", "initech/copy")
+			deleteBranch(server, "globex/sold", "private")
+			renameRepository(t, server, "globex/sold", "acme/sold")
+			if hasOwnPacks {
+				deleteBranch(server, "initech/copy", "feature")
+				server.RequireCollect("initech/copy", zeroRetentionPolicy)
+			}
+		}, func(t *testing.T, store objstore.Store) {
+			for range 2 {
+				assert.Contains(t, listHolderNames(t, store), reponame.Name("initech/copy"))
+			}
+		})
+	}
+}
+
+func TestTransferredRepositoryIsNoHolderAfterItsDeletion(t *testing.T) {
+	for _, hasEarlierRepository := range []bool{false, true} {
+		runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+			if hasEarlierRepository {
+				pushBranch(server, "globex/sold", "earlier")
+				requireDeletion(t, server, "globex/sold")
+			}
+			pushBranch(server, "globex/sold", "main")
+			renameRepository(t, server, "globex/sold", "acme/sold")
+			pushBranch(server, "acme/sold", "draft")
+			deleteBranch(server, "acme/sold", "draft")
+			requireDeletion(t, server, "acme/sold")
+
+			assert.Empty(t, listHolderNames(t, store))
+			remainders := runOnAllNames(t, newPurger(maintenancetest.StartInstance(t, store)), offboard.Purger.EraseLogs)
+
+			require.Len(t, remainders, 1)
+			assert.Contains(t, remainders[0].Error, "the log is not erased")
+			requireRestoration(t, server, "acme/sold")
+			assert.Equal(t, 1, maintenancetest.RequireIntact(t, store, "acme/sold").RefCount)
+			assert.True(t, server.HasObject("acme/sold", maintenancetest.NewCommit("draft").ID))
+		})
+	}
+}
+
+func TestDeletedTransferredRepositoryHoldsWhatTheTenantDiscarded(t *testing.T) {
+	for _, discardingName := range []reponame.Name{"globex/sold", "globex/returned"} {
+		runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+			pushBranch(server, "globex/sold", "main")
+			pushBranch(server, "globex/sold", "private")
+			names := []reponame.Name{"globex/sold", "initech/interim", "globex/returned", "acme/sold"}
+			for index, name := range names[:len(names)-1] {
+				if name == discardingName {
+					deleteBranch(server, name, "private")
+				}
+				renameRepository(t, server, name, names[index+1])
+			}
+			requireDeletion(t, server, "acme/sold")
+
+			remainders := purgeNamespace(t, maintenancetest.StartInstance(t, store), false)
+
+			require.Len(t, remainders, 2)
+			for _, remainder := range remainders {
+				require.Len(t, remainder.Holders, 1)
+				assert.EqualValues(t, "acme/sold", remainder.Holders[0].Repository)
+				assert.Equal(t, 3, remainder.Holders[0].ObjectCount)
+			}
+		})
+	}
+}
+
+func TestLostSlotOfADeletedTransferredRepositoryDoesNotMakeItAHolder(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushBranch(server, "acme/sold", "draft")
+		lostKey := keys.GetSlotKey("acme/sold", server.Sync("acme/sold").Slot)
+		deleteBranch(server, "acme/sold", "draft")
+		for index := range 40 {
+			pushBranch(server, "acme/sold", fmt.Sprint("feature", index))
+		}
+		server.RequireCollect("acme/sold", repackPolicy)
+		requireDeletion(t, server, "acme/sold")
+		require.NoError(t, store.Delete(t.Context(), lostKey))
+
+		assert.Empty(t, listHolderNames(t, store))
+	})
+}
