@@ -3,10 +3,12 @@ package offboard_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -186,4 +188,38 @@ func TestLostSlotOfADeletedTransferredRepositoryDoesNotMakeItAHolder(t *testing.
 
 		assert.Empty(t, listHolderNames(t, store))
 	})
+}
+
+func TestPurgeDeletesTheRetiredPackOfATransferredRepositoryWithWhatTheTenantDiscarded(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		pushBranch(server, "globex/sold", "private")
+		deleteBranch(server, "globex/sold", "private")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushBranch(server, "acme/sold", "feature")
+		server.RequireCollect("acme/sold", repackPolicy)
+		retiredKey := server.Sync("acme/sold").Packs[0].Key
+		require.Contains(t, retiredKey, "acme/sold")
+		server.RequireCollect("acme/sold", maintenance.Policy{Exhaustive: true, Grace: time.Hour})
+		require.False(t, server.HasObject("acme/sold", maintenancetest.NewCommit("private").ID))
+		require.NotEmpty(t, maintenancetest.ListKeys(t, store, retiredKey))
+
+		assert.Empty(t, listHolderNames(t, store))
+
+		assert.Empty(t, maintenancetest.ListKeys(t, store, retiredKey))
+	})
+}
+
+func TestTransferredRepositoryDoesNotHoldWhatItHasReceivedWithoutARef(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushed := maintenancetest.Commit{ID: maintenancetest.NewCommit("main").ID, Pack: maintenancetest.NewCommit("unreferenced").Pack}
+		server.Push("acme/sold", "copy", maintenancetest.Commit{}, pushed)
+		if names := listHolderNames(t, store); len(names) > 0 {
+			violation = fmt.Errorf("the purge names the holders %v", names)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
 }
