@@ -15,12 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// ListNames returns every name of the namespace that has a log, also the deleted and renamed ones, and then those that have only packs or uploads.
-func (p Purger) ListNames(ctx context.Context) ([]reponame.Name, error) {
-	names, namesWithoutLog, err := p.listNamesByKind(ctx)
-	return append(names, namesWithoutLog...), err
-}
-
 func (p Purger) listNamesWithLog(ctx context.Context) (names []reponame.Name, _ error) {
 	query := namescan.Query{Prefixes: []string{p.Namespace + "/"}, Limit: objstore.MaxPageKeys}
 	for name, err := range namescan.ScanNames(ctx, objstore.ConfirmListings(p.Store), query) {
@@ -32,8 +26,8 @@ func (p Purger) listNamesWithLog(ctx context.Context) (names []reponame.Name, _ 
 	return names, nil
 }
 
-// listNamesByKind also finds the name of a first push that was never committed.
-func (p Purger) listNamesByKind(ctx context.Context) (namesWithLog, namesWithoutLog []reponame.Name, _ error) {
+// ListNames returns every name of the namespace that has a log, also the deleted and renamed ones, and then those that have only packs or uploads.
+func (p Purger) ListNames(ctx context.Context) ([]reponame.Name, error) {
 	var mutex sync.Mutex
 	hasContent := make(map[reponame.Name]bool)
 	addName := func(key string) {
@@ -50,23 +44,23 @@ func (p Purger) listNamesByKind(ctx context.Context) (namesWithLog, namesWithout
 		return false
 	})
 	if err != nil && !collection.MayUploadRemain(err) { // The purge of each name reports that.
-		return nil, nil, err
+		return nil, err
 	}
 	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot} {
 		for page, err := range objstore.ListPages(ctx, objstore.ConfirmListings(p.Store), objstore.ListQuery{Prefix: root + p.Namespace + "/", GroupByDirectory: true}) {
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			for _, directory := range page.Directories {
 				addName(directory)
 			}
 		}
 	}
-	namesWithLog, err = p.listNamesWithLog(ctx)
+	namesWithLog, err := p.listNamesWithLog(ctx)
 	for _, name := range namesWithLog {
 		delete(hasContent, name)
 	}
-	return namesWithLog, slices.Sorted(maps.Keys(hasContent)), err
+	return append(namesWithLog, slices.Sorted(maps.Keys(hasContent))...), err
 }
 
 // skipNamesWithoutLog returns those of names that have a log. The others count as in use, since an erasure would reject their first push.

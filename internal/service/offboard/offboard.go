@@ -59,15 +59,28 @@ func (p Purger) PurgeNames(ctx context.Context, names []reponame.Name) ([]*Remai
 	if err := purge.AwaitDelayedUploads(ctx, namespace, observer); err != nil {
 		return nil, err
 	}
-	_, namesWithoutLog, err := p.listNamesByKind(ctx) // The network may have delayed a first push.
-	if err != nil {
-		return nil, err
-	}
-	names = slices.Compact(slices.Sorted(slices.Values(append(names, namesWithoutLog...))))
-	if remainders, err = p.purgeUntilUnchanged(ctx, names, purge.Request{RequiresUnusedName: true, ObservedSlots: observedSlots}); err != nil || len(remainders) > 0 {
+	if remainders, err = p.removeDelayedUploads(ctx, observedSlots); err != nil || len(remainders) > 0 {
 		return remainders, err
 	}
 	return nil, p.Maintainer.CheckForgottenUploads(ctx, names)
+}
+
+// removeDelayedUploads purges the names of observedSlots again, and the new names of the namespace, since the network may have delayed a first push.
+// A repository of a new name is newer than the purge, so it stays and is no remainder.
+func (p Purger) removeDelayedUploads(ctx context.Context, observedSlots map[reponame.Name]uint64) ([]*Remainder, error) {
+	listedNames, err := p.ListNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slots := maps.Clone(observedSlots)
+	for _, name := range listedNames {
+		slots[name] = observedSlots[name] // That is 0 for a new name.
+	}
+	remainders, err := p.purgeUntilUnchanged(ctx, slices.Sorted(maps.Keys(slots)), purge.Request{RequiresUnusedName: true, ObservedSlots: slots})
+	return slices.DeleteFunc(remainders, func(remainder *Remainder) bool {
+		_, isObserved := observedSlots[remainder.Name]
+		return !isObserved && (remainder.IsInUse || remainder.Error == "")
+	}), err
 }
 
 // EraseLogs erases the logs of the purged ones among names, or none while a relative holds their objects.
