@@ -29,7 +29,7 @@ func isInSameNamespace(left, right reponame.Name) bool {
 // It must precede every erasure in the namespace, which removes the creations that lead to those logs.
 // Without creations, the result of ScanCreations, it finds only the forks that have a pin or a link.
 func (p *Purger) RecordRelatedLogs(ctx context.Context, name reponame.Name, creations CreationIndex) error {
-	scope, err := p.loadPurgeScope(ctx, name)
+	scope, err := p.loadPurgeScope(ctx, name, Request{})
 	if err != nil {
 		return err
 	}

@@ -22,10 +22,13 @@ type purgedRepository struct {
 	own       lineage.LogSegment
 	root      repositoryRoot
 	isDeleted bool
+	// current is the repository under its current name, or the zero value if isDeleted.
+	current lineage.SyncedRepository
 }
 
 // loadPurgeScope returns the last repository of name, wherever that is now, and the earlier ones that were deleted under name.
-func (p *Purger) loadPurgeScope(ctx context.Context, name reponame.Name) (scope []purgedRepository, _ error) {
+// With request.IgnoresOtherNamespaces it adds the earlier ones that have left the namespace from name for good, since no other name covers those.
+func (p *Purger) loadPurgeScope(ctx context.Context, name reponame.Name, request Request) (scope []purgedRepository, _ error) {
 	repo, err := lineage.SyncRepository(ctx, p.Environment, name)
 	if err != nil {
 		return nil, err
@@ -38,14 +41,17 @@ func (p *Purger) loadPurgeScope(ctx context.Context, name reponame.Name) (scope 
 	for _, incarnation := range incarnations {
 		latest, _ := incarnations.FindLatest(incarnation.RepositoryID)
 		isRestore := incarnation.RepositoryID != incarnation.CreatedSequence
-		if isRestore || incarnation.CreatedSlot > repo.State.Slot || incarnation.RepositoryID != last.RepositoryID && latest.Rename.Target != "" {
+		isEarlierRename := incarnation.RepositoryID != last.RepositoryID && latest.Rename.Target != ""
+		if isRestore || incarnation.CreatedSlot > repo.State.Slot || isEarlierRename && (!request.IgnoresOtherNamespaces || isInSameNamespace(latest.Rename.Target, name)) {
 			continue
 		}
 		purged, err := p.loadPurgedRepository(ctx, lineage.LogSegment{SyncedRepository: repo, Incarnation: incarnation, Incarnations: incarnations})
 		if err != nil {
 			return nil, err
 		}
-		scope = append(scope, purged)
+		if !isEarlierRename || request.isTransferredFromOwnName(purged) {
+			scope = append(scope, purged)
+		}
 	}
 	return scope, nil
 }
@@ -61,6 +67,7 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 	}
 	laterSegments, err := loadTargetSegments(ctx, successor)
 	purged.own, purged.segments, purged.isDeleted = segment, append(append(purged.segments, segment), laterSegments...), successor.Repository == nil
+	purged.current = lineage.SyncedRepository{Repository: successor.Repository, State: successor.State}
 	return purged, err
 }
 
@@ -96,7 +103,7 @@ type purgePlan struct {
 
 // planPurge selects the unreachable objects of request in the scope of name. earlier is the record of its unfinished purges.
 func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Request, earlier inventory.Record, network []reponame.Name) (plan purgePlan, _ error) {
-	scope, err := p.loadPurgeScope(ctx, name)
+	scope, err := p.loadPurgeScope(ctx, name, request)
 	if err != nil {
 		return plan, err
 	}
@@ -125,21 +132,19 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		if !isSelected || request.hasOnlyStatedObjects() || len(network) <= 1 && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
-		unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, current)
-		if err == nil && purged.isDeleted {
+		var unreachableIDs, otherIDs []object.ID
+		if len(request.listTransferredSegments(purged)) > 0 {
+			var ownEarlierIDs inventory.ObjectIDs
+			if len(scope) == 1 { // Otherwise earlierIDs may belong to another repository of name.
+				ownEarlierIDs, earlierIDs = earlierIDs, nil
+			}
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, ownEarlierIDs, network)
+		} else if unreachableIDs, otherIDs, err = p.listCandidateObjects(ctx, purged, current); err == nil && purged.isDeleted {
+			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
 				// A repository that still exists has records of the objects that an earlier purge has dropped.
 				earlierIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, earlierIDs)
 			}
-		}
-		if transferred := request.listTransferredSegments(purged); err == nil && len(transferred) > 0 {
-			if len(scope) == 1 { // Otherwise earlierIDs may belong to an earlier repository of name.
-				otherIDs, earlierIDs = append(otherIDs, earlierIDs...), nil
-			}
-			unreachableIDs, err = p.excludeTransferredObjects(ctx, purged, transferred, current, network, inventory.NewObjectIDs(append(otherIDs, unreachableIDs...)))
-			otherIDs = nil
-		} else if purged.isDeleted {
-			purged.addLFSPrefixes(plan.isPurgedPrefix)
 		}
 		if err != nil {
 			return plan, err

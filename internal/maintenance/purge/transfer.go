@@ -22,17 +22,36 @@ func (r Request) listTransferredSegments(purged purgedRepository) []lineage.LogS
 	return purged.segments[index:]
 }
 
-// excludeTransferredObjects returns those of ids that no ref of purged is known to have reached in transferred, its segments in other
-// namespaces. The others belong to those tenants, also after a pruning or a deletion. current is the zero value if purged is deleted.
-func (p *Purger) excludeTransferredObjects(
-	ctx context.Context, purged purgedRepository, transferred []lineage.LogSegment, current lineage.SyncedRepository, network []reponame.Name, ids inventory.ObjectIDs,
-) (_ inventory.ObjectIDs, err error) {
-	if current.Repository != nil { // That usually leaves no object, and reads only the slots since the last pruning.
+// isTransferredFromOwnName reports whether the transferred segments of purged directly follow purged.own.
+func (r Request) isTransferredFromOwnName(purged purgedRepository) bool {
+	transferredCount := len(r.listTransferredSegments(purged))
+	last := purged.segments[len(purged.segments)-transferredCount-1]
+	return transferredCount > 0 && last.Name == purged.own.Name && last.Incarnation.RepositoryID == purged.own.Incarnation.RepositoryID
+}
+
+// listObjectsOfFormerTenant returns those of earlierIDs and of the objects of purged, a transferred repository, that belong to none of its
+// sources, and that none of its refs is known to have reached since the transfer. A later pruning, rename or deletion does not change the result.
+func (p *Purger) listObjectsOfFormerTenant(
+	ctx context.Context, request Request, purged purgedRepository, earlierIDs inventory.ObjectIDs, network []reponame.Name,
+) (inventory.ObjectIDs, error) {
+	unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, purged.current)
+	ids := inventory.NewObjectIDs(slices.Concat(unreachableIDs, otherIDs, []object.ID(earlierIDs)))
+	if current := purged.current; err == nil && !purged.isDeleted { // That usually leaves no object, and reads only the slots since the last pruning.
 		ids, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), ids)
+	}
+	if err == nil {
+		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, ids)
 	}
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
+	return p.excludeReachedObjects(ctx, purged, request.listTransferredSegments(purged), network, ids)
+}
+
+// excludeReachedObjects returns ids without the history of each value that a ref has had in segments of purged. It reads that from any copy.
+func (p *Purger) excludeReachedObjects(
+	ctx context.Context, purged purgedRepository, segments []lineage.LogSegment, network []reponame.Name, ids inventory.ObjectIDs,
+) (inventory.ObjectIDs, error) {
 	relatives, err := p.loadNamesWithCopies(ctx, purged, network)
 	if err != nil {
 		return nil, err
@@ -52,7 +71,7 @@ func (p *Purger) excludeTransferredObjects(
 	if len(storedIDs) == 0 {
 		return ids, nil
 	}
-	values, err := inventory.ListRefValues(ctx, transferred, inventory.NewObjectIDs(storedIDs))
+	values, err := inventory.ListRefValues(ctx, segments, inventory.NewObjectIDs(storedIDs))
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +83,7 @@ func (p *Purger) excludeTransferredObjects(
 	return ids, nil
 }
 
-// loadNamesWithCopies returns the names of purged, those of its descendants that are in the sorted network, and those of its sources.
+// loadNamesWithCopies returns the names of purged, and those of its descendants that are in the sorted network.
 func (p *Purger) loadNamesWithCopies(ctx context.Context, purged purgedRepository, network []reponame.Name) (relatives []lineage.SyncedRepository, _ error) {
 	isListed := make(map[reponame.Name]bool)
 	var level []lineage.SyncedRepository
@@ -85,9 +104,6 @@ func (p *Purger) loadNamesWithCopies(ctx context.Context, purged purgedRepositor
 			return nil, err
 		}
 		relatives, level = append(relatives, level...), next
-	}
-	for _, source := range purged.sources {
-		relatives = append(relatives, source.SyncedRepository)
 	}
 	return relatives, nil
 }

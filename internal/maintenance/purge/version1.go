@@ -83,7 +83,7 @@ func (p *purgeRun) loadVersion1Histories(ctx context.Context, names []reponame.N
 
 // listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name, or it has lost a pack.
 func (p *purgeRun) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
-	scope, err := p.loadPurgeScope(ctx, name)
+	scope, err := p.loadPurgeScope(ctx, name, p.request)
 	hasUnknownObjects := false
 	for _, purged := range scope {
 		for _, segment := range purged.segments {

@@ -223,3 +223,42 @@ func TestTransferredRepositoryDoesNotHoldWhatItHasReceivedWithoutARef(t *testing
 	})
 	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
 }
+
+func TestReuseOfItsFormerNameDoesNotChangeTheHoldersOfATransferredRepository(t *testing.T) {
+	for _, isPrivateDiscarded := range []bool{false, true} {
+		runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
+			pushBranch(server, "globex/sold", "main")
+			pushBranch(server, "globex/sold", "private")
+			requireFork(t, server, "globex/sold", "initech/copy")
+			if isPrivateDiscarded {
+				deleteBranch(server, "globex/sold", "private")
+			}
+			renameRepository(t, server, "globex/sold", "acme/sold")
+			pushBranch(server, "acme/sold", "draft")
+			deleteBranch(server, "acme/sold", "draft")
+			requireFork(t, server, erasedName, "globex/sold")
+		}, func(t *testing.T, store objstore.Store) {
+			for range 2 {
+				if names := listHolderNames(t, store); isPrivateDiscarded {
+					assert.Contains(t, names, reponame.Name("initech/copy"))
+				} else {
+					assert.Empty(t, names)
+				}
+			}
+		})
+	}
+}
+
+func TestTransferredForkDoesNotHoldTheObjectsOfASourceInAnotherNamespace(t *testing.T) {
+	runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
+		for _, branch := range []string{"main", "feature", "draft"} {
+			pushBranch(server, templateName, branch)
+		}
+		deleteBranch(server, templateName, "draft")
+		requireFork(t, server, templateName, "globex/sold")
+		deleteBranch(server, "globex/sold", "feature")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+	}, func(t *testing.T, store objstore.Store) {
+		assert.Empty(t, listHolderNames(t, store))
+	})
+}
