@@ -194,6 +194,7 @@ One replaced check hid a regression, and one new test fails now and then because
 | `TestPruningEndsWhileEveryTinyPackHasUnreachableObjects` | The expected failure became the cases of 16 bytes of `TestPruningEndsWhileEveryNewPackHasUnreachableObjects`, on the same workload, for `gc` and both purges. | Stricter, by its author |
 | `TestOldLostSlotOfAnEarlierRepositoryDoesNotBlockThePurgeOfItsName` | The expected failure became an assertion, and the earlier repository has a fork. A new expected failure loses the slot of the deletion. | Stricter, by its author |
 | `TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned`, new since then | It became an expected failure, because its fix [hid a true holder](bugs/transferred-repository-blocks-namespace-purge.md) and was undone. | Follows that reversal, by its author |
+| That test, and `TestTransferredRepositoryIsNoHolderAfterItsDeletion` | Both expected failures became assertions. The first is now the case "pruned" of `TestTransferredRepositoryAndItsForksDoNotHoldWhatItsRefsHaveReached`, with more forks. | Stricter, by its author |
 
 ## The removed rule for trusted branches
 

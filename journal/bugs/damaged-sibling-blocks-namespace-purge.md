@@ -17,5 +17,6 @@
 **Limit.** An unreadable log still makes the purge exit with 1, and name it, if that repository may be a holder: in `packlog purge`, or where the template is itself a fork, renamed or deleted. `repair` or a backup resolves that.
 
 **Test.** `TestUnreadableLogOfASiblingDoesNotBlockThePurge`, `TestLostFirstSlotOfARelativeDoesNotBlockThePurge`. `TestNameOfASiblingThatNowHasAForkOfTheTenantIsAHolder` guards a true holder, and also passes without the fix.
+`TestPurgeExitsWith1AndNamesTheDamagedLogOfARelativeUntilItIsRepaired` asserts the limit and its remedy.
 
 **Cost.** None. A namespace purge no longer searches or collects those forks.

@@ -1,22 +1,29 @@
-# `namespace purge` claimed what another tenant had discarded after a transfer (partly open)
+# `namespace purge` claimed another tenant's objects after a transfer (partly open)
 
-**Found by** an independent model test of off-boarding.
+**Found by** an independent model test of off-boarding. A second one found the deleted repository.
 
-**Symptom.** A repository was renamed to another namespace, whose tenant then pushed and deleted a branch. The purge of the first tenant exited with 4 for those objects, and its printed command destroyed the restorable branch.
+**Symptom.** A repository was renamed to another namespace, whose tenant then deleted a branch, or the repository. The purge of the first tenant exited with 4 for those objects, and its printed command destroyed what the other could restore.
+It also named that tenant's forks for what the repository had pruned, the repository for what it had discarded under an intermediate name, and the source of a transferred fork for its own objects.
 
-**Cause.** The purge of an old name covers every unreachable object of the repository under its later names.
+**Cause.** The purge of an old name covers every unreachable object of the repository under its later names, and every object if it was deleted there.
 
-**Fix.** A namespace purge omits what any ref has reached under the repository's current name in another namespace, unless the old name has also had a deleted repository.
+**Fix.** A namespace purge omits the history of each value that a ref of the repository has had since it last left the namespace, and its Git LFS objects.
+The values come from the logs of the later names. Their history comes from whichever existing or restorable copy stores them: the repository, or a descendant. So a pruning, rename or deletion changes nothing.
+An object is only omitted on proof that such a ref reached it, and only for that repository, not for an earlier one of the name. The objects of its sources are omitted as for a deleted fork.
 
 **Wrong guess.** Searching only the packs under the tenant's own names would be simpler. But the new name repacks those within a grace period, and the purge would then miss a branch that the tenant had deleted before the transfer.
 
-**Failed attempt.** The fix first also omitted the records and retired packs under the current name, so that the other tenant's forks were not named for what it had pruned.
+**Failed attempt.** The first fix omitted the records and retired packs under the current name, so that the other tenant's forks were not named for what it had pruned.
 An independent model test showed that the purge then exited with 0 while an earlier fork served a branch that the first tenant had deleted: once both have copied their packs, only those records name its objects. That part was undone.
 
-**What remains.** The purge names the repository or its forks for the other tenant's objects if that has pruned them, if no ref ever reached them, if it discarded them under an intermediate name, or if it has deleted the repository.
-The same test found the last case, whose printed command destroys a restorable repository. No fix for it was built, since ignoring that repository would hide the same fork. A fix needs the objects that existed at the rename, for each holder.
+**What remains.** The purge names the repository or its forks for objects that the other tenant has pushed, but that no ref ever reached, or that only lost slots show as reached.
+After a repack, nothing tells those from what the first tenant had discarded, and omitting them would repeat the failed attempt. A fix needs a list of the objects at the rename, which no release has stored.
 
-**Test.** `TestTransferredRepositoryHoldsOnlyWhatTheTenantDiscarded`, `TestForkHoldsWhatTheTenantDiscardedAfterATransferredRepositoryHasPrunedIt`, `TestTransferredRepositoryHidesNoForkOfAnEarlierOneOfItsName`.
-`TestForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned` and `TestTransferredRepositoryIsNoHolderAfterItsDeletion` are expected to fail.
+**Test.** `TestTransferredRepositoryHoldsOnlyWhatTheTenantDiscarded`, `TestTransferredRepositoryIsNoHolderAfterItsDeletion`, `TestTransferredRepositoryAndItsForksDoNotHoldWhatItsRefsHaveReached`,
+`TestTransferredForkDoesNotHoldTheObjectsOfASourceInAnotherNamespace`, `TestLostSlotOfADeletedTransferredRepositoryDoesNotMakeItAHolder`.
+True holders: `TestForkHoldsWhatTheTenantDiscardedWhateverFollowsTheTransfer`, `TestDeletedTransferredRepositoryHoldsWhatTheTenantDiscarded`, `TestTransferredRepositoryHidesNoForkOfAnEarlierOneOfItsName`.
+`TestTransferredRepositoryDoesNotHoldWhatItHasReceivedWithoutARef` is expected to fail.
+In about 150 random histories on the real programs, no repository that served a discarded commit was named before the fix and omitted after it.
 
-**Cost.** If that repository stores unreachable objects, one more walk, and a read of its slots since its last pruning.
+**Cost.** If that repository stores unreachable objects, one more walk, and a read of its slots since its last pruning. If objects are left, the states and pack indexes of its descendants;
+and if one of those has such an object, one GET for each slot since the transfer, and one walk for each copy that has a value which no earlier one had.

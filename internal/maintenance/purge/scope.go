@@ -133,12 +133,11 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 			continue
 		}
 		var unreachableIDs, otherIDs []object.ID
-		if len(request.listTransferredSegments(purged)) > 0 {
-			var ownEarlierIDs inventory.ObjectIDs
-			if len(scope) == 1 { // Otherwise earlierIDs may belong to another repository of name.
-				ownEarlierIDs, earlierIDs = earlierIDs, nil
-			}
-			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, ownEarlierIDs, network)
+		if isTransferred := len(request.listTransferredSegments(purged)) > 0; isTransferred && len(scope) == 1 {
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, earlierIDs, network)
+			earlierIDs = nil
+		} else if isTransferred { // earlierIDs may belong to another repository of name.
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, nil, network)
 		} else if unreachableIDs, otherIDs, err = p.listCandidateObjects(ctx, purged, current); err == nil && purged.isDeleted {
 			purged.addLFSPrefixes(plan.isPurgedPrefix)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {

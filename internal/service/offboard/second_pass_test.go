@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/offboard"
 )
@@ -29,7 +30,11 @@ func TestFirstPushDuringTheSecondPassIsAcceptedAndIsNoRemainder(t *testing.T) {
 			purger := newPurger(operator)
 			purger.AwaitsDelayedUploads = true
 			purged, pushed := make(chan []*offboard.Remainder, 1), make(chan bool, 1)
-			go func() { purged <- runOnAllNames(t, purger, offboard.Purger.PurgeNames) }()
+			go func() {
+				remainders, err := purger.PurgeNames(t.Context(), []reponame.Name{erasedName})
+				assert.NoError(t, err)
+				purged <- remainders
+			}()
 			time.Sleep(purge.MaxUploadDelay - time.Second)
 			pushPause := server.PauseBefore(func(request objstore.Request) bool {
 				return request.Kind != objstore.KindGet && request.Key == keys.GetSlotKey(uncreatedName, 1)
