@@ -44,8 +44,8 @@ type backupFlags struct {
 	BackupRegion       string `placeholder:"REGION" help:"Region of the backup's bucket. The default is the AWS configuration's."`
 	BackupProfile      string `placeholder:"NAME" help:"Profile in the AWS configuration files with the backup's credentials. The default is the credentials of --store."`
 	Concurrency        int    `default:"256" positive:"" help:"Repositories in progress, and requests in flight to each store."`
-	// backupClock follows the store of openBackup.
-	backupClock objstore.Clock
+	// backupClock follows the store of openBackup, and bucketClock the other store of openBoth.
+	backupClock, bucketClock objstore.Clock
 }
 
 // openStore returns a store with at most --concurrency requests in flight. It sends no request.
@@ -72,7 +72,7 @@ func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {
 
 // openBoth returns the store of bucket and the backup, of which neither may lie inside the other.
 func (f *backupFlags) openBoth(ctx context.Context, bucket *storeFlags) (store, backup objstore.Store, err error) {
-	if store, err = f.openStore(ctx, bucket.completeOptions(s3store.Options{})); err != nil {
+	if store, err = f.openStore(ctx, bucket.completeOptions(s3store.Options{Clock: &f.bucketClock})); err != nil {
 		return nil, nil, err
 	}
 	if backup, err = f.openBackup(ctx); err != nil {

@@ -48,7 +48,8 @@ func (c *backupCreateCommand) Run(ctx context.Context, output *console) error {
 	err = c.runWithProgress(ctx, output, func(options transfer.Options) (err error) {
 		options.SpoolDirectory = c.SpoolDirectory
 		result, err = capture.Create(ctx, objstore.WithoutWrites(source), backup, capture.Options{
-			Options: options, ExportRevocations: revocation.ExportList, Rescan: c.Rescan, Full: c.Full, Recopy: c.Recopy, Clock: &c.backupClock,
+			Options: options, ExportRevocations: revocation.ExportList, Rescan: c.Rescan, Full: c.Full, Recopy: c.Recopy,
+			Clock: &c.backupClock, SourceClock: &c.bucketClock,
 			Source: archive.Source{URL: location.URL, Endpoint: location.Endpoint, Region: location.Region, Addressing: c.S3Addressing},
 		})
 		return err

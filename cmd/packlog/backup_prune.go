@@ -72,7 +72,7 @@ func (c *backupPruneCommand) Run(ctx context.Context, output *console) error {
 	}
 	var result prune.Result
 	err = c.runWithProgress(ctx, output, func(options transfer.Options) (err error) {
-		result, err = prune.PruneBackup(ctx, backup, prune.Options{Options: options, Policy: policy, DryRun: c.DryRun})
+		result, err = prune.PruneBackup(ctx, backup, prune.Options{Options: options, Policy: policy, DryRun: c.DryRun, Clock: &c.backupClock})
 		return err
 	})
 	if err != nil {

@@ -36,6 +36,8 @@ type Snapshot struct {
 	Source     Source    `cbor:"4,keyasint" json:"source"`
 	Totals     `cbor:"5,keyasint"`
 	Index      BlobRef `cbor:"6,keyasint" json:"-"`
+	// SourceClockLead is how far the clock of the source's store was ahead of StartedAt, or 0 if that is within objstore.MaxClockSkew.
+	SourceClockLead time.Duration `cbor:"7,keyasint,omitempty" json:"-"`
 	// IsUnreadable means that the stored record is damaged, so that only Number is set.
 	IsUnreadable bool `cbor:"-" json:"unreadable,omitempty"`
 	// MayBeIntact means that the record is unreadable only because the store fails its reads.

@@ -36,6 +36,8 @@ type Options struct {
 	Recopy []reponame.Name
 	// Clock dates the snapshot. It must follow the backup's store, since a prune compares the times of all hosts. Nil selects the system clock.
 	Clock *objstore.Clock
+	// SourceClock follows the source's store, and gives the snapshot a second time. Nil selects Clock.
+	SourceClock *objstore.Clock
 	// ShardSize defaults to archive.DefaultShardSize.
 	ShardSize int
 }
@@ -88,6 +90,7 @@ type attempt struct {
 func Create(ctx context.Context, source, backupStore objstore.Store, options Options) (Result, error) {
 	options.ShardSize = cmp.Or(options.ShardSize, archive.DefaultShardSize)
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
+	options.SourceClock = cmp.Or(options.SourceClock, options.Clock)
 	source = markReadErrors(objstore.ConfirmListings(source))
 	var err error
 	if options.Source.RestoreID, err = restore.CheckFinished(ctx, source); err != nil {
@@ -126,6 +129,9 @@ func (a *attempt) createSnapshot(ctx context.Context) error {
 		return err
 	}
 	a.snapshot = archive.Snapshot{Number: parentNumber + 1, StartedAt: a.options.Clock.ReadTime().UTC(), Source: a.options.Source}
+	if lead := a.options.SourceClock.ReadTime().Sub(a.snapshot.StartedAt); lead.Abs() > objstore.MaxClockSkew {
+		a.snapshot.SourceClockLead = lead
+	}
 	for _, step := range []func(context.Context) error{
 		a.loadParent, a.captureChanges, a.meetRequirements, a.omitUnusedLosses, a.captureSharedKeys, a.commitSnapshot,
 	} {

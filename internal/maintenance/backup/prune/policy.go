@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 // Policy selects the snapshots to keep: the newest, and each that any field selects.
-// It reads no clock, so a backup whose snapshots have stopped does not expire.
+// Periods count back from a snapshot, so a backup whose snapshots have stopped does not expire.
 type Policy struct {
 	// KeepLast selects that many of the newest snapshots.
 	KeepLast int
@@ -18,23 +19,44 @@ type Policy struct {
 	KeepDaily int
 }
 
-// splitSnapshots divides snapshots, which are ordered oldest first, and keeps that order.
-func (p Policy) splitSnapshots(snapshots []archive.Snapshot) (kept, removed []archive.Snapshot) {
-	newestIndex, isKeptDay := len(snapshots)-1, make(map[string]bool)
-	for index, snapshot := range slices.Backward(snapshots) {
-		day := snapshot.StartedAt.UTC().Format(time.DateOnly)
-		isDaily := !snapshot.IsUnreadable && !isKeptDay[day] && len(isKeptDay) < p.KeepDaily
-		if isDaily {
-			isKeptDay[day] = true
-		}
-		isRecent := p.KeepWithin > 0 && snapshots[newestIndex].StartedAt.Sub(snapshot.StartedAt) <= p.KeepWithin
-		if index == newestIndex || !snapshot.IsUnreadable && (len(kept) < p.KeepLast || isRecent || isDaily) {
+// splitSnapshots divides snapshots, which are ordered oldest first, and keeps that order. The clock of either store may have
+// been wrong, so it applies the periods by each of them, and again without the snapshots whose time is after now.
+// See journal/bugs/fast-store-clock-prunes-snapshots.md.
+func (p Policy) splitSnapshots(snapshots []archive.Snapshot, now time.Time) (kept, removed []archive.Snapshot) {
+	readable := slices.DeleteFunc(slices.Clone(snapshots), func(snapshot archive.Snapshot) bool { return snapshot.IsUnreadable })
+	bySourceClock := slices.Clone(readable)
+	for index, snapshot := range readable {
+		bySourceClock[index].StartedAt = snapshot.StartedAt.Add(snapshot.SourceClockLead)
+	}
+	past := slices.DeleteFunc(slices.Clone(readable), func(snapshot archive.Snapshot) bool { return snapshot.StartedAt.Sub(now) > 2*objstore.MaxClockSkew })
+	isKept := make(map[uint64]bool)
+	for _, snapshot := range slices.Concat(
+		readable[max(0, len(readable)-p.KeepLast):], p.selectByPeriods(readable), p.selectByPeriods(bySourceClock), p.selectByPeriods(past),
+	) {
+		isKept[snapshot.Number] = true
+	}
+	for index, snapshot := range snapshots {
+		if isKept[snapshot.Number] || index == len(snapshots)-1 {
 			kept = append(kept, snapshot)
 		} else {
 			removed = append(removed, snapshot)
 		}
 	}
-	slices.Reverse(kept)
-	slices.Reverse(removed)
 	return kept, removed
+}
+
+// selectByPeriods returns the snapshots that KeepWithin or KeepDaily selects, counted back from the last one.
+func (p Policy) selectByPeriods(snapshots []archive.Snapshot) (selected []archive.Snapshot) {
+	isKeptDay := make(map[string]bool)
+	for _, snapshot := range slices.Backward(snapshots) {
+		day := snapshot.StartedAt.UTC().Format(time.DateOnly)
+		isDaily := !isKeptDay[day] && len(isKeptDay) < p.KeepDaily
+		if isDaily {
+			isKeptDay[day] = true
+		}
+		if isDaily || p.KeepWithin > 0 && snapshots[len(snapshots)-1].StartedAt.Sub(snapshot.StartedAt) <= p.KeepWithin {
+			selected = append(selected, snapshot)
+		}
+	}
+	return selected
 }

@@ -5,6 +5,7 @@
 package prune
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type Options struct {
 	transfer.Options
 	Policy
 	DryRun bool
+	// Clock follows the backup's store. Nil selects the system clock.
+	Clock *objstore.Clock
 }
 
 // Result describes what was removed, or would be in a dry run.
@@ -61,6 +64,7 @@ type pruner struct {
 // PruneBackup removes the snapshots that the policy does not keep, and only then deletes blobs. So a crash
 // leaves garbage for the next call, and never a snapshot that is listed but incomplete.
 func PruneBackup(ctx context.Context, backupStore objstore.Store, options Options) (Result, error) {
+	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	for engine := transfer.NewEngine(options.Options); ; {
 		p := &pruner{
 			Engine: engine, options: options, backup: archive.Open(backupStore),
@@ -78,7 +82,7 @@ func (p *pruner) runSteps(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	kept, removed := p.options.splitSnapshots(snapshots)
+	kept, removed := p.options.splitSnapshots(snapshots, p.options.Clock.ReadTime())
 	for _, snapshot := range removed {
 		if snapshot.MayBeIntact {
 			return Result{}, fmt.Errorf("nothing was pruned, because %w %s, the record of snapshot %d; if it cannot heal that key, replace it with an empty object",
