@@ -10,8 +10,8 @@ In a Go test, the copy of a keyed revocation applied again after a forward step 
 **Fix.** It drops them only if they have also expired by the writer's system clock. A receipt stores that clock's time if it is ahead of the store's.
 [Retention](fast-store-clock-ends-retention.md) cannot use this rule, since operators rely on its deletions. An expired entry that stays revokes nothing.
 
-**Unchanged.** A revocation with a TTL that is written while the store's clock is behind ends by that clock, so a correction shortens it.
-One through the API then also [misses the tokens](revocation-misses-token-of-fast-clock.md) of issuers with the right time.
+**Unchanged.** A revocation through the API while the store's clock is behind [misses the tokens](revocation-misses-token-of-fast-clock.md) of issuers with the right time.
+The [TTL](slow-store-clock-shortens-revocation.md) of such a revocation has its own entry.
 
 **Test.** `TestRevocationEntryIsDroppedOnlyAfterItsExpiryByBothClocks` and `TestKeyOfARevocationLastsItsLifetimeAcrossAStepOfTheStoreClock`.
 

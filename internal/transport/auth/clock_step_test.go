@@ -57,3 +57,41 @@ func TestKeyOfARevocationLastsItsLifetimeAcrossAStepOfTheStoreClock(t *testing.T
 		})
 	}
 }
+
+// isRevokedAtOffset reports whether a new process refuses an authorized key of subject, while the clock of store has offset.
+func isRevokedAtOffset(t *testing.T, store *storetest.SkewedStore, offset time.Duration, subject string) bool {
+	store.SetOffset(offset)
+	err := auth.NewRevocations(store.Connect()).FinishCheck(t.Context(), &auth.Grant{Subject: subject})
+	if err != nil {
+		require.ErrorIs(t, err, auth.ErrUnauthenticated)
+	}
+	return err != nil
+}
+
+func TestRevocationLastsItsTTLIfTheStoreClockWasBehind(t *testing.T) {
+	for _, isFromRemoteHost := range []bool{false, true} {
+		for _, offsets := range [][2]time.Duration{{-2 * time.Hour, 0}, {-20 * time.Minute, 0}, {-2 * time.Hour, -2 * time.Hour}} {
+			synctest.Test(t, func(t *testing.T) {
+				store := storetest.NewSkewedStore(objstore.NewMemory())
+				revokeAtOffset(t, store, offsets[0], auth.RevocationRequest{Subject: "agent", TTL: time.Hour, IsFromRemoteHost: isFromRemoteHost})
+				assert.True(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
+				// This revision must keep the first entry, although its own has a later ExpiresAt after the correction.
+				revokeAtOffset(t, store, offsets[1], auth.RevocationRequest{Subject: "agent", TTL: time.Minute, IsFromRemoteHost: isFromRemoteHost})
+				time.Sleep(59 * time.Minute)
+				assert.True(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
+				time.Sleep(2 * time.Minute)
+				assert.False(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
+			})
+		}
+	}
+}
+
+func TestReplaceEndsARevocationThatWasWrittenWhileTheStoreClockWasBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := storetest.NewSkewedStore(objstore.NewMemory())
+		revokeAtOffset(t, store, -2*time.Hour, auth.RevocationRequest{Subject: "agent", TTL: time.Hour})
+		revokeAtOffset(t, store, 0, auth.RevocationRequest{Subject: "agent", TTL: time.Minute, ReplacesEarlier: true})
+		time.Sleep(2 * time.Minute)
+		assert.False(t, isRevokedAtOffset(t, store, 0, "agent"))
+	})
+}
