@@ -1,4 +1,4 @@
-# A step of the store's clock let a keyed merge apply twice (partly open)
+# A step of the store's clock let a keyed merge apply twice
 
 **Found by** an independent model test of clocks.
 
@@ -12,10 +12,12 @@ An instance also does not count a [forward step that it has seen](clock-step-end
 
 **Rejected without an attempt.** A field in the first copy would cost one GET for every keyed merge, and would not cover the other keys.
 
-**Open.** A `gc` or an instance that starts while the store's clock is over an hour ahead deletes a first copy from before the step.
-It reads the same as a process whose own clock is behind, and which must delete the key; see the [attempts for retention](fast-store-clock-ends-retention.md).
-`TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy` is expected to fail.
+**A collector that starts during the fault** has seen no step, and reads the same as one whose own clock is behind, which must delete the keys. It still deleted them after the first fix, as a cluster showed.
+Neither needs to delete them at once. A process under an hour old that finds keys expired only by the store's clock now stores a second kind of marker, and they are deleted once that is an hour old by the same clock.
+A first version did so in older processes too, which kept claims for two hours, although those have seen every step that matters.
+A second forward step of an hour within that hour, or a host that is as far ahead as the store, still ends the keys early: no clock is then left to compare.
 
-**Test.** `TestFirstCopyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour`.
+**Test.** `TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy`, `TestFirstCopyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour`.
 
 **Cost.** None while the clocks agree. An instance whose clock is or was ahead sends one more PUT for each keyed merge. If it is ahead by less than an hour, the keys last that much longer.
+A new process whose clock is behind sends one PUT for each repository with such keys, which then last up to another hour.

@@ -18,6 +18,7 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 		return nil
 	}
 	var markers clockMarkers
+	ages := newAgeMarkers(c.Clock)
 	for page, err := range objstore.ListPages(ctx, c.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
 			return err
@@ -25,7 +26,9 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 		var expiredKeys []string
 		for _, info := range page.Objects {
 			now := c.Clock.ReadTime()
-			if latestTime := markers.getLatestWriteTime(info, now); isDerivedKeyExpired(info, policy, now) && !c.mayBeRecentFirstCopy(info, latestTime, now) {
+			latestTime := markers.getLatestWriteTime(info, now)
+			isExpired := isDerivedKeyExpired(info, policy, now) && !c.mayBeRecentFirstCopy(info, latestTime, now)
+			if ages.confirmExpiry(info, latestTime, now, isExpired) {
 				expiredKeys = append(expiredKeys, info.Key)
 			}
 		}
@@ -33,7 +36,10 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 			return err
 		}
 	}
-	return nil
+	_, err := job.MapConcurrently(ctx, c.CollectionConcurrency, ages.listMissingKeys(), func(ctx context.Context, key string) (struct{}, error) {
+		return struct{}{}, objstore.PutShared(ctx, c.Store, key, objstore.NewBody(nil))
+	})
+	return err
 }
 
 // mayBeRecentFirstCopy reports whether info is a keys.FirstMergeRequest that may look expired only because the store's clock has stepped forward.

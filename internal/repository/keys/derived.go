@@ -56,7 +56,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
-	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-clock-[0-9a-f]{1,16})$`),
+	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-(aged|clock)-[0-9a-f]{1,16})$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
@@ -86,8 +86,19 @@ func ParseLFSWriteKey(key string) (slot uint64, ok bool) {
 	return slot, ok && isDerived && kind == LFSWrite
 }
 
-// clockMarkerPrefix sorts before the name of every other FirstMergeRequest key.
-const clockMarkerPrefix = "0-clock-"
+// These prefixes sort before the name of every other FirstMergeRequest key.
+const ageMarkerPrefix, clockMarkerPrefix = "0-aged-", "0-clock-"
+
+// GetAgeMarkerKey returns the key which states that the FirstMergeRequest keys of repository with a time through
+// coveredTime existed when it was written. It rounds coveredTime up to a second.
+func GetAgeMarkerKey(repository reponame.Name, coveredTime time.Time) string {
+	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x", ageMarkerPrefix, coveredTime.Unix()+1))
+}
+
+// ParseAgeMarkerKey returns the rounded coveredTime of a result of GetAgeMarkerKey.
+func ParseAgeMarkerKey(key string) (coveredTime time.Time, ok bool) {
+	return parseMarkerKey(key, ageMarkerPrefix)
+}
 
 // GetClockMarkerKey returns the key which states that the time may have been latestTime when the store dated the FirstMergeRequest keys of repository.
 // It rounds latestTime up to a minute, which bounds the number of such keys.
@@ -97,8 +108,12 @@ func GetClockMarkerKey(repository reponame.Name, latestTime time.Time) string {
 
 // ParseClockMarkerKey returns the rounded latestTime of a result of GetClockMarkerKey.
 func ParseClockMarkerKey(key string) (latestTime time.Time, ok bool) {
+	return parseMarkerKey(key, clockMarkerPrefix)
+}
+
+func parseMarkerKey(key, prefix string) (_ time.Time, ok bool) {
 	kind, name, isDerived := ParseDerivedKey(key)
-	digits, isMarker := strings.CutPrefix(name, clockMarkerPrefix)
+	digits, isMarker := strings.CutPrefix(name, prefix)
 	seconds, err := strconv.ParseInt(digits, 16, 64)
 	return time.Unix(seconds, 0), isDerived && kind == FirstMergeRequest && isMarker && err == nil
 }

@@ -2,7 +2,6 @@ package merge_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
@@ -90,20 +88,37 @@ func TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHou
 	})
 }
 
-// The collector reads the same as one whose own clock is behind. See journal/bugs/clock-step-repeats-keyed-merge.md.
 func TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		store := storetest.NewSkewedStore(newStore(t))
-		instance := startInstanceAtOffset(t, store, 0)
-		base := mergeAndRollBack(t, instance)
-		startInstanceAtOffset(t, store, 2*time.Hour).RequireCollect(testRepository, maintenance.Policy{})
-		if _, err := sendKeyedRequest(t, instance); err == nil && readMain(instance).ID != base.ID {
-			violation = errors.New("the copy has merged again")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "merged again")
+	const step = 5 * time.Hour
+	for _, lastOffset := range []time.Duration{step, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			store := storetest.NewSkewedStore(newStore(t))
+			instance := startInstanceAtOffset(t, store, 0)
+			base := mergeAndRollBack(t, instance)
+			for _, delay := range []time.Duration{0, time.Minute, maintenance.DefaultGrace - 2*time.Minute} {
+				time.Sleep(delay)
+				collector := startInstanceAtOffset(t, store, step)
+				collector.RequireCollect(testRepository, maintenance.Policy{})
+				for _, receiver := range []*maintenancetest.Instance{collector, instance} {
+					_, err := sendKeyedRequest(t, receiver)
+					require.ErrorIs(t, err, commit.ErrChangedAgain)
+					assert.Equal(t, base, readMain(receiver))
+				}
+			}
+
+			time.Sleep(2 * time.Minute)
+			collector := startInstanceAtOffset(t, store, lastOffset)
+			collector.RequireCollect(testRepository, maintenance.Policy{})
+			assert.NotContains(t, listFirstCopyKeys(t, collector), keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, fmt.Sprintf("%016x", 1)))
+			for range 2 { // The copies have stored claims.
+				time.Sleep(maintenance.DefaultGrace + step - lastOffset)
+				collector = startInstanceAtOffset(t, store, lastOffset)
+				collector.RequireCollect(testRepository, maintenance.Policy{})
+			}
+			assert.Empty(t, listFirstCopyKeys(t, collector), lastOffset)
+		})
+	}
 }
 
 // measurePush returns the duration of a push to main through the ingester of instance, which has its clock.
