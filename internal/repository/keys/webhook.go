@@ -12,6 +12,8 @@ const (
 	WebhooksRoot = "webhooks/"
 	// WebhookSubscriptionKey holds the time from which events must be delivered.
 	WebhookSubscriptionKey = "subscriptions/webhook"
+	// WebhookClockKey holds that time by the subscriber's system clock, if that was behind the store's.
+	WebhookClockKey = "subscriptions/webhook-clock"
 )
 
 // GetReceiptKey returns the key of the receipt for firstSlot through lastSlot.

@@ -40,7 +40,7 @@ const (
 
 // CatchUp posts the slots of repo through head that have no receipt, and reports whether none is left.
 func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head uint64) (isComplete bool, _ error) {
-	subscribedAt, err := readSubscription(ctx, s.store)
+	subscribedAt, err := s.loadSubscription(ctx)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return true, nil
 	} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -24,30 +25,62 @@ func (s *Service) Subscribe(ctx context.Context) error {
 	if !s.HasEndpoint() {
 		return nil
 	}
-	if _, err := readSubscription(ctx, s.store); !errors.Is(err, objstore.ErrNotFound) {
+	if _, err := s.loadSubscription(ctx); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	start := cmp.Or(s.options.Clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance).UTC().AppendFormat(nil, time.RFC3339)
-	err := s.store.Create(ctx, keys.WebhookSubscriptionKey, frame.Encode(subscriptionMagic, subscriptionVersion, start))
+	start := cmp.Or(s.options.Clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance)
+	skew := s.options.Clock.GetSkew()
+	err := s.store.Create(ctx, keys.WebhookSubscriptionKey, encodeTimes(start))
 	if errors.Is(err, objstore.ErrExists) {
 		return nil
+	} else if err != nil || skew >= 0 {
+		return err
 	}
-	return err
+	return objstore.PutShared(ctx, s.store, keys.WebhookClockKey, objstore.NewBody(encodeTimes(start, start.Add(skew))))
 }
 
 // Unsubscribe abandons the events that are not yet delivered.
 func Unsubscribe(ctx context.Context, store objstore.Store) error {
-	return store.Delete(ctx, keys.WebhookSubscriptionKey)
+	return store.Delete(ctx, keys.WebhookClockKey, keys.WebhookSubscriptionKey)
 }
 
-// readSubscription returns objstore.ErrNotFound if there is none.
-func readSubscription(ctx context.Context, store objstore.Store) (start time.Time, _ error) {
-	data, err := store.Get(ctx, keys.WebhookSubscriptionKey, objstore.Range{})
-	if err != nil {
+// loadSubscription returns objstore.ErrNotFound if there is none. A start that is in the future by both clocks shows that the
+// store's was ahead, so the subscriber's own time replaces it. See journal/bugs/slow-store-clock-skips-webhooks.md.
+func (s *Service) loadSubscription(ctx context.Context) (start time.Time, _ error) {
+	if err := readTimes(ctx, s.store, keys.WebhookSubscriptionKey, &start); err != nil || !start.After(time.Now()) || !start.After(s.options.Clock.ReadTime()) {
 		return start, err
 	}
-	if _, data, err = frame.Decode(subscriptionMagic, subscriptionVersion, subscriptionVersion, data); err != nil {
-		return start, fmt.Errorf("read %s, which 'packlog webhook disable' removes: %w", keys.WebhookSubscriptionKey, err)
+	var storeStart, systemStart time.Time
+	if err := readTimes(ctx, s.store, keys.WebhookClockKey, &storeStart, &systemStart); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		return start, err
 	}
-	return time.Parse(time.RFC3339, string(data))
+	if !storeStart.Equal(start) { // The key is absent, or from an earlier subscription.
+		return start, nil
+	}
+	return systemStart, objstore.PutShared(ctx, s.store, keys.WebhookSubscriptionKey, objstore.NewBody(encodeTimes(systemStart)))
+}
+
+func encodeTimes(times ...time.Time) []byte {
+	fields := make([]string, len(times))
+	for index, instant := range times {
+		fields[index] = instant.UTC().Format(time.RFC3339)
+	}
+	return frame.Encode(subscriptionMagic, subscriptionVersion, []byte(strings.Join(fields, " ")))
+}
+
+// readTimes sets times to the arguments of encodeTimes for the content of key.
+func readTimes(ctx context.Context, store objstore.Store, key string, times ...*time.Time) error {
+	data, err := store.Get(ctx, key, objstore.Range{})
+	if err != nil {
+		return err
+	}
+	if _, data, err = frame.Decode(subscriptionMagic, subscriptionVersion, subscriptionVersion, data); err != nil {
+		return fmt.Errorf("read %s, which 'packlog webhook disable' removes: %w", key, err)
+	}
+	for index, field := range strings.SplitN(string(data), " ", len(times)) {
+		if *times[index], err = time.Parse(time.RFC3339, field); err != nil {
+			return err
+		}
+	}
+	return nil
 }
