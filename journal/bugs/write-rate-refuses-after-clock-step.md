@@ -1,4 +1,4 @@
-# A backward step of the store's clock refused writes below the rate
+# A backward step of the store's clock refused writes below the rate (partly open)
 
 **Found by** an independent model test of clocks.
 
@@ -11,9 +11,12 @@ An instance also forgets a cursor from before the step. With only the first chan
 
 **Rejected without an attempt.** Deleting such tickets rests on a guess about time. Tickets that are not yet due are no evidence: after a clock that was a month ahead, they would end the sharing for a month.
 
-**Limit.** A subject that was at its limit claimed each ticket as it became due, which looks the same after the step. It is refused until the clock has passed those tickets, or a sweep has deleted them.
-`TestClientThatWasAtItsLimitIsNotRefusedAfterABackwardStepOfTheStoreClock` is expected to fail.
+**A subject that was at its limit** claimed each ticket as it became due, which looks the same after the step, so it was refused for the size of the step.
+A listing that finds no free ticket now also checks those of the next 2 minutes. Later ones stay no evidence.
 
-**Test.** `TestClientWithinItsRateIsNotRefusedAfterABackwardStepOfTheStoreClock` and `TestWriteRateStaysSharedAfterTheCorrectionOfAFastStoreClock`.
+**Open.** It is still refused in the last 35 s before the clock has passed its tickets. Their times are then at most 30 s in the future, like those of a store whose front end has a slower clock than its storage nodes, where the rate must stay shared.
+`TestClientThatWasAtItsLimitIsNotRefusedAtTheEndOfABackwardStepOfTheStoreClock` is expected to fail. A step of 25 s, which was expected to show it, does not: instances then keep their own clocks.
+
+**Test.** `TestClientThatWasAtItsLimitIsNotRefusedAfterABackwardStepOfTheStoreClock`, `TestClientWithinItsRateIsNotRefusedAfterABackwardStepOfTheStoreClock` and `TestWriteRateStaysSharedAfterTheCorrectionOfAFastStoreClock`.
 
 **Cost.** For at most the size of the step, each instance applies the rate alone, and such a write sends one more LIST and logs a warning.

@@ -60,17 +60,28 @@ func TestWriteRateStaysSharedAfterTheCorrectionOfAFastStoreClock(t *testing.T) {
 	})
 }
 
-// See journal/bugs/write-rate-refuses-after-clock-step.md.
-func TestClientThatWasAtItsLimitIsNotRefusedAfterABackwardStepOfTheStoreClock(t *testing.T) {
-	var violation error
+// countWritesAfterStepAtLimit steps the store's clock back while a subject is at its limit, and then sends writeCount writes at half the rate.
+func countWritesAfterStepAtLimit(t *testing.T, step time.Duration, writeCount int) (admittedCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.NewSkewedStore(objstore.NewMemory())
 		limiters := connectLimiters(store, 4)
 		countAdmittedSpacedWrites(t, limiters, 1200, time.Second/2)
-		store.SetOffset(-5 * time.Minute)
-		if admittedCount := countAdmittedSpacedWrites(t, limiters, 30, 2*time.Second); admittedCount < 25 {
-			violation = fmt.Errorf("only %d of 30 writes at half the rate are admitted", admittedCount)
-		}
+		store.SetOffset(-step)
+		admittedCount = countAdmittedSpacedWrites(t, limiters, writeCount, 2*time.Second)
 	})
+	return admittedCount
+}
+
+func TestClientThatWasAtItsLimitIsNotRefusedAfterABackwardStepOfTheStoreClock(t *testing.T) {
+	assert.Equal(t, 125, countWritesAfterStepAtLimit(t, 5*time.Minute, 125))
+	assert.GreaterOrEqual(t, countWritesAfterStepAtLimit(t, 5*time.Minute, 300), 300-18, "only the last 35 s of the step refuse writes")
+}
+
+// See journal/bugs/write-rate-refuses-after-clock-step.md.
+func TestClientThatWasAtItsLimitIsNotRefusedAtTheEndOfABackwardStepOfTheStoreClock(t *testing.T) {
+	var violation error
+	if admittedCount := countWritesAfterStepAtLimit(t, 5*time.Minute, 300); admittedCount < 295 {
+		violation = fmt.Errorf("only %d of 300 writes at half the rate are admitted", admittedCount)
+	}
 	knownbug.ExpectFailure(t, violation, "at half the rate")
 }

@@ -86,18 +86,20 @@ func (s *ticketSeries) appendCandidates(candidates []int64, first, last int64) [
 
 // listCandidates returns the oldest free tickets from first to last, and advances the cursor.
 // It fails if one of them was claimed before a backward step of the store's clock, since that claim would count twice.
+// A ticket that was claimed as it became due does not show the step, so it also checks the next ones if none is free.
 func (s *ticketSeries) listCandidates(ctx context.Context, first, last int64) (candidates []int64, _ error) {
+	lastChecked := last + int64(sharedBudgetPeriod/s.period)
 	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: s.prefix, StartAfter: keys.GetRateKey(s.prefix, first-1)}) {
 		if err != nil {
 			return nil, err
 		}
 		if ticket, isTicket := keys.ParseRateKey(info.Key); isTicket {
-			if lead := info.ModifiedAt.Sub(s.clock.GetMaxStoreTime(time.Now())); ticket <= last && lead > objstore.MaxClockSkew {
+			if lead := info.ModifiedAt.Sub(s.clock.GetMaxStoreTime(time.Now())); (ticket <= last || ticket <= lastChecked && len(candidates) == 0 && first > last) && lead > objstore.MaxClockSkew {
 				return nil, fmt.Errorf("the store's clock has stepped back: the modification time of %s is %s in the future", info.Key, lead.Round(time.Second))
 			}
 			candidates, first = s.appendCandidates(candidates, first, min(ticket-1, last)), ticket+1
 		}
-		if first > last || int64(len(candidates)) == s.candidateCount {
+		if first > lastChecked || first > last && len(candidates) > 0 || int64(len(candidates)) == s.candidateCount {
 			break
 		}
 	}
