@@ -3,6 +3,7 @@ package maintenance_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,8 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -132,4 +136,52 @@ func TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome(t *testing.T) 
 			assert.Len(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")), expectedMarkerCount, firstErr)
 		})
 	}
+}
+
+// purgeAfterClockStep deletes project during a write of a Git LFS object, steps the store's clock, and purges it. It returns the remaining Git LFS keys.
+func (c *cluster) purgeAfterClockStep(step time.Duration, collectsFirst bool) []string {
+	write := startTask(c.t, func(ctx context.Context) { _ = c.writeLargeObject(ctx, 12*time.Second) })
+	time.Sleep(time.Second)
+	deleteRepository(c, project)
+	instance, startedAt := c.startInstance(), time.Now()
+	instance.Node.Clock.AddSample(startedAt.Add(step), startedAt)
+	if collectsFirst {
+		instance.RequireCollect(project, maintenance.Policy{})
+	}
+	_, err := instance.Purge(c.t.Context(), project, nil, maintenance.Observer{})
+	require.NoError(c.t, err)
+	assert.Less(c.t, time.Since(startedAt), time.Minute)
+	<-write.done
+	return c.listKeys(keys.LFSRoot)
+}
+
+func TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock(t *testing.T) {
+	for _, step := range []time.Duration{repository.MaxLargeObjectDelay - 3*time.Second, 30 * 24 * time.Hour} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			assert.Empty(t, c.purgeAfterClockStep(step, false), step)
+		})
+	}
+}
+
+// See journal/bugs/clock-step-ends-purge-wait.md.
+func TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		if len(c.purgeAfterClockStep(time.Hour, true)) > 0 {
+			violation = errors.New("the object outlives the purge")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "outlives the purge")
+}
+
+func TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
+		deleteRepository(c, project)
+		time.Sleep(time.Hour)
+		startedAt := time.Now()
+		assert.Empty(t, c.purge(project))
+		assert.InDelta(t, 2, time.Since(startedAt).Minutes(), 0.5)
+		assert.Empty(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")))
+	})
 }

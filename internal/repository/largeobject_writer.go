@@ -23,6 +23,8 @@ const (
 	maxSignatureAge = 15 * time.Minute
 	// MaxLargeObjectDelay is how long after the last write of a keys.LFSWrite marker its objects can reach the store.
 	MaxLargeObjectDelay = writeMarkerValidity + maxSignatureAge
+	// MaxLargeObjectSendDelay is the part of MaxLargeObjectDelay that the writer's monotonic clock measures.
+	MaxLargeObjectSendDelay = writeMarkerValidity
 	// writeCleanupTimeout bounds each request that continues after its caller's context has ended.
 	writeCleanupTimeout = 5 * time.Second
 )

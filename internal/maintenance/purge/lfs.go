@@ -18,12 +18,55 @@ const writeMarkerPollInterval = 2 * time.Second
 
 // awaitLargeObjectWrites returns when no Git LFS object of a deleted repository of names can reach the store any more.
 func (p *Purger) awaitLargeObjectWrites(ctx context.Context, names []reponame.Name, observer job.Observer) error {
-	delays, err := job.MapConcurrently(ctx, p.CollectionConcurrency, names, p.getLargeObjectDelay)
+	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLargeObjectDelay, getLargeObjectDelay)
+}
+
+// awaitExpiringWriteMarkers precedes a collection, which would delete those markers. A forward step of the store's clock may
+// have aged them, so their writers get the time to renew or delete them. See journal/bugs/clock-step-ends-purge-wait.md.
+func (p *Purger) awaitExpiringWriteMarkers(ctx context.Context, names []reponame.Name, observer job.Observer) error {
+	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLargeObjectSendDelay, getRenewalDelay)
+}
+
+// writeMarker is a keys.LFSWrite marker from before a deletion or a rename of repo.
+type writeMarker struct {
+	repo lineage.SyncedRepository
+	slot uint64
+	// remainingTime is negative once the marker has expired.
+	remainingTime time.Duration
+}
+
+// markerDelayFunc returns how long to wait for marker.
+type markerDelayFunc func(ctx context.Context, marker writeMarker) (time.Duration, error)
+
+// getLargeObjectDelay returns for how long a Git LFS object of marker can still reach the store, unless its repository is kept.
+func getLargeObjectDelay(ctx context.Context, marker writeMarker) (time.Duration, error) {
+	if marker.remainingTime <= 0 {
+		return 0, nil
+	}
+	if isKept, err := marker.repo.IsRepositoryKept(ctx, marker.slot); isKept || err != nil {
+		return 0, err
+	}
+	return min(marker.remainingTime, repository.MaxLargeObjectDelay), nil
+}
+
+// getRenewalDelay returns for how long the writer of a marker that is about to expire may send objects without renewing it.
+func getRenewalDelay(_ context.Context, marker writeMarker) (time.Duration, error) {
+	if marker.remainingTime >= repository.MaxLargeObjectSendDelay {
+		return 0, nil
+	}
+	return repository.MaxLargeObjectSendDelay, nil
+}
+
+// awaitWriteMarkers returns when no marker of names has a positive delay, or after timeout.
+func (p *Purger) awaitWriteMarkers(ctx context.Context, names []reponame.Name, observer job.Observer, timeout time.Duration, getDelay markerDelayFunc) error {
+	delays, err := job.MapConcurrently(ctx, p.CollectionConcurrency, names, func(ctx context.Context, name reponame.Name) (time.Duration, error) {
+		return p.getMaxMarkerDelay(ctx, name, getDelay)
+	})
 	if err != nil {
 		return err
 	}
 	// A later renewal sees the deletion, so this bounds the wait even if the store's timestamps are in the future.
-	deadline := time.Now().Add(repository.MaxLargeObjectDelay)
+	deadline := time.Now().Add(timeout)
 	for index, delay := range delays {
 		if delay > 0 && observer.OnProgress != nil {
 			observer.OnProgress(names[index], fmt.Sprintf("waiting up to %s for a Git LFS upload that may still reach the store", delay.Round(time.Second)))
@@ -32,7 +75,7 @@ func (p *Purger) awaitLargeObjectWrites(ctx context.Context, names []reponame.Na
 			if !ctxtime.Sleep(ctx, writeMarkerPollInterval) {
 				return context.Cause(ctx)
 			}
-			if delay, err = p.getLargeObjectDelay(ctx, names[index]); err != nil {
+			if delay, err = p.getMaxMarkerDelay(ctx, names[index], getDelay); err != nil {
 				return err
 			}
 		}
@@ -40,8 +83,8 @@ func (p *Purger) awaitLargeObjectWrites(ctx context.Context, names []reponame.Na
 	return nil
 }
 
-// getLargeObjectDelay returns for how long a Git LFS object of a deleted repository of name can still reach the store.
-func (p *Purger) getLargeObjectDelay(ctx context.Context, name reponame.Name) (delay time.Duration, _ error) {
+// getMaxMarkerDelay returns the largest result of getDelay for the markers of name.
+func (p *Purger) getMaxMarkerDelay(ctx context.Context, name reponame.Name, getDelay markerDelayFunc) (delay time.Duration, _ error) {
 	var repo lineage.SyncedRepository
 	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.GetDerivedKey(name, keys.LFSWrite, "")}) {
 		if err == nil && repo.State == nil {
@@ -50,16 +93,13 @@ func (p *Purger) getLargeObjectDelay(ctx context.Context, name reponame.Name) (d
 		if err != nil {
 			return 0, err
 		}
-		slot, isMarker := keys.ParseLFSWriteKey(info.Key)
-		markerDelay := info.ModifiedAt.Add(repository.MaxLargeObjectDelay).Sub(p.Clock.ReadTime())
-		if !isMarker || slot >= repo.State.DeletedSlot || markerDelay <= delay {
-			continue
-		}
-		if isKept, err := repo.IsRepositoryKept(ctx, slot); err != nil {
-			return 0, err
-		} else if !isKept {
-			delay = markerDelay
+		if slot, isMarker := keys.ParseLFSWriteKey(info.Key); isMarker && slot < repo.State.DeletedSlot {
+			markerDelay, err := getDelay(ctx, writeMarker{repo, slot, info.ModifiedAt.Add(repository.MaxLargeObjectDelay).Sub(p.Clock.ReadTime())})
+			if err != nil {
+				return 0, err
+			}
+			delay = max(delay, markerDelay)
 		}
 	}
-	return min(delay, repository.MaxLargeObjectDelay), nil
+	return delay, nil
 }

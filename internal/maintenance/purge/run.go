@@ -100,6 +100,9 @@ func (p *purgeRun) failActiveTargets(err error) {
 // removeObjects repeats the purge of single objects if it was superseded. A collection
 // that retires the condemned packs first rescues every retained value, also a purged one.
 func (p *purgeRun) removeObjects(ctx context.Context, network []reponame.Name) error {
+	if err := p.awaitExpiringWriteMarkers(ctx, p.listSearchedNames(network), p.observer); err != nil {
+		return err
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		p.runForEachTarget(ctx, p.collectTarget)
 		if err := p.awaitLargeObjectWrites(ctx, p.listSearchedNames(network), p.observer); err != nil {

@@ -1,0 +1,28 @@
+# A forward step of the store's clock ended a purge's wait for Git LFS uploads (partly open)
+
+**Found by** a model's search for decisions that rest on the store's clock alone, and then shown on a cluster.
+
+**Symptom.** The store's clock stepped 20 minutes forward while an object of a deleted repository was in flight. The purge exited with 0, and the object arrived afterwards.
+
+**Cause.** The upload's marker looked expired until its next renewal, at most 15 s later. The purge's own collection deleted it.
+
+**Fix.** Before that collection, a purge waits until each marker with less than 2 minutes left has been renewed or deleted, for at most 2 minutes. A writer sends nothing later without a renewal.
+A first version ignored the markers of restorable repositories, as the later wait does. It never waited, since the purged one is restorable until the collection.
+
+**Open.** A `gc` or a sweep between the step and the renewal deletes the marker, and a purge that also begins in those 15 s does not wait. The object then stays until a collection of that name.
+The marker reads like that of a writer that crashed long ago. No fix was built: each collector would have to wait too.
+`TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite` is expected to fail.
+
+**The other periods, by reading only.** A forward step shortens them too, but loses no acknowledged write.
+
+| Period | Effect of its early end |
+|---|---|
+| The grace period of an upload or a pack | A fence in the log precedes the deletion, so a push in flight is not committed with a deleted pack. A repair has less time to restore a slot that the store has lost. |
+| The age of a multipart upload | The upload is aborted, so its completion fails, and nothing has been acknowledged |
+| The grace period of Git LFS objects | It applies only to a deleted repository whose [retention](fast-store-clock-ends-retention.md) has ended |
+
+`CheckForgottenUploads` compares with MinIO's own expiry, which follows the same clock, but runs only every 6 hours. So a purge within that time of a step can pass this check early. It concerns only uploads of releases before 0.3.0, in the 30 hours after the upgrade.
+
+**Test.** `TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock` and `TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter` failed without the fix.
+
+**Cost.** One LIST for each searched name. A purge waits 2 minutes for the expired marker of a crashed writer, unless a sweep has deleted it.
