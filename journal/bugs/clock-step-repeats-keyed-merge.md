@@ -1,4 +1,4 @@
-# A step of the store's clock let a keyed merge apply twice
+# A step of the store's clock let a keyed merge apply twice (partly open)
 
 **Found by** an independent model test of clocks.
 
@@ -15,7 +15,9 @@ An instance also does not count a [forward step that it has seen](clock-step-end
 **A collector that starts during the fault** has seen no step, and reads the same as one whose own clock is behind, which must delete the keys. It still deleted them after the first fix, as a cluster showed.
 Neither needs to delete them at once. A process under an hour old that finds keys expired only by the store's clock now stores a second kind of marker, and they are deleted once that is an hour old by the same clock.
 A first version did so in older processes too, which kept claims for two hours, although those have seen every step that matters.
-A second forward step of an hour within that hour, or a host that is as far ahead as the store, still ends the keys early: no clock is then left to compare.
+
+**Open.** A second forward step of an hour, between two such collectors. The later one reads the same as one that runs an hour later on a host whose clock is behind, and must delete the keys.
+`TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheFirstCopy` is expected to fail.
 
 **Test.** `TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy`, `TestFirstCopyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour`.
 

@@ -8,6 +8,7 @@ Such a snapshot also took one day of `--keep-daily`, and one from a slow clock w
 **Cause.** Periods counted back from the latest snapshot's time, which [came from one clock](prune-trusts-host-clock.md).
 
 **Fix.** `prune` keeps the union of three selections: by that time, by the clock of the source's store, which the record now holds if it differs, and without the snapshots that are dated after the store's current time.
+In the last, no snapshot counts as older than its predecessor.
 So it never removes more than before, and no host's clock takes part. `--keep-last` is unchanged. Release 0.4.0 ignores the field, and prunes as before.
 
 **Rejected without an attempt.** Dating a snapshot by the median of the three clocks would outvote a correct backup store wherever the source's store shares a machine with the command.
@@ -20,7 +21,6 @@ So it never removes more than before, and no host's clock takes part. `--keep-la
 | 2 | 30 days apart | 30 days behind | Remove the first, since maintenance follows the store |
 
 Every stored byte and every clock reads the same in both, so any rule fails one of them. `TestPruneWhileBothStoreClocksAreAheadKeepsRecentSnapshots` is expected to fail.
-If the stores are one, a single snapshot that is dated too early is also still removed early.
 
 **Test.** `TestWrongStoreClockMakesPruneRemoveNoRecentSnapshot` and `TestSnapshotOfAFastStoreClockTakesNoDayOfKeepDaily` fail without the fix. `TestPruneOnAHostWithAWrongClockFollowsTheStore` bounds it.
 

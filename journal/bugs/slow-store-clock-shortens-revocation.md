@@ -1,4 +1,4 @@
-# The correction of a slow store's clock ended a revocation with a TTL
+# The correction of a slow store's clock ended a revocation with a TTL (partly open)
 
 **Found by** a model's search for decisions that rest on the store's clock alone, and then shown on a cluster.
 
@@ -11,7 +11,9 @@ A later entry replaces it only if it lasts through that interval, or with `--rep
 
 **Rejected without an attempt.** Ending the entry by the later clock: a host that is a year ahead would turn an hour into a year.
 
-**Limit.** If the writer's clock was behind too, no clock has the right time. A revocation through the API is still dated by the store, so it [misses the tokens](revocation-misses-token-of-fast-clock.md) with a later `iat`.
+**Open.** A revocation through the API is dated by the store, so it then [misses the tokens](revocation-misses-token-of-fast-clock.md) of the last 2 hours, with or without a TTL.
+Such a token equals one that is issued after a revocation on an instance whose own clock is 2 hours ahead, and which must be valid.
+`TestRevocationThroughTheAPICoversEarlierTokensWhileTheStoreClockIsBehind` is expected to fail. `token revoke` covers them.
 
 **Test.** `TestRevocationLastsItsTTLIfTheStoreClockWasBehind` fails without the fix. `TestReplaceEndsARevocationThatWasWrittenWhileTheStoreClockWasBehind` bounds it.
 

@@ -53,6 +53,7 @@ func TestWrongStoreClockMakesPruneRemoveNoRecentSnapshot(t *testing.T) {
 		"both stores were ahead for the newest":   {[]storeOffsets{{}, ahead}, 0, []uint64{2, 3, 4, 5}},
 		"the backup's store is still ahead":       {[]storeOffsets{{}, backupAhead}, storeClockError, []uint64{3, 4, 5}},
 		"the backup's store was behind":           {[]storeOffsets{backupBehind, {}}, 0, []uint64{3, 4, 5}},
+		"both stores were behind":                 {[]storeOffsets{{-storeClockError, -storeClockError}, {}}, 0, []uint64{3, 4, 5}},
 		"the source's store is ahead":             {[]storeOffsets{{}, {storeClockError, 0}}, 0, []uint64{3, 4, 5}},
 		"both stores were ahead for an older one": {[]storeOffsets{ahead, {}}, 0, []uint64{3, 4, 5}},
 	} {

@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
@@ -119,6 +121,24 @@ func TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy(t *testin
 			assert.Empty(t, listFirstCopyKeys(t, collector), lastOffset)
 		})
 	}
+}
+
+// The second collector reads the same as one that runs two hours later. See journal/bugs/clock-step-repeats-keyed-merge.md.
+func TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheFirstCopy(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store := storetest.NewSkewedStore(newStore(t))
+		instance := startInstanceAtOffset(t, store, 0)
+		base := mergeAndRollBack(t, instance)
+		for _, offset := range []time.Duration{2 * time.Hour, 4 * time.Hour} {
+			startInstanceAtOffset(t, store, offset).RequireCollect(testRepository, maintenance.Policy{})
+		}
+		if _, err := sendKeyedRequest(t, instance); err == nil && readMain(instance).ID != base.ID {
+			violation = errors.New("the copy has merged again")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "merged again")
 }
 
 // measurePush returns the duration of a push to main through the ingester of instance, which has its clock.

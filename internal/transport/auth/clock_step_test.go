@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -94,4 +96,17 @@ func TestReplaceEndsARevocationThatWasWrittenWhileTheStoreClockWasBehind(t *test
 		time.Sleep(2 * time.Minute)
 		assert.False(t, isRevokedAtOffset(t, store, 0, "agent"))
 	})
+}
+
+// The instance reads the same as one whose own clock is ahead. See journal/bugs/slow-store-clock-shortens-revocation.md.
+func TestRevocationThroughTheAPICoversEarlierTokensWhileTheStoreClockIsBehind(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store, earlier := storetest.NewSkewedStore(objstore.NewMemory()), &auth.Grant{Subject: "agent", IssuedAt: time.Now()}
+		revokeAtOffset(t, store, -2*time.Hour, auth.RevocationRequest{Subject: "agent", IsFromRemoteHost: true})
+		if auth.NewRevocations(store.Connect()).FinishCheck(t.Context(), earlier) == nil {
+			violation = errors.New("the earlier token is accepted")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "earlier token is accepted")
 }

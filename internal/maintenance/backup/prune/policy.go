@@ -29,6 +29,11 @@ func (p Policy) splitSnapshots(snapshots []archive.Snapshot, now time.Time) (kep
 		bySourceClock[index].StartedAt = snapshot.StartedAt.Add(snapshot.SourceClockLead)
 	}
 	past := slices.DeleteFunc(slices.Clone(readable), func(snapshot archive.Snapshot) bool { return snapshot.StartedAt.Sub(now) > 2*objstore.MaxClockSkew })
+	for index := 1; index < len(past); index++ { // A slow clock may have dated a snapshot before its predecessor.
+		if previous := past[index-1].StartedAt; past[index].StartedAt.Before(previous) {
+			past[index].StartedAt = previous
+		}
+	}
 	isKept := make(map[uint64]bool)
 	for _, snapshot := range slices.Concat(
 		readable[max(0, len(readable)-p.KeepLast):], p.selectByPeriods(readable), p.selectByPeriods(bySourceClock), p.selectByPeriods(past),
