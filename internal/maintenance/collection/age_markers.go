@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
@@ -51,6 +52,7 @@ func (m ageMarkers) listMissingKeys() (markerKeys []string) {
 	for name, coveredTime := range m.missingTimes {
 		markerKeys = append(markerKeys, keys.GetAgeMarkerKey(name, coveredTime))
 	}
+	slices.Sort(markerKeys)
 	return markerKeys
 }
 
