@@ -45,6 +45,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A write that waited at a paused instance overwrote a later change](paused-write-overwrites-later-change.md)
 - [Writes that waited at a paused instance reached the next repository of their name](paused-write-reaches-next-repository.md)
 - [A push with an observed slot created a deleted repository again](unverified-push-recreates-repository.md)
+- [A forward step of the store's clock ended every idempotency key (partly open)](clock-step-ends-idempotency-key.md)
+- [A step of the store's clock let a keyed merge apply twice (partly open)](clock-step-repeats-keyed-merge.md)
+- [A late write is refused if the first sample of the store's clock was delayed (open)](delayed-first-clock-sample.md)
+- [A stalled merge of `HEAD` landed another branch after a push had deleted the default branch](stalled-merge-of-head-lands-other-branch.md)
 
 ## A repeated request was not recognized as a copy
 
@@ -87,6 +91,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The copy of a merge call had another `deleted`](merge-copy-reports-other-deletion.md)
 - [The copy of a keyed revocation was applied again](keyed-revocation-applies-twice.md)
 - [The copy of a keyed merge blamed the store after a rewind](merge-copy-after-rewind-blames-store.md)
+- [A keyed merge that got 403 made its retry merge an outdated commit](forbidden-keyed-merge-fixes-its-source.md)
+- [The copy of a `restore-ref` that had got 404 was applied](keyed-restore-ref-applies-after-404.md)
+- [The copy of a keyed merge lost the paths and the reason of its conflict](merge-copy-loses-conflict-reason.md)
 
 ## A name was taken for the identity of a repository
 
@@ -118,6 +125,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [An unfinished import existed for writes, but not for reads](unfinished-import-exists-for-writes.md)
 - [An unfinished import could be renamed](unfinished-import-is-renamed.md)
 - [The restore of an unfinished import exited with 0](restore-of-unfinished-import-succeeds.md)
+- [`namespace purge` missed a fork under a former name of the source](namespace-purge-takes-fork-for-source.md)
+- [A refused merge copied its fork's history into the next repository of the name](refused-merge-copies-into-next-repository.md)
 
 ## A request relied on state that changed meanwhile
 
@@ -147,6 +156,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`Packlog-Slot` was older than the refs of its response](slot-header-precedes-refs.md)
 - [`delete_sources` deleted a branch whose work the target no longer had](source-deletion-ignores-target.md)
 - [A merge landed a source that was rewritten after its observed slot](merge-lands-source-rewritten-after-observed-slot.md)
+- [A write changes a denied path after the default branch was replaced or rewound during its upload (open)](push-misses-change-of-trusted-branches.md)
+- [A push that waited for a reservation missed a pruning](reserved-push-misses-pruning.md)
+- [`restore-ref` ignored the observed slot if it changed nothing](unchanged-restoration-ignores-observed-slot.md)
 
 ## Collection or a purge covered the wrong keys
 
@@ -209,6 +221,14 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`namespace purge` missed a repository that was renamed as it started](namespace-purge-misses-renamed-repository.md)
 - [A purge leaves copies in noncurrent versions, caches and backups (open)](purge-leaves-copies-outside-the-bucket.md)
 - [`purge --object` failed for attempts that it had repeated](purge-reports-superseded-attempts.md)
+- [One damaged fork of a template blocked the purge of every other tenant](damaged-sibling-blocks-namespace-purge.md)
+- [A policy that denied `rates/` failed collection, and `doctor` passed](denied-prefix-fails-collection.md)
+- [A store's clock that is ahead ends the retention period early (open)](fast-store-clock-ends-retention.md)
+- [`namespace purge` left the upload of an uncommitted first push](namespace-purge-skips-name-without-log.md)
+- [The former name of a live repository blocked `erase-logs` of its namespace](renamed-repository-blocks-erasure.md)
+- [Another tenant's fork of the same template blocked `namespace purge`](sibling-fork-blocks-namespace-purge.md)
+- [A branch expired seconds after an update, because the store's clock had been behind](slow-store-clock-expires-ref.md)
+- [`namespace purge` claimed what another tenant had discarded after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -278,7 +298,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
 - [`recover` reported as missing a log that it had recovered](recover-reports-recovered-log-as-missing.md)
 - [`recover` rolled back an old log that ended before a repack](recover-rolls-back-repacked-log.md)
-- [`recover` rolls back a gap of old slots before a recent push (open)](recover-rolls-back-old-gap.md)
+- [`recover` rolled back a gap of old slots before a recent push (partly open)](recover-rolls-back-old-gap.md)
+- [Collection deleted what `recover` had kept for a fork without a log](collection-deletes-packs-of-fork-without-log.md)
+- [`recover` created the middle name of two renames again](recover-revives-middle-name.md)
 
 ## Stored bytes were trusted to remain
 
@@ -360,9 +382,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Behind a proxy, a purge left the multipart parts of a crashed push on MinIO](store-profile-misses-multipart-parts.md)
 - [A sweep never ended if a listing began with an empty page](sweep-loops-on-empty-page.md)
 - [A proxy that hid MinIO's headers disabled the defenses against its defects](unrecognized-store-has-no-overwrite-defense.md)
-- [MinIO answered with another tenant's object (partly open)](minio-returns-other-object.md)
+- [MinIO answered with another tenant's object](minio-returns-other-object.md)
 - [In a versioned bucket, a read error of MinIO hid an acknowledged push](minio-returns-other-delete-marker.md)
 - [With MinIO's compression, a larger object of 0.4.0 reached another repository](minio-returns-other-compressed-object.md)
+- [MinIO answered with another repository's object of equal size](minio-returns-other-object-of-equal-size.md)
 
 ## `repair` inferred what the log did not record
 
@@ -455,6 +478,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A long revision in a body exceeded the memory limit](revision-suffixes-memory.md)
 - [Reads that waited for memory held their commit graphs](waiting-reads-hold-memory.md)
 - [A backlog of large slots exceeded the memory limit](webhook-backlog-memory.md)
+- [Filtered event streams exceeded the memory limit](filtered-streams-exceed-memory-limit.md)
+- [Slow readers of a large page of events blocked clones](slow-feed-readers-hold-memory.md)
 
 ## Work starved or blocked other work
 
@@ -529,6 +554,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The timeouts of one tenant starved the webhooks of later repositories](webhook-backoff-starves-later-repository.md)
 - [While deletions failed, a short outage failed every push for a minute](condition-check-waits-for-deletion.md)
 - [Messages that timed out delayed or starved those of other repositories](webhook-timeouts-delay-other-repositories.md)
+- [Event streams that read old history blocked clones](catching-up-streams-block-clones.md)
+- [The reservation of a dead merge blocked its branch after a backward step of the store's clock](dead-reservation-outlasts-clock-step.md)
+- [Three huge repositories gave other tenants' event streams 503](huge-repositories-refuse-other-streams.md)
 
 ## Cost grew with something other than the job
 
@@ -569,7 +597,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A slow cold reader replayed the whole log](slow-cold-reader-replays-log.md)
 - [A tree snapshot enlarged shallow clones of similar files](snapshot-enlarges-shallow-clone.md)
 - [A diff with a wildcard took quadratic time](wildcard-diff-quadratic.md)
-- [A paused pusher replayed the whole log, and its ref listings waited (partly open)](paused-pusher-replays-log.md)
+- [A paused pusher replayed the whole log, and its ref listings waited](paused-pusher-replays-log.md)
+- [A paused write other than a push replayed the whole log, and reads waited](paused-writer-replays-log.md)
 
 ## An answer differed from that of git
 
@@ -697,6 +726,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [After a reload of HAProxy, older requests waited 90 s for a paused instance (partly open)](haproxy-reload-stops-checks.md)
 - [HAProxy's watchdog checked only 100 paused instances at a time](haproxy-watchdog-limit.md)
 - [Each retry of a webhook took another dead connection](webhook-retries-take-dead-connections.md)
+- [nginx sent a deletion again, which deleted the next repository of the name](nginx-resends-deletion.md)
 
 ## A credential was checked too rarely, or exposed
 
@@ -735,6 +765,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`token create` took the server's limits from the config file](token-takes-server-limits-from-config.md)
 - [100 unprotected branches hid a protected one from `--deny-path`](unprotected-branches-hide-trusted-branch.md)
 - [A token under another scheme was anonymous](token-under-other-scheme-is-anonymous.md)
+- [A token with denied paths made someone else's branch the default](denied-paths-token-chooses-default-branch.md)
+- [A step of the store's clock dropped revocations and their keys](fast-store-clock-drops-revocations.md)
+- [Several instances admit a burst of twice the write rate (open)](shared-write-rate-admits-double-burst.md)
+- [A backward step of the store's clock refused writes below the rate](write-rate-refuses-after-clock-step.md)
 
 ## Releases or formats disagreed
 
@@ -846,6 +880,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The write rate counted per instance](write-rate-counts-per-instance.md)
 - [An empty value of a list flag was dropped](empty-list-flag-is-dropped.md)
 - [A merge of `HEAD` landed another branch after a push had deleted the default branch](merge-of-head-lands-other-branch.md)
+- [A filtered event feed omitted the reset of a repair](filtered-feed-omits-reset.md)
+- [A store's clock that was behind the subscription skipped webhooks (partly open)](slow-store-clock-skips-webhooks.md)
+- [The manual advised reading the stored bytes only after a webhook](usage-changes-without-event.md)
 
 ## Leads that were examined
 
