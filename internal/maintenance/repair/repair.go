@@ -137,8 +137,8 @@ func (p *Plan) rebuildTail(ctx context.Context, tail *tail, preferredIDs []strin
 	if err := tail.applyEvidence(ctx, preferredIDs); err != nil {
 		return err
 	}
-	search := newSearch(tail)
-	if err := search.removeContradictions(ctx); err != nil {
+	search, err := runSearch(ctx, tail)
+	if err != nil {
 		return err
 	}
 	if search.best.contradictionCount > 0 || !tail.keepsReplacementVerdicts(search.best) {

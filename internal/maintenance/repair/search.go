@@ -27,6 +27,26 @@ type search struct {
 	random *rand.Rand
 }
 
+// runSearch searches by the current rules. If no order satisfies them, release 0.4.0 may have accepted
+// a confirmed candidate, so it searches again without the conditions that this release ignores.
+func runSearch(ctx context.Context, t *tail) (*search, error) {
+	s := newSearch(t)
+	if err := s.removeContradictions(ctx); err != nil || s.best.contradictionCount == 0 {
+		return s, err
+	}
+	isRelaxed := false
+	for _, c := range t.candidates {
+		if relaxed := c.Operation.DropNewerConditions(); c.isConfirmed() && relaxed != c.Operation {
+			c.Operation, isRelaxed = relaxed, true
+		}
+	}
+	if !isRelaxed {
+		return s, nil
+	}
+	s = newSearch(t)
+	return s, s.removeContradictions(ctx)
+}
+
 // newSearch starts from the order that the evidence suggests, which is usually the result.
 func newSearch(t *tail) *search {
 	pinRanks := t.computePinRanks()

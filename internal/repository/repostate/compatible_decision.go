@@ -29,3 +29,28 @@ func (s *State) newCompatibleOperation(operation *Operation, verdict Verdict) *O
 	}
 	return &stored
 }
+
+// DropNewerConditions returns a copy of o without the fields that release 0.4.0 ignores and that can only reject it, or o if it has none.
+func (o *Operation) DropNewerConditions() *Operation {
+	relaxed := *o
+	if o.Merges != nil && len(o.Merges.RequiredRefs) > 0 {
+		relaxed.Merges = &MergeBatch{Outcomes: o.Merges.Outcomes}
+	}
+	if o.Push != nil && o.Push.RefQuota != nil && o.Push.RefQuota.IsExact {
+		relaxed.Push = new(*o.Push)
+		relaxed.Push.RefQuota = &RefQuota{MaxCount: o.Push.RefQuota.MaxCount, Patterns: o.Push.RefQuota.Patterns}
+	}
+	if relaxed == *o {
+		return o
+	}
+	return &relaxed
+}
+
+// getVerifiableOperation returns the operation of d without the conditions that the writer of its slot may have ignored.
+// Release 0.4.0 drops those from a slot, unless it stores an accepted push as the key of its pack.
+func (d *Decision) getVerifiableOperation() *Operation {
+	if relaxed := d.Operation.DropNewerConditions(); relaxed != d.Operation && d.Verdict.IsAccepted() && d.Operation.fitsPushForm() && d.Operation.isInPackKey() {
+		return relaxed
+	}
+	return d.Operation
+}

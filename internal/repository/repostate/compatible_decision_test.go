@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -114,5 +115,32 @@ func TestCheckedTagIsStoredForTheRulesOfTheLastRelease(t *testing.T) {
 		tag := newPushOperation(repostate.RefUpdate{Name: "refs/tags/" + peeled.String(), New: object.SHA1.HashObject(object.TypeTag, nil), Peeled: peeled})
 		tag.ValidatedAt, tag.Push.ChecksPeeledTags = observedSlot, true
 		assert.Equal(t, expected, log.decideSlot(tag))
+	}
+}
+
+// Release 0.4.0 ignores RefQuota.IsExact, and stores an accepted push as the key of its pack, which has that field.
+func TestQuotaInTheKeyOfAPackIsVerifiedByTheRulesOfTheLastRelease(t *testing.T) {
+	const existingCount = 1500
+	log, existing := &storedLog{t, &repostate.State{}}, newPushOperation()
+	for index := range existingCount {
+		existing.Push.Updates = append(existing.Push.Updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/agent/", index), New: hashCommit("")})
+	}
+	log.decideSlot(existing)
+	for _, test := range []struct {
+		maxCount      int64
+		isInKey       bool
+		expectedCount int
+	}{{existingCount, true, 0}, {existingCount, false, 1}, {10, true, 1}} {
+		push := newPushOperation(repostate.RefUpdate{Name: "refs/heads/agent/new", New: hashCommit("")})
+		push.Push.RefQuota = &repostate.RefQuota{MaxCount: test.maxCount, Patterns: []string{"refs/heads/agent/*"}, IsExact: true}
+		push.ValidatedAt, push.Pack = 1, &repostate.Pack{Key: keys.Upload{Base: 1, Expiry: 2, HasPack: true}.GetKey("team/project"), Base: 1, ObjectCount: 1}
+		if test.isInKey {
+			push.Pack.Key = keys.InsertManifest(push.Pack.Key, repostate.EncodeInlineManifest(&push, true))
+		}
+		encoded := (&repostate.Record{Slot: 2, Decisions: repostate.DecisionList{{ID: repostate.UploadID{9}, Expiry: 2, Operation: &push}}}).Encode()
+		stored, err := repostate.DecodeRecord(encoded, 2)
+		require.NoError(t, err)
+		assert.Equal(t, test.expectedCount, log.state.CountContradictions(stored), "%+v", test)
+		assert.Equal(t, encoded, stored.Encode(), "a copy of the slot keeps its hash")
 	}
 }

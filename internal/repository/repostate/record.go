@@ -134,7 +134,7 @@ func (s *State) CountContradictions(record *Record) int {
 	proposals := make([]Proposal, len(record.Decisions))
 	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
 	for index, decision := range record.Decisions {
-		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
+		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.getVerifiableOperation()}
 		if decision.Verdict.Code != Fenced { // A slot does not store the base of a window.
 			proposals[index].UploadWindow.Base = s.Slot
 		}
