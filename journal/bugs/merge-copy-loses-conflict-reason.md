@@ -12,4 +12,4 @@
 
 **Test.** `TestCopyOfAMergeKeepsItsConflictAfterTheUploadOfLargeObjects` and `TestCopyOfAMergeKeepsItsConflictAfterTheOversizedBlobIsStored`.
 
-**Cost.** An answer with a conflict for a limit or a missing Git LFS object loads one earlier state if slots follow it, and saves a sync. Other conflicts cost nothing more.
+**Cost.** An answer with a conflict for a limit or a missing Git LFS object loads one earlier state if slots follow it and [a checkpoint near it remains](merge-answer-replays-whole-log.md), and saves a sync. Other conflicts cost nothing more.

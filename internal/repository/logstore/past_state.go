@@ -32,6 +32,28 @@ func (h *History) LoadPartialStateAt(ctx context.Context, slot uint64, read func
 	return state, err
 }
 
+// maxBoundedReplayLength is the number of slots that LoadStateNearCheckpoint may replay.
+const maxBoundedReplayLength = 8 * MaxReplayLength
+
+// ErrNoNearCheckpoint reports that the checkpoints shortly before a slot have been deleted, or are unusable.
+var ErrNoNearCheckpoint = errors.New("no usable checkpoint is near the slot")
+
+// LoadStateNearCheckpoint is LoadPartialStateAt without refs, at a cost that does not grow with the log. It may return ErrNoNearCheckpoint.
+func (h *History) LoadStateNearCheckpoint(ctx context.Context, slot uint64) (*repostate.State, error) {
+	state, err := h.loadCheckpointBefore(ctx, slot, nil)
+	if err != nil {
+		return nil, err
+	}
+	if slot > state.Slot+maxBoundedReplayLength {
+		return nil, ErrNoNearCheckpoint
+	}
+	state, err = h.replayRecords(ctx, state, slot)
+	if _, isLost := errors.AsType[*LostTableError](err); isLost {
+		return nil, ErrNoNearCheckpoint
+	}
+	return state, err
+}
+
 // LoadStatesAround returns the states before and after record, with the refs that applying it needs.
 func (h *History) LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, err error) {
 	previous, err = h.LoadPartialStateAt(ctx, record.Slot-1, func(refs repostate.RefView) { next = refs.Apply(record) })

@@ -72,6 +72,15 @@ func (p missingPointer) isStored(state *repostate.State) bool {
 	return exists && stored.Size == p.size
 }
 
+// isAddedAfter reports whether a slot after basisSlot added the object. It returns false if basisSlot is 0.
+func (p missingPointer) isAddedAfter(state *repostate.State, basisSlot uint64) bool {
+	if basisSlot == 0 {
+		return false
+	}
+	stored, exists := state.LargeObjects.Get(p.oid)
+	return exists && stored.Slot > basisSlot
+}
+
 func (p MissingPointers) listFilteredOIDs() (oids []string) {
 	for _, pointer := range p {
 		if pointer.isFiltered {

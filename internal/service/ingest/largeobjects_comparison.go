@@ -83,6 +83,8 @@ type filterComparison struct {
 	readBytes int64
 	isListed  map[attributedPair]bool
 	pending   []attributedPair
+	// basisSlot is MergedCommit.BasisSlot.
+	basisSlot uint64
 }
 
 // attributedPair is two versions of one directory. A zero ID is the empty tree.
@@ -102,7 +104,7 @@ func (c *filterComparison) findMissingPointers(ctx context.Context, state *repos
 	})
 	if err == nil {
 		err = c.visitBlobs(ctx, slices.SortedFunc(maps.Keys(paths), object.ID.Compare), lfspointer.MaxSize, func(id object.ID, content []byte) {
-			if pointer, isMissing := parseMissingPointer(state, content); isMissing {
+			if pointer, isMissing := parseMissingPointer(state, content); isMissing || pointer.isAddedAfter(state, c.basisSlot) {
 				pointer.isFiltered, pointer.path = true, paths[id]
 				pointers[id] = pointer
 			}

@@ -72,8 +72,8 @@ type MergedCommit struct {
 	Gitattributes []object.ID
 	// HasLFSConfig means that one of the merged trees names a .lfsconfig.
 	HasLFSConfig bool
-	// IgnoresLaterSlots means that the state is that of a decided merge.
-	IgnoresLaterSlots bool
+	// BasisSlot, unless 0, is the slot of the state on which the merge was decided. Objects of later slots count as missing.
+	BasisSlot uint64
 }
 
 // ListMissingPointerPaths returns a path for each Git LFS pointer without an object that merged.NewTip has
@@ -86,6 +86,7 @@ func ListMissingPointerPaths(ctx context.Context, repo *repository.Repository, s
 		return nil, err
 	}
 	comparison, tips := newFilterComparison(merged.CommitObjects), []object.ID{merged.NewTip}
+	comparison.basisSlot = merged.BasisSlot
 	pointers, err := comparison.findMissingPointers(ctx, state, merged.OldTip, tips)
 	if len(pointers) == 0 {
 		return nil, err
@@ -97,14 +98,14 @@ func ListMissingPointerPaths(ctx context.Context, repo *repository.Repository, s
 		return nil, err
 	}
 	fresh := state
-	if !merged.IgnoresLaterSlots { // The builder's state may predate an upload.
+	if merged.BasisSlot == 0 { // The builder's state may predate an upload.
 		fresh, err = repo.Log.ReadState(ctx, repolog.Fresh)
 	}
 	if err != nil || fresh.MissingLFSObjects == repostate.AllowMissingLFS {
 		return nil, err
 	}
 	for _, pointer := range pointers {
-		if !pointer.isStored(fresh) {
+		if !pointer.isStored(fresh) || pointer.isAddedAfter(fresh, merged.BasisSlot) {
 			paths = append(paths, pointer.path)
 		}
 	}

@@ -32,8 +32,8 @@ type batch struct {
 	sourcePaths sourcePaths
 	// samplePaths holds the path of one changed file for each pair of patchHashes, or "".
 	samplePaths map[treePair]string
-	// isRepetition means that the target's state is that of a decided merge, and that the limits ignore later slots.
-	isRepetition bool
+	// basisSlot, unless 0, is the slot of the state on which a merge that the batch repeats was decided.
+	basisSlot uint64
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {

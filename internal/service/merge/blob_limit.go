@@ -71,7 +71,7 @@ func (s oversizedBlobSearch) checkBlob(ctx context.Context, path string, id obje
 		return Conflict{}, err
 	}
 	objects := s.objects
-	if s.isRepetition {
+	if s.basisSlot != 0 {
 		objects = s.target.repo.OpenObjects(s.target.state)
 	}
 	if infos, err := objects.Lookup(ctx, []object.ID{id}); err != nil || !infos[0].IsAbsent() {

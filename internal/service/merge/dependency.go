@@ -3,11 +3,13 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -180,18 +182,31 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 func (s rewriteSearch) readFormerHead(ctx context.Context, record *repostate.Record) (string, error) {
 	if !s.usesHead || record.Slot > s.observedSlot {
 		return s.formerHead, nil
-	} else if !slices.ContainsFunc(record.Decisions, deletesBranch) {
+	}
+	deletedBranch := findDeletedBranch(record)
+	if deletedBranch == "" {
 		return "", nil
 	}
-	previous, err := s.Log.History.LoadPartialStateAt(ctx, record.Slot-1, func(repostate.RefView) {})
-	if err != nil {
+	previous, err := s.Log.History.LoadStateNearCheckpoint(ctx, record.Slot-1)
+	if errors.Is(err, logstore.ErrNoNearCheckpoint) { // It may have been the default. The client is told to retry.
+		return deletedBranch, nil
+	} else if err != nil {
 		return "", err
 	}
 	return previous.Head, nil
 }
 
-func deletesBranch(decision repostate.Decision) bool {
-	return decision.Verdict.IsAccepted() && decision.Operation.Push != nil && slices.ContainsFunc(decision.Operation.Push.Updates, func(update repostate.RefUpdate) bool {
-		return update.New.IsZero() && strings.HasPrefix(update.Name, "refs/heads/")
-	})
+// findDeletedBranch returns one of the branches that record deletes, or "".
+func findDeletedBranch(record *repostate.Record) string {
+	for _, decision := range record.Decisions {
+		if !decision.Verdict.IsAccepted() || decision.Operation.Push == nil {
+			continue
+		}
+		for _, update := range decision.Operation.Push.Updates {
+			if update.New.IsZero() && strings.HasPrefix(update.Name, "refs/heads/") {
+				return update.Name
+			}
+		}
+	}
+	return ""
 }

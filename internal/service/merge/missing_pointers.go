@@ -20,7 +20,7 @@ func (b *batch) findPointerConflict(ctx context.Context, oldTip, source object.I
 	paths, err := ingest.ListMissingPointerPaths(ctx, b.target.repo, b.target.state, ingest.MergedCommit{
 		CommitObjects: ingest.CommitObjects{Format: b.objects.GetFormat(), Stored: b.objects, IsUnstored: b.stage.IsAdded, ReadObject: b.stage.ReadObject, ReadUnstoredBlob: b.stage.Stage.ReadBlob},
 		OldTip:        oldTip, Source: source, NewTip: b.tip, Gitattributes: slices.Collect(maps.Keys(b.stage.gitattributes)), HasLFSConfig: b.stage.hasLFSConfig,
-		IgnoresLaterSlots: b.isRepetition,
+		BasisSlot: b.basisSlot,
 	})
 	return Conflict{Paths: paths, Reason: missingPointerReason}, err
 }

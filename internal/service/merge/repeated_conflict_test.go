@@ -4,13 +4,19 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
@@ -61,4 +67,33 @@ func TestCopyOfAMergeKeepsItsConflictAfterTheOversizedBlobIsStored(t *testing.T)
 	require.Contains(t, first[0].Reason, "max-blob-size")
 	f.pushCommit(unlimitedPolicy, "other", files{"file": "first\n" + middle + "last\n"}, root)
 	assert.Equal(t, first, f.sendKeyedMerge(policy, "main", source))
+}
+
+// appendSlots writes slotCount slots that create and delete an unrelated ref at id.
+func appendSlots(t *testing.T, instance *node.Node, id object.ID, slotCount int) {
+	update := repostate.RefUpdate{Name: "refs/tags/unrelated", New: id}
+	for range slotCount {
+		pushUpdates(t, instance, ingest.Request{Updates: []repostate.RefUpdate{update}})
+		update.Old, update.New = update.New, update.Old
+		synctest.Wait() // Checkpoints are written and deleted in the background.
+	}
+}
+
+func TestCopyOfAMergeKeepsItsConflictWithoutAReplayOfTheLog(t *testing.T) {
+	const slotCount = 600
+	synctest.Test(t, func(t *testing.T) {
+		store := storetest.NewRecorder(objstore.NewMemory(), 0)
+		f, root := newLimitsFixtureOn(t, store, "main", files{"base": "base"})
+		appendSlots(t, f.instance, root.id, slotCount)
+		f.pushCommit(unlimitedPolicy, "main", files{".gitattributes": lfsAttributes}, root)
+		source := f.pushCommit(unlimitedPolicy, "topic", files{"a.bin": formatPointer("a"), "b.bin": formatPointer("b"), "c.bin": formatPointer("c")}, root)
+		f.registerLargeObject("c")
+		first := f.sendKeyedMerge(unlimitedPolicy, "main", source)
+		require.Equal(t, []string{"a.bin", "b.bin"}, first[0].Paths)
+		f.registerLargeObject("a")
+		appendSlots(t, f.instance, root.id, slotCount)
+		store.Reset()
+		assert.Equal(t, first, f.sendKeyedMerge(unlimitedPolicy, "main", source))
+		assert.Less(t, len(store.GetStats().Requests), slotCount/4)
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -25,7 +26,7 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 		case repostate.Blocked:
 			merged.MissingChecks, err = checks.listMissingChecks(ctx, request.Sources[index].Commit)
 		case repostate.Conflict:
-			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip, loadBasis)
+			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip, outcome.basisSlot, loadBasis)
 		}
 		if err != nil {
 			return nil, markOutcomeUnknown(err)
@@ -35,22 +36,22 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 	return results, nil
 }
 
-// loadBasis returns the state after slot, or the target's if a repair has lost that.
+// loadBasis returns the state after slot, or the target's if a repair has lost that or no checkpoint near it remains.
 func (t *target) loadBasis(ctx context.Context, slot uint64) (*repostate.State, error) {
 	if slot >= t.state.Slot {
 		return t.state, nil
 	}
-	state, err := t.repo.Log.History.LoadPartialStateAt(ctx, slot, func(repostate.RefView) {})
-	if errors.Is(err, repostate.ErrLostHistory) {
+	state, err := t.repo.Log.History.LoadStateNearCheckpoint(ctx, slot)
+	if errors.Is(err, repostate.ErrLostHistory) || errors.Is(err, logstore.ErrNoNearCheckpoint) {
 		return t.state, nil
 	}
 	return state, err
 }
 
-// repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis, the state on which source was a conflict.
+// repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis. The source was a conflict after basisSlot.
 func (t *target) repeatConflict(
 	ctx context.Context, objects *odb.Snapshot, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
-	loadBasis func() (*repostate.State, error),
+	basisSlot uint64, loadBasis func() (*repostate.State, error),
 ) (merged mergedTree, _ error) {
 	err := odb.ErrNotFound // The objects of a later repository are not read.
 	if t.state.DeletedSlot <= request.ObservedSlot {
@@ -65,7 +66,7 @@ func (t *target) repeatConflict(
 			if repeated.target.state, err = loadBasis(); err != nil {
 				return err
 			}
-			repeated.isRepetition, merged = true, newConflict("the paths are unknown, because the repository has changed since the merge")
+			repeated.basisSlot, merged = basisSlot, newConflict("the paths are unknown, because the repository has changed since the merge")
 			conflict, err := repeated.findCleanMergeConflict(ctx, request, tip, source.Commit)
 			if len(conflict.Paths) > 0 {
 				merged.Conflict = conflict

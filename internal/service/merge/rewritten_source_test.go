@@ -10,9 +10,11 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
 
@@ -280,4 +282,35 @@ func TestStalledMergeOfHEADFailsOnlyIfTheImplicitDefaultBranchWasDeletedAfterIts
 			}
 		}
 	}
+}
+
+func TestStalledMergeOfHEADDoesNotReplayTheLog(t *testing.T) {
+	const slotCount = 600
+	synctest.Test(t, func(t *testing.T) {
+		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		recorder := storetest.NewRecorder(store, 0)
+		writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, recorder)
+		for _, name := range []string{"dev", "topic", "release"} {
+			writer.Push(testRepository, name, maintenancetest.Commit{}, base)
+		}
+		appendSlots(t, writer.Node, base.ID, 4*slotCount)
+		stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+		stalled.Sync(testRepository)
+		request := newRequest(stalled, repostate.BySquash)
+		request.Ref, request.Sources = "refs/heads/release", []merge.Source{{Repository: stalled.Open(testRepository), Revision: "HEAD"}}
+		time.Sleep(10 * time.Second)
+		request.Precondition = commit.Precondition{PausedAt: time.Now(), SentAt: time.Now()}
+		time.Sleep(2 * time.Second)
+		pushUpdates(t, writer.Node, ingest.Request{Updates: []repostate.RefUpdate{{Name: "refs/heads/topic", Old: base.ID}}})
+		appendSlots(t, writer.Node, base.ID, slotCount)
+		time.Sleep(6 * time.Second)
+		recorder.Reset()
+		_, err := sendRequest(t.Context(), stalled, request)
+		assert.ErrorIs(t, err, commit.ErrUnorderedChange, "no checkpoint shows that topic was not the default branch")
+		assert.Less(t, len(recorder.GetStats().Requests), 3*slotCount)
+
+		request.Precondition = commit.Precondition{}
+		_, err = sendRequest(t.Context(), stalled, request)
+		assert.NoError(t, err)
+	})
 }
