@@ -19,8 +19,10 @@ A slot stored the rejected push with its first update twice, so that [`verify` o
 
 It also missed the implicit default branch, since a move of `HEAD` to a branch with the same commit is neither a setting nor a rewind. The rule and the field were removed before any release stored them.
 
-The same attempt made the default branch a required ref of such a merge. That was removed too: each forced update of `main` made a harmless merge into another branch upload again, as the last test below showed.
+The same attempt made the default branch a required ref of such a merge. That was removed too: a forced update of `main` made a harmless merge into another branch upload again. The merge then reserved `main`, which delayed pushes to it by 4 s.
 By reading, `repair` also counts every update of a required ref as a possible cause of a rejection.
+
+**Narrowed.** The race also covered a push's wait for a merge's reservation, which can exceed a minute. If the trusted branches have changed during that wait, the push is now validated once more before its upload. It neither waits nor uploads twice.
 
 **Wrong guess.** That 0.4.0 drops an unknown field when it decides an upload. It ignores it, and with `--manifest-in-key` its slot keeps it.
 
@@ -28,6 +30,6 @@ By reading, `repair` also counts every update of a required ref as a possible ca
 A correct rule would name the branches and commits that the validation trusted, keep the stored pack across a second validation, and need a format version that 0.4.0 refuses.
 
 **Test.** `TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload` is expected to fail in three cases, and so is `TestPushObeysDeniedPathsOfABranchThatBecomesTheImplicitDefaultDuringItsUpload`.
-`TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges` fails with the attempt.
+`TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges` fails with the attempt. `TestPushObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsWaitForAReservation` covers the wait.
 
-**Cost.** None. The code is as before the attempt.
+**Cost.** One more validation for a push with denied paths, if the settings change or the default branch is rewound while it waits for a reservation.

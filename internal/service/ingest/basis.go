@@ -104,12 +104,16 @@ func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
 	if err := b.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	fresh := b.cursor.State
-	hasOtherHead := fresh.Head != b.state.Head || fresh.GetHeadID().IsZero() != b.state.GetHeadID().IsZero()
-	if fresh.Slot <= b.state.Slot || !hasOtherHead && max(fresh.ConfiguredSlot, fresh.HeadHistory.RewindSlot) <= b.state.Slot {
+	if !mayChangeTrustedBranches(b.state, b.cursor.State) {
 		return nil
 	}
 	return &rejectionError{repostate.Verdict{Code: repostate.Revalidate, Message: "the default branch or the settings changed during validation"}}
+}
+
+// mayChangeTrustedBranches reports whether later follows earlier, and has other settings, or has rewound or replaced the default branch.
+func mayChangeTrustedBranches(earlier, later *repostate.State) bool {
+	hasOtherHead := later.Head != earlier.Head || later.GetHeadID().IsZero() != earlier.GetHeadID().IsZero()
+	return later.Slot > earlier.Slot && (hasOtherHead || max(later.ConfiguredSlot, later.HeadHistory.RewindSlot) > earlier.Slot)
 }
 
 func dependsOnState(err error) bool {

@@ -70,24 +70,38 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	if minState != nil {
 		t.basis.setState(minState)
 	}
-	t.phases.startPhase(ctx, trace.PhaseValidate)
-	if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
-		return commit.Upload{}, t.preferDeletion(err)
+	if err := t.runValidation(ctx); err != nil {
+		return commit.Upload{}, err
 	}
-	if (t.uploads.upload == nil || t.uploads.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
-		t.reservation.Release()
-	}
-	validatedAt := t.basis.state.Slot // The wait advances the basis, and validates nothing.
+	validated := t.basis.state // The wait advances the basis, and validates nothing.
 	if err := t.waitForReservedRefs(ctx); err != nil {
 		return commit.Upload{}, err
 	}
+	if len(t.request.Policy.DeniedPaths) > 0 && mayChangeTrustedBranches(validated, t.basis.state) { // The log does not check those.
+		if err := t.runValidation(ctx); err != nil {
+			return commit.Upload{}, err
+		}
+		validated = t.basis.state
+	}
 	t.phases.startPhase(ctx, trace.PhaseCommit)
 	upload := commit.Upload{Operation: t.buildOperation()}
-	upload.Operation.ValidatedAt = validatedAt
+	upload.Operation.ValidatedAt = validated.Slot
 	// The log retains the operation, and another validation modifies the updates.
 	upload.Operation.Push.Updates = slices.Clone(t.request.Updates)
 	upload.Operation.Pack, upload.StoredPack = t.uploads.upload.getStoredPack()
 	return upload, t.request.ConfirmAccess()
+}
+
+// runValidation validates the push, and releases the admission of a small one.
+func (t *transaction) runValidation(ctx context.Context) error {
+	t.phases.startPhase(ctx, trace.PhaseValidate)
+	if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
+		return t.preferDeletion(err)
+	}
+	if (t.uploads.upload == nil || t.uploads.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
+		t.reservation.Release()
+	}
+	return nil
 }
 
 // preferDeletion returns err, unless it calls the push invalid in a repository that has replaced the observed one.

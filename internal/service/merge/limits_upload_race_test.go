@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -146,6 +147,33 @@ func TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges(t *testing.T) {
 				}))
 				assert.EqualValues(t, 1, uploadCount.Load())
 			})
+		})
+	}
+}
+
+func TestPushObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsWaitForAReservation(t *testing.T) {
+	for head, isDenied := range map[string]bool{"refs/heads/release": true, "refs/heads/main": false} {
+		synctest.Test(t, func(t *testing.T) {
+			f, root := newSlowLimitsFixture(t, "main")
+			require.Empty(t, f.pushRef(unlimitedPolicy, "release", root))
+			changed := f.pushCommit(unlimitedPolicy, "main", describeWorkflow("2"), root)
+			other := maintenancetest.StartInstance(t, f.store)
+			submitOperation := func(operation repostate.Operation) {
+				operation.ValidatedAt = other.Sync(testRepository).Slot
+				other.Submit(testRepository, operation)
+			}
+			submitOperation(repostate.Operation{ReserveRef: &repostate.ReserveRef{Ref: "refs/heads/release", LifetimeSeconds: 10}})
+			var configuring sync.WaitGroup
+			configuring.Go(func() {
+				time.Sleep(3 * time.Second)
+				submitOperation(repostate.Operation{Configure: &repostate.Configure{Head: head}})
+			})
+			startedAt := time.Now()
+			rejection := f.pushRef(denyingPolicy, "release", changed)
+			assert.InDelta(t, 10, time.Since(startedAt).Seconds(), 2)
+			configuring.Wait()
+			assert.Equal(t, isDenied, strings.Contains(rejection, denyLimitName), "%s: %s", head, rejection)
+			assert.Equal(t, isDenied, rejection != "", "%s: %s", head, rejection)
 		})
 	}
 }
