@@ -49,6 +49,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A step of the store's clock let a keyed merge apply twice (partly open)](clock-step-repeats-keyed-merge.md)
 - [A late write is refused if the first sample of the store's clock was delayed (open)](delayed-first-clock-sample.md)
 - [A stalled merge of `HEAD` landed another branch after a push had deleted the default branch](stalled-merge-of-head-lands-other-branch.md)
+- [A forward step of the store's clock ended a purge's wait for Git LFS uploads (partly open)](clock-step-ends-purge-wait.md)
 
 ## A repeated request was not recognized as a copy
 
@@ -229,6 +230,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Another tenant's fork of the same template blocked `namespace purge`](sibling-fork-blocks-namespace-purge.md)
 - [A branch expired seconds after an update, because the store's clock had been behind](slow-store-clock-expires-ref.md)
 - [`namespace purge` claimed what another tenant had discarded after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
+- [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -599,6 +601,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A diff with a wildcard took quadratic time](wildcard-diff-quadratic.md)
 - [A paused pusher replayed the whole log, and its ref listings waited](paused-pusher-replays-log.md)
 - [A paused write other than a push replayed the whole log, and reads waited](paused-writer-replays-log.md)
+- [The copy of a keyed merge, and a stalled merge of `HEAD`, replayed the whole log](merge-answer-replays-whole-log.md)
 
 ## An answer differed from that of git
 
@@ -782,6 +785,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A rolling upgrade from 0.1.0 fails pushes](upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](upgrade-truncates-event-feed.md)
 - [`verify` of release 0.4.0 reported new verdicts as damage](release-reports-new-verdicts-as-damage.md)
+- [`verify` reported a push that release 0.4.0 had accepted as damage, and `repair` could not rebuild its slot](verify-reports-quota-that-release-accepted.md)
 
 ## Input was parsed or limited wrongly
 
@@ -883,6 +887,9 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A filtered event feed omitted the reset of a repair](filtered-feed-omits-reset.md)
 - [A store's clock that was behind the subscription skipped webhooks (partly open)](slow-store-clock-skips-webhooks.md)
 - [The manual advised reading the stored bytes only after a webhook](usage-changes-without-event.md)
+- [One snapshot under a fast store's clock made `prune` remove the others (partly open)](fast-store-clock-prunes-snapshots.md)
+- [The second pass of `namespace purge` mistook new names](second-pass-of-namespace-purge-mistakes-new-names.md)
+- [The correction of a slow store's clock ended a revocation with a TTL (partly open)](slow-store-clock-shortens-revocation.md)
 
 ## Leads that were examined
 
