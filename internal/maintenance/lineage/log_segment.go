@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
@@ -36,6 +37,44 @@ func (s LogSegment) ListProtectedPacks() []*repostate.Pack {
 
 func (s LogSegment) LocateSuccessor(ctx context.Context) (repository.Successor, error) {
 	return s.LocateRepository(ctx, s.State, s.Incarnation.CreatedSlot)
+}
+
+// AppendUnpinnedRenames appends to segments, the names of a deleted repository in order, the later ones that LocateSuccessor
+// omits because collection has removed the pins of their renames. It reads the logs, and stops at a lost or damaged slot.
+func AppendUnpinnedRenames(ctx context.Context, env *job.Environment, segments []LogSegment) ([]LogSegment, error) {
+	for isVisited := map[repository.Rename]bool{{}: true}; ; {
+		last := segments[len(segments)-1]
+		if len(last.ListProtectedPacks()) > 0 { // A pin remains, so LocateSuccessor has not stopped early.
+			return segments, nil
+		}
+		incarnations, err := last.NameHistory.LoadIncarnations(ctx, last.State)
+		latest, _ := incarnations.FindLatest(last.Incarnation.RepositoryID)
+		var next LogSegment
+		if err == nil && !isVisited[latest.Rename] {
+			isVisited[latest.Rename] = true
+			next, err = loadRenameTarget(ctx, env, latest.Rename)
+		}
+		if err != nil && !errors.Is(err, repostate.ErrDamaged) {
+			return nil, err
+		} else if err != nil || next.Incarnation.CreatedSlot == 0 {
+			return segments, nil
+		}
+		segments = append(segments, next)
+	}
+}
+
+// loadRenameTarget returns the segment that rename has created. Its Incarnation is zero if the log of the target lacks that creation.
+func loadRenameTarget(ctx context.Context, env *job.Environment, rename repository.Rename) (segment LogSegment, err error) {
+	if segment.SyncedRepository, err = SyncRepository(ctx, env, rename.Target); err != nil {
+		return segment, err
+	}
+	created, err := rename.FindCreation(ctx, segment.Log, segment.State)
+	if err != nil || created == nil {
+		return segment, err
+	}
+	segment.Incarnations, err = segment.NameHistory.LoadRepositoryIDs(ctx, segment.State)
+	segment.Incarnation, _ = segment.Incarnations.FindByCreation(created.CreatedSlot)
+	return segment, err
 }
 
 // LoadAncestry returns the former names of the repository of incarnation, and the repositories from which it

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // purgedRepository is one repository that a purge covers.
@@ -66,6 +67,9 @@ func (p *Purger) loadPurgedRepository(ctx context.Context, segment lineage.LogSe
 		return purged, err
 	}
 	laterSegments, err := loadTargetSegments(ctx, successor)
+	if err == nil && successor.Repository == nil && len(laterSegments) > 0 && slices.ContainsFunc(segment.State.Pins, func(pin repostate.Pin) bool { return pin.Holder != "" }) {
+		laterSegments, err = lineage.AppendUnpinnedRenames(ctx, p.Environment, laterSegments) // A fork may have what only their records list.
+	}
 	purged.own, purged.segments, purged.isDeleted = segment, append(append(purged.segments, segment), laterSegments...), successor.Repository == nil
 	purged.current = lineage.SyncedRepository{Repository: successor.Repository, State: successor.State}
 	return purged, err

@@ -262,3 +262,32 @@ func TestTransferredForkDoesNotHoldTheObjectsOfASourceInAnotherNamespace(t *test
 		assert.Empty(t, listHolderNames(t, store))
 	})
 }
+
+func TestForkIsAHolderAfterARepositoryWasRenamedTwiceAndCollected(t *testing.T) {
+	for _, interimName := range []reponame.Name{"globex/interim", "acme/interim"} {
+		for _, isNameReused := range []bool{false, true} {
+			t.Run(fmt.Sprint(interimName, " ", isNameReused), func(t *testing.T) {
+				runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+					for _, branch := range []string{"main", "feature", "private"} {
+						pushBranch(server, "globex/sold", branch)
+					}
+					requireFork(t, server, "globex/sold", "initech/copy")
+					deleteBranch(server, "globex/sold", "private")
+					deleteBranch(server, "initech/copy", "feature")
+					renameRepository(t, server, "globex/sold", interimName)
+					renameRepository(t, server, interimName, "acme/sold")
+					requireDeletion(t, server, "acme/sold")
+					for _, name := range []reponame.Name{"initech/copy", "acme/sold", interimName, "globex/sold"} {
+						server.RequireCollect(name, zeroRetentionPolicy)
+					}
+					if isNameReused {
+						pushBranch(server, templateName, "main")
+						requireFork(t, server, templateName, interimName)
+					}
+
+					assert.Equal(t, []reponame.Name{"initech/copy"}, listHolderNames(t, store))
+				})
+			})
+		}
+	}
+}
