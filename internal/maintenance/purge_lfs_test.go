@@ -3,7 +3,6 @@ package maintenance_test
 import (
 	"cmp"
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -163,15 +161,10 @@ func TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock(t *test
 	}
 }
 
-// See journal/bugs/clock-step-ends-purge-wait.md.
 func TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(_ *testing.T, c *cluster) {
-		if len(c.purgeAfterClockStep(time.Hour, true)) > 0 {
-			violation = errors.New("the object outlives the purge")
-		}
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		assert.Empty(t, c.purgeAfterClockStep(time.Hour, true))
 	})
-	knownbug.ExpectFailure(t, violation, "outlives the purge")
 }
 
 func TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter(t *testing.T) {

@@ -49,7 +49,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A step of the store's clock let a keyed merge apply twice (partly open)](clock-step-repeats-keyed-merge.md)
 - [A late write is refused if the first sample of the store's clock was delayed (open)](delayed-first-clock-sample.md)
 - [A stalled merge of `HEAD` landed another branch after a push had deleted the default branch](stalled-merge-of-head-lands-other-branch.md)
-- [A forward step of the store's clock ended a purge's wait for Git LFS uploads (partly open)](clock-step-ends-purge-wait.md)
+- [A forward step of the store's clock ended a purge's wait for Git LFS uploads](clock-step-ends-purge-wait.md)
 
 ## A repeated request was not recognized as a copy
 

@@ -1,4 +1,4 @@
-# A forward step of the store's clock ended a purge's wait for Git LFS uploads (partly open)
+# A forward step of the store's clock ended a purge's wait for Git LFS uploads
 
 **Found by** a model's search for decisions that rest on the store's clock alone, and then shown on a cluster.
 
@@ -9,9 +9,8 @@
 **Fix.** Before that collection, a purge waits until each marker with less than 2 minutes left has been renewed or deleted, for at most 2 minutes. A writer sends nothing later without a renewal.
 A first version ignored the markers of restorable repositories, as the later wait does. It never waited, since the purged one is restorable until the collection.
 
-**Open.** A `gc` or a sweep between the step and the renewal deletes the marker, and a purge that also begins in those 15 s does not wait. The object then stays until a collection of that name.
-The marker reads like that of a writer that crashed long ago. No fix was built: each collector would have to wait too.
-`TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite` is expected to fail.
+**A `gc` or a sweep** between the step and the renewal still deleted the marker, so a purge that also began in those 15 s did not wait.
+Only a purge, which has waited, now deletes a marker that the host's clock calls recent. `TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite` was an expected failure until then.
 
 **The other periods, by reading only.** A forward step shortens them too, but loses no acknowledged write.
 
@@ -25,4 +24,4 @@ The marker reads like that of a writer that crashed long ago. No fix was built: 
 
 **Test.** `TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock` and `TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter` failed without the fix.
 
-**Cost.** One LIST for each searched name. A purge waits 2 minutes for the expired marker of a crashed writer, unless a sweep has deleted it.
+**Cost.** One LIST for each searched name. A purge waits 2 minutes for the expired marker of a crashed writer, unless a sweep has deleted it. A sweep on a host whose clock is behind deletes it that much later.

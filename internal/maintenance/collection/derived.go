@@ -61,8 +61,9 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = job.DefaultGrace
 	}
-	if kind == keys.LFSWrite { // A purge waits for it.
-		policy.Grace = repository.MaxLargeObjectDelay
+	if kind == keys.LFSWrite { // A purge waits for it, and for its renewal if the store's clock may have stepped forward.
+		return job.HasElapsed(repository.MaxLargeObjectDelay, info.ModifiedAt, now) &&
+			(policy.IsPurge() || job.HasElapsed(repository.MaxLargeObjectDelay, info.ModifiedAt, time.Now()))
 	}
 	return isDerived && job.HasElapsed(policy.Grace, info.ModifiedAt, now)
 }
