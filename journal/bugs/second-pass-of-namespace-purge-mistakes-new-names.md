@@ -1,6 +1,6 @@
 # The second pass of `namespace purge` mistook new names
 
-**Found by** an independent review of off-boarding, as a lead from reading. It was reproduced in Go tests.
+**Found by** an independent review of off-boarding, as a lead from reading. It was reproduced only in Go tests: one run of the real programs with 230 first pushes missed the race.
 
 **Symptom.** A first push to a new name committed just as the wait of the purge ended. The command exited with 4 and advised a repetition, which would delete that repository, although the name was not reused.
 And it exited with 0 but left a delayed upload, if the log of that new name had gained a rejection.

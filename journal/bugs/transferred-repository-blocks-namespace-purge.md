@@ -23,7 +23,7 @@ After a repack, nothing tells those from what the first tenant had discarded, an
 `TestTransferredForkDoesNotHoldTheObjectsOfASourceInAnotherNamespace`, `TestLostSlotOfADeletedTransferredRepositoryDoesNotMakeItAHolder`.
 True holders: `TestForkHoldsWhatTheTenantDiscardedWhateverFollowsTheTransfer`, `TestDeletedTransferredRepositoryHoldsWhatTheTenantDiscarded`, `TestTransferredRepositoryHidesNoForkOfAnEarlierOneOfItsName`.
 `TestTransferredRepositoryDoesNotHoldWhatItHasReceivedWithoutARef` is expected to fail.
-In about 150 random histories on the real programs, no repository that served a discarded commit was named before the fix and omitted after it.
+In 147 random histories on the real programs, no repository that served a discarded commit was named before the fix and omitted after it.
 
 **Cost.** If that repository stores unreachable objects, one more walk, and a read of its slots since its last pruning. If objects are left, the states and pack indexes of its descendants;
 and if one of those has such an object, one GET for each slot since the transfer, and one walk for each copy that has a value which no earlier one had.
