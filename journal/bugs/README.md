@@ -229,7 +229,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The former name of a live repository blocked `erase-logs` of its namespace](renamed-repository-blocks-erasure.md)
 - [Another tenant's fork of the same template blocked `namespace purge`](sibling-fork-blocks-namespace-purge.md)
 - [A branch expired seconds after an update, because the store's clock had been behind](slow-store-clock-expires-ref.md)
-- [`namespace purge` claimed what another tenant had discarded after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
+- [`namespace purge` claimed another tenant's objects after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
 - [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
 
 ## A copy of the bucket was no snapshot
@@ -890,6 +890,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [One snapshot under a fast store's clock made `prune` remove the others (partly open)](fast-store-clock-prunes-snapshots.md)
 - [The second pass of `namespace purge` mistook new names](second-pass-of-namespace-purge-mistakes-new-names.md)
 - [The correction of a slow store's clock ended a revocation with a TTL (partly open)](slow-store-clock-shortens-revocation.md)
+- [A purge missed a fork of a repository that was renamed twice and collected](purge-loses-track-after-two-renames.md)
 
 ## Leads that were examined
 
