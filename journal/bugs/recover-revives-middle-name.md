@@ -8,7 +8,7 @@ The first URL then led to a writable duplicate without the later pushes, beside 
 **Cause.** `recreateTarget` completed one rename, and did not look for a later one.
 
 **Fix.** If a name's creation by a rename from the recreated name shares a key with it, and neither is a fork, recovery also appends that rename's freeze, in its original slot, and its redirect.
-It places no pin: that would get the lost pin's ID without covering the packs of the lost slots. Links protect the last name. The step looks at the stored slots, so a repeated run finishes it.
+It places [only a replacement pin](recover-redirects-names-in-cycle.md): a fork's pin would get the lost pin's ID without covering the packs of the lost slots. Links protect the last name. The step looks at the stored slots, so a repeated run finishes it.
 
 **Regression found on the way.** After [the change to the dating of gaps](recover-rolls-back-old-gap.md), a run that was killed after the creation left old packs beyond the log's end, and the next reported damage. The packs of a name with an upload marker now date nothing.
 

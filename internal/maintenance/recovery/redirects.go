@@ -3,17 +3,53 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// redirectRecreatedNames ends with a redirect each repository that recovery has created again, and that a later rename has provably moved on.
-func (p *planner) redirectRecreatedNames(context.Context) error {
+// recreateMiddleNames precedes the other renames, which may need the same names later. It recovers each rename
+// whose repository a later one has provably moved on, and returns the set of those.
+func (p *planner) recreateMiddleNames(ctx context.Context) (isRecovered map[repository.Rename]bool, _ error) {
+	arrivalsByOrigin := make(map[reponame.Name][]arrival)
 	for _, holder := range p.listUndamagedDrafts() {
 		for _, later := range holder.arrivals {
-			if middle := p.drafts[later.Settings.RenamedFrom]; middle != nil && middle.isRecreatedOriginOf(later) {
-				if err := middle.appendRedirect(holder.name, later); err != nil {
+			arrivalsByOrigin[later.Settings.RenamedFrom] = append(arrivalsByOrigin[later.Settings.RenamedFrom], later)
+		}
+	}
+	isRecovered = make(map[repository.Rename]bool)
+	for _, source := range p.listUndamagedDrafts() {
+		for _, rename := range source.departures {
+			if len(arrivalsByOrigin[rename.Target]) == 0 {
+				continue
+			}
+			renamed, _, err := p.loadRenamedState(ctx, source, rename)
+			if renamed != nil && slices.ContainsFunc(arrivalsByOrigin[rename.Target], func(later arrival) bool {
+				return later.Settings.OriginSlot > rename.TargetSlot && later.continuesRepository(renamed)
+			}) {
+				isRecovered[rename.Rename], err = true, p.recreateTarget(ctx, source, rename)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("recover the rename of %s to %s: %w", rename.Source, rename.Target, err)
+			}
+		}
+	}
+	return isRecovered, nil
+}
+
+// redirectRecreatedNames ends with a redirect each repository that recovery has created again, and that a later rename has provably moved on.
+func (p *planner) redirectRecreatedNames(context.Context) error {
+	return p.redirectMiddleNames(p.drafts)
+}
+
+// redirectMiddleNames is redirectRecreatedNames for only candidates.
+func (p *planner) redirectMiddleNames(candidates map[reponame.Name]*draft) error {
+	for _, holder := range p.listUndamagedDrafts() {
+		for _, later := range holder.arrivals {
+			if middle := candidates[later.Settings.RenamedFrom]; middle != nil && middle.isRecreatedOriginOf(later) {
+				if err := middle.appendRedirect(holder, later); err != nil {
 					return fmt.Errorf("recover the rename of %s to %s: %w", middle.name, holder.name, err)
 				}
 			}
@@ -29,14 +65,25 @@ func (d *draft) isRecreatedOriginOf(later arrival) bool {
 	return !d.isDamaged() && canFreeze && d.lastServedSlot < state.CreatedSlot && later.continuesRepository(state)
 }
 
-// appendRedirect places no pin, since that would not cover the packs of the lost slots. Links protect what target has inherited.
-func (d *draft) appendRedirect(target reponame.Name, later arrival) error {
+// appendRedirect places a ReplacementPin, without which no redirect leads through this name once it is used again.
+// That pin does not cover the packs of the lost slots, so links protect what holder has inherited.
+func (d *draft) appendRedirect(holder *draft, later arrival) error {
+	target := holder.name
 	d.report.addAction("redirect it to %s, to which it was renamed in slot %d", target, later.Settings.OriginSlot)
 	if d.state.Status == repostate.Active {
 		if err := d.extendTo(later.Settings.OriginSlot - 1); err != nil {
 			return err
 		}
 		if err := d.appendOperation(repostate.Operation{Freeze: &repostate.Freeze{Target: target, TargetSlot: later.slot - 1}}); err != nil {
+			return err
+		}
+	}
+	for _, source := range holder.state.Sources {
+		if source.Name != d.name || source.PinID != later.Source.PinID || len(repository.ListPinsOfSource(d.state, target, holder.state, source)) > 0 {
+			continue
+		}
+		pin := &repostate.AddPin{Holder: target, Kind: repostate.ReplacementPin, SourceAddedAt: source.AddedAt}
+		if err := d.appendOperation(repostate.Operation{AddPin: pin}); err != nil {
 			return err
 		}
 	}

@@ -17,8 +17,15 @@ func (p *planner) recreateRenameTargets(ctx context.Context) error {
 	if err := p.findUndoneArrivals(ctx); err != nil {
 		return err
 	}
+	isRecovered, err := p.recreateMiddleNames(ctx)
+	if err != nil {
+		return err
+	}
 	for _, source := range p.listUndamagedDrafts() {
 		for _, rename := range source.departures {
+			if isRecovered[rename.Rename] {
+				continue
+			}
 			if err := p.recreateTarget(ctx, source, rename); err != nil {
 				return fmt.Errorf("recover the rename of %s to %s: %w", rename.Source, rename.Target, err)
 			}
@@ -88,6 +95,12 @@ func (p *planner) recreateTarget(ctx context.Context, source *draft, rename depa
 	renamed, holderSlot, err := p.loadRenamedState(ctx, source, rename)
 	if err != nil || renamed == nil || source.hasReturned(renamed) {
 		return err
+	}
+	// An earlier rename to the same name may hold it only until the rename that has moved the repository on.
+	if occupant := p.drafts[rename.Target]; occupant != nil && occupant.state.Exists() && occupant.lastServedSlot < occupant.state.CreatedSlot {
+		if err := p.redirectMiddleNames(map[reponame.Name]*draft{rename.Target: occupant}); err != nil {
+			return err
+		}
 	}
 	target, err := p.findFreeName(ctx, rename.Rename)
 	if err != nil || target.isDamaged() || hasArrival(target.arrivals, rename.Rename) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -53,6 +54,26 @@ func TestMiddleNameOfTwoRenamesWithoutALogBecomesARedirect(t *testing.T) {
 	}
 }
 
+func TestRedirectLeadsThroughARecoveredMiddleNameThatIsUsedAgain(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		f.renameRepository(web, temporary)
+		f.pushBranch(temporary, "second")
+		f.renameRepository(temporary, site)
+		f.removeLog(temporary)
+		f.discardMissingLogs()
+
+		_, err := f.Node.Admin.Fork(t.Context(), "tester", site, temporary)
+		require.NoError(t, err)
+
+		f.requireSuccessor(web, site)
+		f.repackRepository(site)
+		require.Empty(t, f.collectForADay(web, temporary, site))
+		f.requireSuccessor(web, site)
+		f.requireBranches(site, "main", "second")
+	})
+}
+
 func TestMiddleNameIsNoRedirectToAnotherRepository(t *testing.T) {
 	for description, createOther := range map[string]func(*fixture){
 		"unrelated": func(f *fixture) { f.pushBranch(temporary, "unrelated") },
@@ -76,5 +97,31 @@ func TestMiddleNameIsNoRedirectToAnotherRepository(t *testing.T) {
 			f.requireSuccessor(web, temporary)
 			f.requireBranches(temporary, "main")
 		})
+	}
+}
+
+func TestRenameBackToAMiddleNameWithoutALogGetsThatName(t *testing.T) {
+	for _, names := range [][3]reponame.Name{{"acme/a", "acme/b", "acme/c"}, {"acme/c", "acme/b", "acme/a"}} {
+		first, middle, last := names[0], names[1], names[2]
+		for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
+			runWithFixture(t, fmt.Sprintf("from %s, crash after %d writes", first, writeCount), func(t *testing.T, f *fixture) {
+				f.pushBranch(first, "main")
+				f.renameRepository(first, middle)
+				f.pushBranch(middle, "second")
+				f.renameRepository(middle, last)
+				f.pushBranch(last, "third")
+				f.renameRepository(last, middle)
+				f.removeLog(middle)
+
+				_, isFinished = f.crashRecovery(recovery.Options{DiscardsMissingLogs: true}, writeCount)
+				f.discardMissingLogs()
+
+				require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.GetSlotsPrefix(middle+"-recovered-1")))
+				f.requireSuccessor(first, middle)
+				f.requireSuccessor(last, middle)
+				require.Empty(t, f.collectForADay(first, middle, last))
+				f.requireBranches(middle, "main", "second", "third")
+			})
+		}
 	}
 }
