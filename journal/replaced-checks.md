@@ -226,3 +226,9 @@ This reading is model-labelled: a model that wrote none of the changes read ever
 **Repetitions.** The tests added after `dd7fd986` passed 20 times with `GOMAXPROCS=2` on a loaded machine, and with the race detector too, except as follows.
 With the race detector, the two tests of lagging replicas passed 12 times within the time allowed.
 The tests of the shared write rate choose instances without a seed, as the product chooses tickets; five of them passed 300 times.
+
+## Reported slots
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked`, added after `dd7fd986` | The repaired name must stay blocked too, and `recover` instead of `repair` resolves the names at the end. | [A repair that rebuilds nothing resolves nothing](bugs/later-write-resolves-reported-slot.md). Stricter, by its author. |

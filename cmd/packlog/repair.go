@@ -131,12 +131,20 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	case err != nil:
 		return err
 	case !report.DryRun:
-		return cmp.Or(c.checkRemainingDamage(ctx, bucket, plan), c.checkCompleteness(plan))
+		return cmp.Or(c.checkUnresolvedSlot(plan), c.checkRemainingDamage(ctx, bucket, plan), c.checkCompleteness(plan))
 	case !isAmbiguous:
 		return c.checkCompleteness(plan)
 	}
 	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have differed where the output says \"ambiguous\"; "+
 		"name each push that was acknowledged with --prefer REF=COMMIT, or accept the printed verdicts with --force"))
+}
+
+func (c *repairCommand) checkUnresolvedSlot(plan *repair.Plan) error {
+	if plan.UnresolvedSlot == 0 {
+		return nil
+	}
+	return withExitCode(exitcode.CheckFailed, fmt.Errorf("recover has reported that the log of %s lacks slot %d, which this repair has not rebuilt, so it is not collected; "+
+		"stop the instances, and run: packlog recover; copy that log first, or add --discard-missing-logs", c.Name, plan.UnresolvedSlot))
 }
 
 // checkCompleteness accepts --prefer as the list of the acknowledged pushes, since NewPlan fails if one of those is lost.

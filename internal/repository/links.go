@@ -41,6 +41,11 @@ func StoreLinks(ctx context.Context, store objstore.Store, links ...keys.Link) e
 	return nil
 }
 
+// ListReportedSlots returns the links of name that have a MissingSlot. It may return one twice.
+func (l Links) ListReportedSlots(name reponame.Name) []keys.Link {
+	return slices.DeleteFunc(slices.Clone(l[name]), func(link keys.Link) bool { return link.MissingSlot == 0 })
+}
+
 // ListUnchecked returns the unchecked links that l lacks, and that lead the owners of missing to their holder.
 func (l Links) ListUnchecked(missing []keys.Link) (unchecked []keys.Link) {
 	for _, link := range missing {

@@ -43,6 +43,9 @@ func (c *Collector) newCollection(repo *repository.Repository, links repository.
 // crash between any two writes leaves an object under uploads/ or due/, which
 // leads a later sweep to the remaining work.
 func (c *collection) runSteps(ctx context.Context) error {
+	if err := c.checkReportedSlots(c.Repository.Name); err != nil {
+		return err
+	}
 	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
@@ -86,6 +89,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 }
 
 func (c *collection) finishRename(ctx context.Context, frozen *repostate.State) error {
+	if err := c.checkReportedSlots(frozen.RenameTarget); err != nil {
+		return err
+	}
 	c.ReportProgress("finishing the rename to %s", frozen.RenameTarget)
 	if c.Policy.DryRun {
 		return nil

@@ -34,14 +34,26 @@ func (c *collection) ownsLinks() bool {
 	return slices.ContainsFunc(c.links[c.Repository.Name], func(link keys.Link) bool { return link.Owner == c.Repository.Name && !link.IsUnchecked })
 }
 
+// checkReportedSlots returns an error if a write to the log of name could take a slot that recover has reported as missing.
+func (c *collection) checkReportedSlots(name reponame.Name) error {
+	if reported := c.links.ListReportedSlots(name); len(reported) > 0 {
+		return fmt.Errorf("recover has reported that the log of %s lacks slot %d, so %w; copy that log first, or add --discard-missing-logs",
+			name, reported[0].MissingSlot, ErrNeedsRecovery)
+	}
+	return nil
+}
+
 // listUncheckedHolders returns the holders of the name's unchecked links, or an error if a repair or recovery has yet to search for them.
 func (c *collection) listUncheckedHolders() (holders []reponame.Name, _ error) {
+	if err := c.checkReportedSlots(c.Repository.Name); err != nil {
+		return nil, err
+	}
 	for _, link := range c.links[c.Repository.Name] {
 		switch {
 		case !link.IsUnchecked || link.Owner != c.Repository.Name:
 		case link.Holder == link.Owner:
 			return nil, fmt.Errorf("recover has reported %s as damaged, or a repair of it has not finished its search for forks, so %w: "+
-				"packlog recover, or else packlog repair %[1]s", link.Owner, errNeedsRepair)
+				"packlog recover, or, if only a repair was interrupted, packlog repair %[1]s", link.Owner, errNeedsRepair)
 		default:
 			holders = append(holders, link.Holder)
 		}

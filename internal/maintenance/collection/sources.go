@@ -75,8 +75,8 @@ func (c *pinReleaser) releaseSourcesAfterGrace(ctx context.Context, state *repos
 
 // releaseSource adds to isUnpinned the keys that the pins of source have retained.
 func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool, isUnpinned map[string]bool) error {
-	if c.Policy.DryRun {
-		return nil
+	if err := c.checkReportedSlots(source.Name); err != nil || c.Policy.DryRun {
+		return err
 	}
 	holderState := c.GetState()
 	origin, err := lineage.SyncRepository(ctx, c.Environment, source.Name)

@@ -23,7 +23,7 @@ func (p *Purger) listLinkedHolders(ctx context.Context, owner reponame.Name) (ho
 			continue
 		} else if link.Holder == owner {
 			return nil, fmt.Errorf("%w: recover has reported %s as damaged, or a repair has not finished its search for forks; "+
-				"run: packlog recover, or else packlog repair %[2]s", ErrNotErasable, owner)
+				"run: packlog recover, or, if only a repair was interrupted, packlog repair %[2]s", ErrNotErasable, owner)
 		}
 		holder, err := lineage.SyncRepository(ctx, p.Environment, link.Holder)
 		if err != nil {

@@ -30,6 +30,8 @@ type draft struct {
 	substitutedKeys, unsubstitutedKeys []string
 	// mayLackLastSlot means that the name is damaged because of an old upload, although no key proves a further slot.
 	mayLackLastSlot bool
+	// lacksReportedSlot means that a slot which an earlier run has reported as missing may still not have arrived.
+	lacksReportedSlot bool
 	// undoneArrivals holds the creations by a rename among the undone slots.
 	undoneArrivals []arrival
 	clock          *objstore.Clock

@@ -39,6 +39,7 @@ func (p *planner) executePlan(ctx context.Context) error {
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[:d.releaseIndex]) },
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[d.releaseIndex:]) },
 		func(ctx context.Context, d *draft) error { return p.deleteKeys(ctx, d.garbageKeys) },
+		p.deleteReportedSlots,
 		p.deleteUploadMarker,
 	} {
 		if err := runConcurrently(ctx, p.Concurrency, drafts, step); err != nil {

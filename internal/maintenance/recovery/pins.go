@@ -82,10 +82,7 @@ func (d *draft) appendUnpin(pinIDs []uint64, keepsLFSPrefixes bool) error {
 }
 
 // linkUnpinnedHolders plans the links that take the place of each pin that the copy lacks.
-func (p *planner) linkUnpinnedHolders(ctx context.Context) (err error) {
-	if p.storedLinks, err = repository.ListLinks(ctx, p.Store); err != nil {
-		return err
-	}
+func (p *planner) linkUnpinnedHolders(ctx context.Context) error {
 	for _, holder := range p.listDrafts() {
 		for _, source := range holder.state.Sources {
 			origin, err := p.loadDraft(ctx, source.Name)

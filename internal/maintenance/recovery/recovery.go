@@ -40,7 +40,7 @@ type Options struct {
 	// An older defect is damage rather than lag, so its repository is reported and left unchanged.
 	MaxLag time.Duration
 	// DiscardsMissingLogs deletes the keys of a name whose whole log is missing, and releases its old pins.
-	// It also rolls a log back to before missing slots that nothing shows to be recent.
+	// It also rolls a log back to before missing slots that nothing shows to be recent, and gives up those that an earlier run has reported.
 	DiscardsMissingLogs bool
 	// Concurrency is the number of names that are read or written at once.
 	Concurrency int
@@ -79,8 +79,8 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 	defer p.logs.Close()
 
 	steps := []func(context.Context) error{
-		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.recreateRenameTargets, p.redirectRecreatedNames,
-		p.releasePins, p.linkUnpinnedHolders, p.planUncheckedLinks, p.planGarbage, p.reportPlan,
+		p.scanNames, p.checkRecentFiles, p.enforceMaxLag, p.keepUndatedPacks, p.keepReportedSlots, p.recreateRenameTargets,
+		p.redirectRecreatedNames, p.releasePins, p.linkUnpinnedHolders, p.planUncheckedLinks, p.planGarbage, p.reportPlan,
 	}
 	if !options.DryRun {
 		steps = append(steps, p.executePlan)
@@ -96,6 +96,9 @@ func Run(ctx context.Context, options Options) (nameCount int, _ error) {
 // scanNames drafts each name at its last complete state.
 func (p *planner) scanNames(ctx context.Context) (err error) {
 	if p.inventory, err = listInventory(ctx, p.Store); err != nil {
+		return err
+	}
+	if p.storedLinks, err = repository.ListLinks(ctx, p.Store); err != nil {
 		return err
 	}
 	return p.draftNames(ctx, slices.Sorted(maps.Keys(p.inventory.prefixes)))

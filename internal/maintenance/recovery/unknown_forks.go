@@ -13,7 +13,7 @@ import (
 
 // hasUnknownState reports whether d is damaged and its last state cannot be read, so that it may use packs that its draft does not protect.
 func (d *draft) hasUnknownState() bool {
-	return d.isDamaged() && (d.state.Slot < max(d.report.LastKnownSlot, 1) || d.mayLackLastSlot)
+	return d.isDamaged() && (d.state.Slot < max(d.report.LastKnownSlot, 1) || d.mayLackLastSlot || d.lacksReportedSlot)
 }
 
 // findUnknownState returns the draft with an unknown state that has the fewest slots, which a repair is least likely to resolve, or nil.
@@ -42,6 +42,7 @@ func (p *planner) planUncheckedLinks(context.Context) error {
 	for _, d := range p.listDrafts() {
 		link := keys.NewUncheckedLink(d.name, unknown.name)
 		if d.hasUnknownState() {
+			p.planReportedSlot(d) // It is stored first, since a repair would delete the other link without it.
 			d.links = append(d.links, keys.NewUncheckedLink(d.name, d.name))
 		} else if d.mayLackPin() && !slices.Contains(p.storedLinks[d.name], link) {
 			d.links = append(d.links, link)

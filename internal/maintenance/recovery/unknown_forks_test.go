@@ -111,10 +111,10 @@ func TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked(t *testing.T) {
 
 		restoreOtherLog()
 		f.repairLog(other)
-		require.Equal(t, []reponame.Name{web}, f.collectForADay(web, other))
+		require.Equal(t, []reponame.Name{web, other}, f.collectForADay(web, other))
 
 		restoreForkLog()
-		f.repairLog(site)
+		f.recoverBucket()
 		require.Empty(t, f.collectForADay(web, other, site))
 		f.requireBranches(site, "main", "topic")
 	})

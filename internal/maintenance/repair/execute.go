@@ -36,6 +36,9 @@ func (p *Plan) Execute(ctx context.Context) error {
 	if err := p.repairLog(ctx, logs); err != nil {
 		return err
 	}
+	if err := search.deleteReportedSlots(ctx, p); err != nil {
+		return err
+	}
 	return search.linkHolders(ctx, p.name)
 }
 

@@ -84,18 +84,29 @@ func (s *holderSearch) wasBlocked(name reponame.Name) bool {
 	return slices.Contains(s.links[name], keys.NewUncheckedLink(name, name))
 }
 
-// deleteUncheckedLinks deletes checkedLinks, and the link of each source to itself unless its log is still missing.
+// deleteReportedSlots deletes the link of each reported slot that p has rebuilt, and sets p.UnresolvedSlot. Only recover resolves any other.
+func (s *holderSearch) deleteReportedSlots(ctx context.Context, p *Plan) error {
+	for _, link := range s.links.ListReportedSlots(p.name) {
+		if !slices.ContainsFunc(p.Records, func(record *repostate.Record) bool { return record.Slot == link.MissingSlot }) {
+			p.UnresolvedSlot = link.MissingSlot
+			continue
+		}
+		if err := s.store.Delete(ctx, link.GetKey()); err != nil {
+			return err
+		}
+		s.links[p.name] = slices.DeleteFunc(s.links[p.name], func(stored keys.Link) bool { return stored == link })
+	}
+	return nil
+}
+
+// deleteUncheckedLinks deletes checkedLinks, and the link of each source to itself unless it has a reported slot.
 // A link to a blocked name stands for links to all of them, so it moves to one that stays blocked.
 func (s *holderSearch) deleteUncheckedLinks(ctx context.Context, checkedLinks []keys.Link) error {
 	var obsoleteKeys []string
 	isReleased := make(map[reponame.Name]bool)
 	for source := range s.sources {
-		if s.wasBlocked(source) {
-			if state, err := s.logs.Open(source).ReadState(ctx, repolog.Fresh); err != nil && !s.mayReportDamage(err) {
-				return err
-			} else if err == nil && state.Slot == 0 {
-				continue
-			}
+		if len(s.links.ListReportedSlots(source)) > 0 {
+			continue
 		}
 		isReleased[source], obsoleteKeys = true, append(obsoleteKeys, keys.NewUncheckedLink(source, source).GetKey())
 	}

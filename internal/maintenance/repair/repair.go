@@ -43,6 +43,8 @@ type Plan struct {
 	LogOptions repolog.Options
 	// ResetSlot is set by Execute, unless no Reset was needed.
 	ResetSlot uint64
+	// UnresolvedSlot is set by Execute to a slot that recover has reported as missing and that Records lacks, or 0.
+	UnresolvedSlot uint64
 
 	store  objstore.Store
 	name   reponame.Name

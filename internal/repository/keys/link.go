@@ -18,6 +18,9 @@ type Link struct {
 	// IsUnchecked marks a link without AddedAt, which protects no key. Owner deletes nothing unless a check shows that
 	// Holder has all its pins or links. If Holder is Owner, a repair has yet to search the bucket for the holders.
 	IsUnchecked bool
+	// MissingSlot is nonzero only in an unchecked link of a name to itself. It is the last slot that recover has reported
+	// as missing from the end of that log, and ReportedAt is the time of that report in Unix milliseconds.
+	MissingSlot, ReportedAt uint64
 }
 
 // uncheckedField replaces AddedAt in a key. Release 0.4.0 ignores such a key.
@@ -30,7 +33,9 @@ func NewUncheckedLink(owner, holder reponame.Name) Link {
 
 // GetKey returns the key of l, whose value is empty.
 func (l Link) GetKey() string {
-	if l.IsUnchecked {
+	if l.MissingSlot > 0 {
+		return fmt.Sprintf("%s%s~%s~%s-%x-%x", LinksRoot, l.Owner, l.Holder, uncheckedField, l.MissingSlot, l.ReportedAt)
+	} else if l.IsUnchecked {
 		return fmt.Sprintf("%s%s~%s~%s", LinksRoot, l.Owner, l.Holder, uncheckedField)
 	}
 	return fmt.Sprintf("%s%s~%s~%x", LinksRoot, l.Owner, l.Holder, l.AddedAt)
@@ -52,8 +57,11 @@ func ParseAnyLinkKey(key string) (Link, bool) {
 	holder, _ := reponame.Parse(fields[1])
 	addedAt, _ := parseNumber(fields[2])
 	link := Link{Owner: owner, Holder: holder, AddedAt: addedAt}
-	if fields[2] == uncheckedField {
-		link = NewUncheckedLink(owner, holder)
+	if parts := strings.Split(fields[2], "-"); parts[0] == uncheckedField {
+		if link = NewUncheckedLink(owner, holder); len(parts) == 3 && owner == holder {
+			link.MissingSlot, _ = parseNumber(parts[1])
+			link.ReportedAt, _ = parseNumber(parts[2])
+		}
 	}
 	return link, owner != "" && holder != "" && key == link.GetKey()
 }
