@@ -232,3 +232,9 @@ The tests of the shared write rate choose instances without a seed, as the produ
 | Check | Change | Reason |
 |---|---|---|
 | `TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked`, added after `dd7fd986` | The repaired name must stay blocked too, and `recover` instead of `repair` resolves the names at the end. | [A repair that rebuilds nothing resolves nothing](bugs/later-write-resolves-reported-slot.md). Stricter, by its author. |
+
+## Revocations
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestRevocationLastsItsTTLIfTheStoreClockWasBehind`, added after `dd7fd986` | It is expected to fail after a step of the store's clock. Its other assertions remain. | [Its fix was reverted](bugs/slow-store-clock-shortens-revocation.md). Changed by the author of the revert. |

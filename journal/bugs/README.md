@@ -889,7 +889,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The manual advised reading the stored bytes only after a webhook](usage-changes-without-event.md)
 - [One snapshot under a fast store's clock made `prune` remove the others (partly open)](fast-store-clock-prunes-snapshots.md)
 - [The second pass of `namespace purge` mistook new names](second-pass-of-namespace-purge-mistakes-new-names.md)
-- [The correction of a slow store's clock ended a revocation with a TTL (partly open)](slow-store-clock-shortens-revocation.md)
+- [The correction of a slow store's clock ended a revocation with a TTL (open)](slow-store-clock-shortens-revocation.md)
 - [A purge missed a fork of a repository that was renamed twice and collected](purge-loses-track-after-two-renames.md)
 
 ## Leads that were examined

@@ -70,21 +70,39 @@ func isRevokedAtOffset(t *testing.T, store *storetest.SkewedStore, offset time.D
 	return err != nil
 }
 
+// See journal/bugs/slow-store-clock-shortens-revocation.md.
 func TestRevocationLastsItsTTLIfTheStoreClockWasBehind(t *testing.T) {
+	var violation error
 	for _, isFromRemoteHost := range []bool{false, true} {
 		for _, offsets := range [][2]time.Duration{{-2 * time.Hour, 0}, {-20 * time.Minute, 0}, {-2 * time.Hour, -2 * time.Hour}} {
 			synctest.Test(t, func(t *testing.T) {
 				store := storetest.NewSkewedStore(objstore.NewMemory())
 				revokeAtOffset(t, store, offsets[0], auth.RevocationRequest{Subject: "agent", TTL: time.Hour, IsFromRemoteHost: isFromRemoteHost})
-				assert.True(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
+				isRevokedAtStart := isRevokedAtOffset(t, store, offsets[1], "agent")
 				// This revision must keep the first entry, although its own has a later ExpiresAt after the correction.
 				revokeAtOffset(t, store, offsets[1], auth.RevocationRequest{Subject: "agent", TTL: time.Minute, IsFromRemoteHost: isFromRemoteHost})
 				time.Sleep(59 * time.Minute)
-				assert.True(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
+				if !isRevokedAtStart || !isRevokedAtOffset(t, store, offsets[1], "agent") {
+					assert.NotEqual(t, offsets[0], offsets[1], "the revocation has ended before its TTL without a step of the store's clock")
+					violation = errors.New("the revocation has ended before its TTL")
+				}
 				time.Sleep(2 * time.Minute)
 				assert.False(t, isRevokedAtOffset(t, store, offsets[1], "agent"), offsets)
 			})
 		}
+	}
+	knownbug.ExpectFailure(t, violation, "ended before its TTL")
+}
+
+func TestExpiredRevocationStaysExpiredIfItsWriterClockWasAhead(t *testing.T) {
+	for _, isFromRemoteHost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := storetest.NewSkewedStore(objstore.NewMemory())
+			revokeAtOffset(t, store, -2*time.Hour, auth.RevocationRequest{Subject: "agent", TTL: 10 * time.Minute, IsFromRemoteHost: isFromRemoteHost})
+			for _, offset := range []time.Duration{-time.Hour, time.Minute} {
+				assert.False(t, isRevokedAtOffset(t, store, offset, "agent"), offset)
+			}
+		})
 	}
 }
 

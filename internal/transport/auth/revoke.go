@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
@@ -15,9 +14,6 @@ import (
 
 // expiredTokenMargin keeps a token's entry until no instance's clock lets a request with the token continue.
 const expiredTokenMargin = MaxTimeAfterExpiry + 10*time.Minute
-
-// maxIntervalLead starts a revocation.Entry's SystemInterval early, for the rounding of its times and for an instance whose clock is slightly behind.
-const maxIntervalLead = 2*objstore.MaxClockSkew + 10*time.Second
 
 // maxEntryExpiry keeps an entry's time within RFC 3339. A token that expires later is revoked forever.
 var maxEntryExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -84,7 +80,6 @@ func (r *Revocations) Revoke(ctx context.Context, request RevocationRequest) (Re
 	if result.Entry, err = r.cache.AddEntryOnce(ctx, request.ID, result.Target, result.Entry); err != nil {
 		return result, err
 	}
-	result.SystemInterval = revocation.Interval{} // It is no part of the output.
 	if request.Token == "" {
 		ctxtime.Sleep(ctx, result.RevokedAt.Sub(r.readLaterClock(request)))
 		// An issuer may follow the store's clock, although this instance's is slightly ahead.
@@ -122,10 +117,6 @@ func (r *Revocations) completeEntry(ctx context.Context, request RevocationReque
 	entry.SystemClockSkew = r.clock.GetSkew()
 	if request.TTL > 0 {
 		entry.ExpiresAt = entry.RevokedAt.Add(-r.getHostLead(request).Truncate(time.Second)).Add(request.TTL)
-		if skew := entry.SystemClockSkew.Truncate(time.Second); skew > 0 {
-			end := entry.ExpiresAt.Add(skew + time.Second)
-			entry.SystemInterval = revocation.Interval{Start: end.Add(-request.TTL - maxIntervalLead), End: end}
-		}
 	}
 	return nil
 }

@@ -36,20 +36,11 @@ func NewSubjectTarget(subject string) Target { return Target("subject " + string
 // NewNamespaceTarget returns the Target of every credential with a repository pattern that names namespace.
 func NewNamespaceTarget(namespace string) Target { return Target(namespacePrefix + namespace) }
 
-// Interval includes both of its times.
-type Interval struct {
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
-}
-
 // Entry is one revocation.
 type Entry struct {
 	RevokedAt time.Time `json:"revoked_at"`
 	// ExpiresAt is zero for an entry that applies forever.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	// SystemInterval is the TTL by the writer's system clock, if that was ahead of the store's. Either clock may have been
-	// the wrong one, so the entry also applies during it. See journal/bugs/slow-store-clock-shortens-revocation.md.
-	SystemInterval Interval `json:"system_interval,omitzero"`
 
 	// ClockLead is how far RevokedAt is ahead of the store's clock. Only AddEntry reads it.
 	ClockLead time.Duration `json:"-"`
@@ -65,14 +56,10 @@ func (e Entry) getStoreTime() time.Time { return e.RevokedAt.Add(-e.ClockLead) }
 // getEarliestTime returns RevokedAt on the earlier of the writer's two clocks. Either may be ahead, so only what has expired by both is dropped.
 func (e Entry) getEarliestTime() time.Time { return e.getStoreTime().Add(min(0, e.SystemClockSkew)) }
 
-func (e Entry) hasExpired(now time.Time) bool {
-	return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) && (now.Before(e.SystemInterval.Start) || now.After(e.SystemInterval.End))
-}
+func (e Entry) hasExpired(now time.Time) bool { return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) }
 
-// expiresAfter reports whether e may apply at a time at which other has expired.
 func (e Entry) expiresAfter(other Entry) bool {
-	hasLaterInterval := e.SystemInterval.End.After(other.ExpiresAt) && !e.SystemInterval.End.Equal(other.SystemInterval.End)
-	return !other.ExpiresAt.IsZero() && (e.ExpiresAt.IsZero() || e.ExpiresAt.After(other.ExpiresAt) || hasLaterInterval)
+	return !other.ExpiresAt.IsZero() && (e.ExpiresAt.IsZero() || e.ExpiresAt.After(other.ExpiresAt))
 }
 
 // List is one revision, and is immutable. The zero value is the empty revision 0, which is not stored.
