@@ -10,6 +10,10 @@
 Collection adds the difference to the keys from within an hour of the marker, unless its time is still in the future.
 An instance also does not count a [forward step that it has seen](clock-step-ends-idempotency-key.md). Release 0.4.0 ignores the marker, and deletes the keys as before.
 
+**A regression of that fix,** found by an independent model test: the marker's name held only the minute, so all keyed merges of a repository wrote one key.
+With the profile `r2` and an instance 2 minutes ahead, 200 concurrent merges took 54 s instead of 3 s. The name now also holds the request's ID, and collection combines the markers of each minute.
+`TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers` failed without that.
+
 **Rejected without an attempt.** A field in the first copy would cost one GET for every keyed merge, and would not cover the other keys.
 
 **A collector that starts during the fault** has seen no step, and reads the same as one whose own clock is behind, which must delete the keys. It still deleted them after the first fix, as a cluster showed.
@@ -21,5 +25,5 @@ A first version did so in older processes too, which kept claims for two hours, 
 
 **Test.** `TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy`, `TestFirstCopyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour`.
 
-**Cost.** None while the clocks agree. An instance whose clock is or was ahead sends one more PUT for each keyed merge. If it is ahead by less than an hour, the keys last that much longer.
+**Cost.** None while the clocks agree. An instance whose clock is or was ahead stores one more empty key for each keyed merge. If it is ahead by less than an hour, the keys last that much longer.
 A new process whose clock is behind sends one PUT for each repository with such keys, which then last up to another hour.

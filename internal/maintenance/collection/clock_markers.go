@@ -12,16 +12,11 @@ import (
 // maxMarkerLead covers the rounding of a clock marker, and the largest difference between two clocks that are not corrected.
 const maxMarkerLead = time.Minute + 2*objstore.MaxClockSkew
 
-// clockMarker states that the store's clock may have been behind by lag when it showed storeTime.
-type clockMarker struct {
-	storeTime time.Time
-	lag       time.Duration
-}
-
 // clockMarkers holds the markers of the keys under prefix. See journal/bugs/clock-step-repeats-keyed-merge.md.
 type clockMarkers struct {
-	prefix  string
-	markers []clockMarker
+	prefix string
+	// lagByStoreTime holds how far the store's clock may have been behind during the minute in which it showed each time.
+	lagByStoreTime map[time.Time]time.Duration
 }
 
 // getLatestWriteTime takes each key of a listing in order. It returns info.ModifiedAt, plus the largest lag of a marker from about
@@ -29,15 +24,17 @@ type clockMarkers struct {
 func (m *clockMarkers) getLatestWriteTime(info objstore.ObjectInfo, now time.Time) time.Time {
 	if latestTime, isMarker := keys.ParseClockMarkerKey(info.Key); isMarker && latestTime.Sub(now) <= maxMarkerLead {
 		if prefix := info.Key[:strings.LastIndex(info.Key, "/")+1]; prefix != m.prefix {
-			*m = clockMarkers{prefix: prefix}
+			*m = clockMarkers{prefix: prefix, lagByStoreTime: map[time.Time]time.Duration{}}
 		}
-		m.markers = append(m.markers, clockMarker{info.ModifiedAt, latestTime.Sub(info.ModifiedAt)})
+		// Each keyed merge has a marker. Those of one minute count once, which bounds the loop below.
+		storeTime := info.ModifiedAt.Truncate(time.Minute).UTC()
+		m.lagByStoreTime[storeTime] = max(m.lagByStoreTime[storeTime], latestTime.Sub(info.ModifiedAt))
 	}
 	var lag time.Duration
 	if strings.HasPrefix(info.Key, m.prefix) {
-		for _, marker := range m.markers {
-			if info.ModifiedAt.Sub(marker.storeTime).Abs() < job.DefaultGrace {
-				lag = max(lag, marker.lag)
+		for storeTime, markerLag := range m.lagByStoreTime {
+			if info.ModifiedAt.Sub(storeTime).Abs() < job.DefaultGrace {
+				lag = max(lag, markerLag)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
-	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-(aged|clock)-[0-9a-f]{1,16})$`),
+	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-aged-[0-9a-f]{1,16}|0-clock-[0-9a-f]{1,16}(-[0-9a-f]{16})?)$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
@@ -101,9 +101,9 @@ func ParseAgeMarkerKey(key string) (coveredTime time.Time, ok bool) {
 }
 
 // GetClockMarkerKey returns the key which states that the time may have been latestTime when the store dated the FirstMergeRequest keys of repository.
-// It rounds latestTime up to a minute, which bounds the number of such keys.
-func GetClockMarkerKey(repository reponame.Name, latestTime time.Time) string {
-	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x", clockMarkerPrefix, latestTime.Truncate(time.Minute).Add(time.Minute).Unix()))
+// It rounds latestTime up to a minute. requestID makes the key distinct, since a store may limit the writes of one key.
+func GetClockMarkerKey(repository reponame.Name, latestTime time.Time, requestID uint64) string {
+	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x-%016x", clockMarkerPrefix, latestTime.Truncate(time.Minute).Add(time.Minute).Unix(), requestID))
 }
 
 // ParseClockMarkerKey returns the rounded latestTime of a result of GetClockMarkerKey.
@@ -114,6 +114,7 @@ func ParseClockMarkerKey(key string) (latestTime time.Time, ok bool) {
 func parseMarkerKey(key, prefix string) (_ time.Time, ok bool) {
 	kind, name, isDerived := ParseDerivedKey(key)
 	digits, isMarker := strings.CutPrefix(name, prefix)
+	digits, _, _ = strings.Cut(digits, "-")
 	seconds, err := strconv.ParseInt(digits, 16, 64)
 	return time.Unix(seconds, 0), isDerived && kind == FirstMergeRequest && isMarker && err == nil
 }

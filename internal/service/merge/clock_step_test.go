@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // startInstanceAtOffset steps the clock of skewed to offset, and starts an instance.
@@ -70,6 +72,26 @@ func TestFirstCopyLastsAnHourIfTheStoreClockWasBehind(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A store may allow only one write a second per key.
+func TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := startInstanceAtOffset(t, storetest.NewSkewedStore(newStore(t)), -2*time.Minute)
+		instance.Fork(testRepository, testFork)
+		const requestCount = 5
+		for index := range repostate.RequestID(requestCount) {
+			sources := []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}
+			request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Sources: sources, ID: index + 1}
+			_, err := instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
+			require.NoError(t, err)
+		}
+		assert.Len(t, slices.DeleteFunc(listFirstCopyKeys(t, instance), func(key string) bool {
+			_, isMarker := keys.ParseClockMarkerKey(key)
+			return !isMarker
+		}), requestCount)
+	})
 }
 
 func TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour(t *testing.T) {

@@ -44,7 +44,7 @@ func (s *Service) chooseRequest(ctx context.Context, target *target, request Req
 		if failure != nil {
 			return nil, failure
 		}
-		if err := s.putClockMarker(ctx, target.repo.Name); err != nil {
+		if err := s.putClockMarker(ctx, target.repo.Name, request.ID); err != nil {
 			return nil, err
 		}
 		if err := s.createFirstCopy(ctx, key, *own); !errors.Is(err, objstore.ErrExists) && !errors.Is(err, objstore.ErrOverwritten) {
@@ -78,12 +78,12 @@ func restoreFirstCopy(first, own *repostate.MergeRequest, request Request) *repo
 }
 
 // putClockMarker records that the store's clock may be behind, so that collection keeps a first copy of name after its correction.
-func (s *Service) putClockMarker(ctx context.Context, name reponame.Name) error {
+func (s *Service) putClockMarker(ctx context.Context, name reponame.Name, requestID repostate.RequestID) error {
 	latestTime := s.clock.ReadLatestTime()
 	if latestTime.Sub(s.clock.ReadTime()) <= objstore.MaxClockSkew {
 		return nil
 	}
-	return objstore.PutShared(ctx, s.store, keys.GetClockMarkerKey(name, latestTime), objstore.NewBody(nil))
+	return objstore.PutShared(ctx, s.store, keys.GetClockMarkerKey(name, latestTime, uint64(requestID)), objstore.NewBody(nil))
 }
 
 func (s *Service) createFirstCopy(ctx context.Context, key string, request repostate.MergeRequest) error {
