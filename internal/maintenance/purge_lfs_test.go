@@ -178,3 +178,34 @@ func TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter(t *testing.T) {
 		assert.Empty(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")))
 	})
 }
+
+func TestPurgeIgnoresTheExpiredWriteMarkerOfALiveRepository(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
+			deleteRepository(c, project)
+			restoreRepository(c, project)
+			name := project
+			if isRenamed {
+				renameRepository(c, project, renamed)
+				name = renamed
+			}
+			time.Sleep(time.Hour)
+			startedAt := time.Now()
+			assert.Empty(t, c.purge(name))
+			assert.Less(t, time.Since(startedAt), time.Minute, name)
+		})
+	}
+}
+
+func TestPurgeWaitsForTheExpiredWriteMarkerOfARepositoryThatWasRenamedAndDeleted(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
+		renameRepository(c, project, renamed)
+		deleteRepository(c, renamed)
+		time.Sleep(time.Hour)
+		startedAt := time.Now()
+		assert.Empty(t, c.purge(renamed))
+		assert.InDelta(t, 2, time.Since(startedAt).Minutes(), 0.5)
+	})
+}

@@ -12,6 +12,10 @@ A first version ignored the markers of restorable repositories, as the later wai
 **A `gc` or a sweep** between the step and the renewal still deleted the marker, so a purge that also began in those 15 s did not wait.
 Only a purge, which has waited, now deletes a marker that the host's clock calls recent. `TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite` was an expected failure until then.
 
+**A regression of the wait,** found by an independent model test: with right clocks, an expired marker that no sweep had deleted also delayed the purge of a live repository that had been renamed or restored.
+The wait now skips the markers of a repository that exists under some name. `TestPurgeIgnoresTheExpiredWriteMarkerOfALiveRepository` failed without that.
+Such a purge deletes a marker that a step has aged, as that of any live repository does. So a deletion and a second purge before the renewal, within 15 s of the step, would not wait.
+
 **The other periods, by reading only.** A forward step shortens them too, but loses no acknowledged write.
 
 | Period | Effect of its early end |
@@ -25,3 +29,4 @@ Only a purge, which has waited, now deletes a marker that the host's clock calls
 **Test.** `TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock` and `TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter` failed without the fix.
 
 **Cost.** One LIST for each searched name. A purge waits 2 minutes for the expired marker of a crashed writer, unless a sweep has deleted it. A sweep on a host whose clock is behind deletes it that much later.
+That cost is accepted: with every host 30 days behind, the marker outlasted 3 days of sweeps, and the purge of the deleted repository took 131 s instead of 10 s.

@@ -78,6 +78,15 @@ func listNamesOfLinks(ctx context.Context, env *job.Environment, links []keys.Li
 
 // IsRepositoryKept reports whether the repository of slot exists under some name, or can be restored under this one.
 func (r SyncedRepository) IsRepositoryKept(ctx context.Context, slot uint64) (bool, error) {
+	return r.hasRepository(ctx, slot, true)
+}
+
+// IsRepositoryLive reports whether the repository of slot exists under some name.
+func (r SyncedRepository) IsRepositoryLive(ctx context.Context, slot uint64) (bool, error) {
+	return r.hasRepository(ctx, slot, false)
+}
+
+func (r SyncedRepository) hasRepository(ctx context.Context, slot uint64, includesRestorable bool) (bool, error) {
 	incarnations, err := r.NameHistory.LoadIncarnations(ctx, r.State)
 	if err != nil {
 		return false, err
@@ -86,7 +95,7 @@ func (r SyncedRepository) IsRepositoryKept(ctx context.Context, slot uint64) (bo
 	if !isFound {
 		return false, nil
 	}
-	if _, isRestorable := r.State.GetPin(incarnation.DeletedSequence); isRestorable {
+	if _, isRestorable := r.State.GetPin(incarnation.DeletedSequence); isRestorable && includesRestorable {
 		return true, nil
 	}
 	successor, err := r.LocateRepository(ctx, r.State, incarnation.CreatedSlot)

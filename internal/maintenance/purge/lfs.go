@@ -50,8 +50,13 @@ func getLargeObjectDelay(ctx context.Context, marker writeMarker) (time.Duration
 }
 
 // getRenewalDelay returns for how long the writer of a marker that is about to expire may send objects without renewing it.
-func getRenewalDelay(_ context.Context, marker writeMarker) (time.Duration, error) {
+// It is 0 for a repository that exists, whose Git LFS objects a purge keeps. A restorable one may be the one that is purged.
+func getRenewalDelay(ctx context.Context, marker writeMarker) (time.Duration, error) {
 	if marker.remainingTime >= repository.MaxLargeObjectSendDelay {
+		return 0, nil
+	}
+	// Waiting is safe, so a failed lookup does not fail the purge.
+	if isLive, err := marker.repo.IsRepositoryLive(ctx, marker.slot); isLive && err == nil {
 		return 0, nil
 	}
 	return repository.MaxLargeObjectSendDelay, nil
