@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -118,5 +121,43 @@ func TestCollectionThatWasPausedAcrossAPurgeStoresNoHint(t *testing.T) {
 		collection.cancel()
 		<-collection.done
 		assert.Empty(t, c.listKeys(keys.HintsRoot))
+	})
+}
+
+// The collection finishes the pruning of a running purge, and so rescues the secret as a retained value.
+func TestRetirementThatWasPausedAcrossAPurgeStoresNothing(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		purger, collector := c.startInstance(), c.startInstance()
+		purgerLog := purger.Open(project).Log
+		purgePause := purger.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && slices.ContainsFunc(purgerLog.Reader.GetState().Packs, job.IsCondemned)
+		})
+		purging := startTask(t, func(ctx context.Context) {
+			_, err := purger.RunPurge(ctx, project, purge.Request{ObjectIDs: []object.ID{topicCommit.BlobID}, KeepsOtherObjects: true}, maintenance.Observer{})
+			assert.NoError(t, err)
+		})
+		<-purgePause.Reached
+		pause := collector.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.PacksRoot)
+		})
+		collection := startTask(t, func(ctx context.Context) { _, _ = collector.TryCollect(ctx, project, zeroGrace) })
+		<-pause.Reached
+		purgePause.Resume()
+		<-purging.done
+		require.Empty(t, c.listPacksWithSecret())
+		c.runSweeps(2 * time.Hour)
+
+		crash := collector.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut || request.Kind == objstore.KindDelete
+		})
+		pause.Resume()
+		select {
+		case <-crash.Reached:
+			collection.cancel()
+		case <-collection.done:
+		}
+		<-collection.done
+		assert.Empty(t, c.listPacksWithSecret())
 	})
 }

@@ -231,6 +231,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A branch expired seconds after an update, because the store's clock had been behind](slow-store-clock-expires-ref.md)
 - [`namespace purge` claimed another tenant's objects after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
 - [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
+- [A paused collection stored a purged secret while it finished the pruning of a purge](paused-retirement-stores-purged-secret.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -303,6 +304,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`recover` rolled back a gap of old slots before a recent push (partly open)](recover-rolls-back-old-gap.md)
 - [Collection deleted what `recover` had kept for a fork without a log](collection-deletes-packs-of-fork-without-log.md)
 - [`recover` created the middle name of two renames again](recover-revives-middle-name.md)
+- [A later write, or a `repair` without effect, resolved a slot that `recover` had reported](later-write-resolves-reported-slot.md)
+- [`recover` redirected two names to each other](recover-redirects-names-in-cycle.md)
 
 ## Stored bytes were trusted to remain
 

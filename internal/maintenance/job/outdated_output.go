@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // submitUnlessOutdated commits upload with output. It returns ErrSuperseded, and stores nothing,
@@ -25,7 +26,7 @@ func submitUnlessOutdated(ctx context.Context, repo *repository.Repository, uplo
 	operation.Pack = output.Pack
 	upload.StoredPack = objstore.NewCheckedBody(output.NewReader(), func() error {
 		state, err := repo.Log.ReadState(ctx, repolog.Bounded)
-		if err == nil && state.ValidationFloor > operation.ValidatedAt && !state.EvaluateOperation(operation).IsAccepted() {
+		if err == nil && mayHavePrunedSince(state, operation) && !state.EvaluateOperation(operation).IsAccepted() {
 			cancel(ErrSuperseded)
 			return ErrSuperseded
 		}
@@ -36,6 +37,11 @@ func submitUnlessOutdated(ctx context.Context, repo *repository.Repository, uplo
 		err = ErrSuperseded
 	}
 	return result, err
+}
+
+// mayHavePrunedSince reports whether state has begun a pruning or a deletion since the validation of operation, or has ended the pruning that operation would end.
+func mayHavePrunedSince(state *repostate.State, operation *repostate.Operation) bool {
+	return state.ValidationFloor > operation.ValidatedAt || operation.Retire != nil && state.Slot > operation.ValidatedAt && !state.HasCondemnedPacks()
 }
 
 // PutUnlessOutdated is the same for content that holds objects of the state after slot, and that no operation commits.
