@@ -107,7 +107,8 @@ func formatHolder(holder maintenance.Holder, objectFlags string) string {
 		}
 		kind, remedy = "deleted repository", fmt.Sprintf("to delete it permanently, run: packlog purge %s --no-wait%s%s", holder.Repository, &deletionFlags, objectFlags)
 	} else if holder.HasLFSObjects {
-		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command" + gitRemedy
+		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command" +
+			"\n    to keep what its refs reach, copy it first; see \"Removing a Git LFS object\" in docs/purge.md" + gitRemedy
 	}
 	return fmt.Sprintf("  kept by the %s %s: %s\n    %s\n", kind, holder.Repository, content, remedy)
 }

@@ -232,6 +232,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`namespace purge` claimed another tenant's objects after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
 - [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
 - [A paused collection stored a purged secret while it finished the pruning of a purge](paused-retirement-stores-purged-secret.md)
+- [`namespace purge` ignored the Git LFS objects of a transferred repository](namespace-purge-ignores-lfs-of-transferred-repository.md)
 
 ## A copy of the bucket was no snapshot
 

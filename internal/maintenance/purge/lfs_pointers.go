@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -59,6 +62,29 @@ func (p *Purger) listUnreachableLargeObjects(ctx context.Context, name reponame.
 		slices.Sort(hashes)
 		return hashes, nil
 	})
+}
+
+// storedLargeObject is a Git LFS object in the bucket.
+type storedLargeObject struct {
+	prefix string
+	// pointerIDs covers both object formats, since the state of a deleted repository may not show its format.
+	pointerIDs []object.ID
+}
+
+// listStoredLargeObjects returns the Git LFS objects that a repository has stored in segments, and that are still in the bucket.
+func (p *Purger) listStoredLargeObjects(ctx context.Context, segments []lineage.LogSegment) (stored []storedLargeObject, _ error) {
+	isPrefix := make(map[string]bool)
+	addLFSPrefixes(isPrefix, segments)
+	for _, prefix := range slices.Sorted(maps.Keys(isPrefix)) {
+		for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: prefix}) {
+			if err != nil {
+				return nil, err
+			}
+			largeObject := repostate.LargeObject{OID: strings.TrimPrefix(info.Key, prefix), Size: info.Size}
+			stored = append(stored, storedLargeObject{prefix, append(listPointerIDs(object.SHA1, largeObject), listPointerIDs(object.SHA256, largeObject)...)})
+		}
+	}
+	return stored, nil
 }
 
 func listPointerIDs(format object.Format, largeObject repostate.LargeObject) (ids []object.ID) {

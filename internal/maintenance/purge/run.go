@@ -291,6 +291,7 @@ func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (sc
 			delete(scope.isPurgedPrefix, prefix.Key)
 		}
 	}
+	maps.Copy(scope.isPurgedPrefix, target.plan.isDiscardedPrefix)
 	var retainedSlot uint64 // The pruning keeps what a ref has reached during the purge, such as a blob that a later push repeats.
 	if !p.request.KeepsOtherObjects && scope.currentName == target.initial.Name {
 		retainedSlot = target.plan.slot

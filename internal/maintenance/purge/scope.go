@@ -95,6 +95,8 @@ type purgePlan struct {
 	slot uint64
 	// isPurgedPrefix holds the LFS prefixes of the deleted repositories.
 	isPurgedPrefix map[string]bool
+	// isDiscardedPrefix holds the LFS prefixes of the transferred repositories that have an object which the former tenant had discarded.
+	isDiscardedPrefix map[string]bool
 	// roots holds those of the purged repositories, whose relatives alone can be holders. If it is empty, every repository can.
 	roots []repositoryRoot
 	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the zero root apply to all.
@@ -118,7 +120,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		plan.slot = current.State.Slot
 	}
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
-	plan.Names, plan.isPurgedPrefix = slices.Clone(earlier.Names), make(map[string]bool)
+	plan.Names, plan.isPurgedPrefix, plan.isDiscardedPrefix = slices.Clone(earlier.Names), make(map[string]bool), make(map[string]bool)
 	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
 		plan.idsByRoot = map[repositoryRoot]inventory.ObjectIDs{}
 	}
@@ -138,12 +140,12 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		}
 		var unreachableIDs, otherIDs []object.ID
 		if isTransferred := len(request.listTransferredSegments(purged)) > 0; isTransferred && len(scope) == 1 {
-			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, earlierIDs, network)
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, earlierIDs, network, plan.isDiscardedPrefix)
 			earlierIDs = nil
 		} else if isTransferred { // earlierIDs may belong to another repository of name.
-			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, nil, network)
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, nil, network, plan.isDiscardedPrefix)
 		} else if unreachableIDs, otherIDs, err = p.listCandidateObjects(ctx, purged, current); err == nil && purged.isDeleted {
-			purged.addLFSPrefixes(plan.isPurgedPrefix)
+			addLFSPrefixes(plan.isPurgedPrefix, purged.segments)
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
 				// A repository that still exists has records of the objects that an earlier purge has dropped.
 				earlierIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, earlierIDs)
@@ -183,9 +185,9 @@ func (r Request) selectsRepository(ctx context.Context, segment lineage.LogSegme
 	return slices.Contains(r.DeletionSlots, latest.DeletedSlot), err
 }
 
-// addLFSPrefixes adds each prefix under which the repository may have stored Git LFS objects.
-func (r purgedRepository) addLFSPrefixes(isPrefix map[string]bool) {
-	for _, segment := range r.segments {
+// addLFSPrefixes adds each prefix under which the repository of segments may have stored Git LFS objects.
+func addLFSPrefixes(isPrefix map[string]bool, segments []lineage.LogSegment) {
+	for _, segment := range segments {
 		for _, incarnation := range segment.Incarnations {
 			if incarnation.RepositoryID == segment.Incarnation.RepositoryID {
 				isPrefix[keys.GetLFSPrefix(segment.Name, incarnation.CreatedSlot)] = true

@@ -31,21 +31,40 @@ func (r Request) isTransferredFromOwnName(purged purgedRepository) bool {
 
 // listObjectsOfFormerTenant returns those of earlierIDs and of the objects of purged, a transferred repository, that belong to none of its
 // sources, and that none of its refs is known to have reached since the transfer. A later pruning, rename or deletion does not change the result.
+// It adds to isDiscardedPrefix each LFS prefix from before the transfer that has an object to all of whose usual pointers that applies.
 func (p *Purger) listObjectsOfFormerTenant(
-	ctx context.Context, request Request, purged purgedRepository, earlierIDs inventory.ObjectIDs, network []reponame.Name,
+	ctx context.Context, request Request, purged purgedRepository, earlierIDs inventory.ObjectIDs, network []reponame.Name, isDiscardedPrefix map[string]bool,
 ) (inventory.ObjectIDs, error) {
+	transferred := request.listTransferredSegments(purged)
+	largeObjects, err := p.listStoredLargeObjects(ctx, purged.segments[:len(purged.segments)-len(transferred)])
+	if err != nil {
+		return nil, err
+	}
 	unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, purged.current)
-	ids := inventory.NewObjectIDs(slices.Concat(unreachableIDs, otherIDs, []object.ID(earlierIDs)))
+	candidateIDs := inventory.NewObjectIDs(slices.Concat(unreachableIDs, otherIDs, []object.ID(earlierIDs)))
+	ids := slices.Clone(candidateIDs)
+	for _, largeObject := range largeObjects {
+		ids = append(ids, largeObject.pointerIDs...)
+	}
+	ids = inventory.NewObjectIDs(ids)
 	if current := purged.current; err == nil && !purged.isDeleted { // That usually leaves no object, and reads only the slots since the last pruning.
 		ids, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), ids)
 	}
 	if err == nil {
 		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, ids)
 	}
-	if err != nil || len(ids) == 0 {
+	if err == nil && len(ids) > 0 {
+		ids, err = p.excludeReachedObjects(ctx, purged, transferred, network, ids)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return p.excludeReachedObjects(ctx, purged, request.listTransferredSegments(purged), network, ids)
+	for _, largeObject := range largeObjects {
+		if !slices.ContainsFunc(largeObject.pointerIDs, func(id object.ID) bool { return !ids.Contains(id) }) {
+			isDiscardedPrefix[largeObject.prefix] = true
+		}
+	}
+	return slices.DeleteFunc(ids, func(id object.ID) bool { return !candidateIDs.Contains(id) }), nil
 }
 
 // excludeReachedObjects returns ids without the history of each value that a ref has had in segments of purged. It reads that from any copy.

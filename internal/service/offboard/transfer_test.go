@@ -14,6 +14,8 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/offboard"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -290,4 +292,40 @@ func TestForkIsAHolderAfterARepositoryWasRenamedTwiceAndCollected(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestForkDoesNotHoldAFileOfABranchThatTheTransferredRepositoryHasPruned(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		requireFork(t, server, "acme/sold", "acme/task")
+		base := maintenancetest.NewCommit("main")
+		server.Push("acme/task", "main", base, maintenancetest.NewCommit("staging", base))
+		pushBranch(server, "acme/sold", "staging")
+		deleteBranch(server, "acme/sold", "staging")
+		server.RequireCollect("acme/sold", zeroRetentionPolicy)
+		if names := listHolderNames(t, store); len(names) > 0 {
+			violation = fmt.Errorf("the purge names the holders %v", names)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "names the holders .acme/task.")
+}
+
+func TestTransferredRepositoryAndItsForkDoNotHoldTheSourceOfASquash(t *testing.T) {
+	var violation error
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		requireFork(t, server, "acme/sold", "acme/task")
+		base := maintenancetest.NewCommit("main")
+		server.Push("acme/task", "main", base, maintenancetest.NewCommit("work", base))
+		sources := []merge.Source{{Repository: server.Open("acme/task"), Revision: "main"}}
+		_, err := server.Node.Merger.MergeSources(t.Context(), server.Open("acme/sold"), merge.Request{Actor: "agent", Ref: "refs/heads/main", Method: repostate.BySquash, Sources: sources})
+		require.NoError(t, err)
+		if names := listHolderNames(t, store); len(names) > 0 {
+			violation = fmt.Errorf("the purge names the holders %v", names)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "names the holders .*acme/task")
 }
