@@ -16,6 +16,10 @@ An object is only omitted on proof that such a ref reached it, and only for that
 **Failed attempt.** The first fix omitted the records and retired packs under the current name, so that the other tenant's forks were not named for what it had pruned.
 An independent model test showed that the purge then exited with 0 while an earlier fork served a branch that the first tenant had deleted: once both have copied their packs, only those records name its objects. That part was undone.
 
+**Second failed attempt.** The merged sources in the logs since the transfer counted as values of refs. That removed the false holders after a squash.
+But if the source is a branch that the first tenant had discarded and an earlier fork has kept, the purge then found no holder while that fork stored a file that the squash had omitted.
+That was undone, and `TestForkHoldsTheDiscardedHistoryThatTheTransferredRepositoryHasSquashed` shows it. No attempt was made for the files of a pruned branch.
+
 **What remains.** The purge names the repository or its forks for objects that the other tenant has pushed, but that no ref ever reached, or that only lost slots show as reached.
 An independent review showed two ordinary triggers. A squash merge from a fork copies the source's commits without a ref; by the code, so do a rebase, a conflict and a dry run.
 And once a ref's value is pruned from every copy, its trees and blobs count as the first tenant's, so a fork that has them in another commit is named.

@@ -320,12 +320,34 @@ func TestTransferredRepositoryAndItsForkDoNotHoldTheSourceOfASquash(t *testing.T
 		requireFork(t, server, "acme/sold", "acme/task")
 		base := maintenancetest.NewCommit("main")
 		server.Push("acme/task", "main", base, maintenancetest.NewCommit("work", base))
-		sources := []merge.Source{{Repository: server.Open("acme/task"), Revision: "main"}}
-		_, err := server.Node.Merger.MergeSources(t.Context(), server.Open("acme/sold"), merge.Request{Actor: "agent", Ref: "refs/heads/main", Method: repostate.BySquash, Sources: sources})
-		require.NoError(t, err)
+		requireSquash(t, server, "acme/sold", "acme/task", "main")
 		if names := listHolderNames(t, store); len(names) > 0 {
 			violation = fmt.Errorf("the purge names the holders %v", names)
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "names the holders .*acme/task")
+}
+
+func TestForkHoldsTheDiscardedHistoryThatTheTransferredRepositoryHasSquashed(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		secret := maintenancetest.NewCommit("secret", maintenancetest.NewCommit("main"))
+		redacted := maintenancetest.NewCommit("redacted", secret)
+		server.Push("globex/sold", "private", maintenancetest.Commit{}, secret)
+		server.Push("globex/sold", "private", secret, redacted)
+		requireFork(t, server, "globex/sold", "initech/copy")
+		server.Push("globex/sold", "private", redacted, maintenancetest.Commit{})
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		requireSquash(t, server, "acme/sold", "initech/copy", "private")
+
+		assert.Contains(t, listHolderNames(t, store), reponame.Name("initech/copy"))
+		assert.True(t, server.HasObject("initech/copy", secret.BlobID))
+	})
+}
+
+func requireSquash(t *testing.T, server *maintenancetest.Instance, name, sourceName reponame.Name, revision string) {
+	sources := []merge.Source{{Repository: server.Open(sourceName), Revision: revision}}
+	results, err := server.Node.Merger.MergeSources(t.Context(), server.Open(name), merge.Request{Actor: "agent", Ref: "refs/heads/main", Method: repostate.BySquash, Sources: sources})
+	require.NoError(t, err)
+	require.Equal(t, repostate.Merged, results[0].Status)
 }
