@@ -238,3 +238,16 @@ The tests of the shared write rate choose instances without a seed, as the produ
 | Check | Change | Reason |
 |---|---|---|
 | `TestRevocationLastsItsTTLIfTheStoreClockWasBehind`, added after `dd7fd986` | It is expected to fail after a step of the store's clock. Its other assertions remain. | [Its fix was reverted](bugs/slow-store-clock-shortens-revocation.md). Changed by the author of the revert. |
+
+## Second reading, from `5c11f12a` to `c8be58a4`
+
+This reading is model-labelled: another model, which wrote none of the changes, read those to existing tests and fixtures, including both commits and the edits of the previous reading.
+
+| Check | Verdict | Change after the reading |
+|---|---|---|
+| `TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked` | Follows a fix, but **lost its subject**: since the repaired name stays blocked, the source's link no longer has to move to the fork. The tests of repairs and links passed without that move. | `TestRepairThatRebuildsAnotherNameKeepsTheSourceLinked` has the former assertion, and fails without the move. |
+| The two expected failures of transferred repositories | Assertions now, but on other workloads: no live fork kept the pruned branch, and a push preceded the deletion. | Both former workloads are assertions too. |
+| `TestSubscriptionThatBeginsWhileTheStoreClockIsAheadCoversLaterSlots` | An assertion now, but with an earlier slot, and an hour before the sweep. | The former workload is an assertion too. |
+| The expected failures of a first copy's collector and of a subject at its rate | Stricter: a step of 5 hours instead of 2, and 125 of 125 writes instead of 25 of 30. Each has a new expected failure for what remains. | None |
+| Trusted branches; the TTL of a revocation | They follow undone fixes, on their former workloads. Each expected failure accepts only the known symptom. | None |
+| `RecoverUntilCrash`, `HasMissingLog`, the modes of replicas, stalled responses, and the restored cases | As strict, or stricter | None |

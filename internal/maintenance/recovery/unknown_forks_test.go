@@ -120,6 +120,31 @@ func TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked(t *testing.T) {
 	})
 }
 
+func TestRepairThatRebuildsAnotherNameKeepsTheSourceLinked(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(other, "main")
+		f.pushBranch(other, "topic")
+		f.pushBranch(web, "main")
+		f.pushBranch(web, "topic")
+		f.Fork(web, site)
+		restoreOtherLog, restoreForkLog := f.removeLog(other), f.removeLog(site)
+		f.removeSlots(web, 2, 3)
+		f.recoverBucket()
+		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.NewUncheckedLink(web, other).GetKey()))
+
+		restoreOtherLog()
+		f.removeSlots(other, 1, 1)
+		f.repairLog(other)
+		require.Equal(t, []reponame.Name{web}, f.collectForADay(web, other))
+
+		restoreForkLog()
+		f.recoverBucket()
+		require.Empty(t, f.collectForADay(web, other, site))
+		f.requireBranches(other, "main", "topic")
+		f.requireBranches(site, "main", "topic")
+	})
+}
+
 func TestRepairOfAForkDoesNotPermitTheCollectionOfItsSourceWithoutALog(t *testing.T) {
 	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
 		f.pushBranch(web, "main")

@@ -102,6 +102,29 @@ func TestTransferredRepositoryAndItsForksDoNotHoldWhatItsRefsHaveReached(t *test
 	})
 }
 
+func TestLiveForkOfATransferredRepositoryDoesNotHoldWhatThatHasPruned(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		pushBranch(server, "acme/sold", "draft")
+		server.Fork("acme/sold", "acme/task")
+		deleteBranch(server, "acme/sold", "draft")
+		server.RequireCollect("acme/sold", zeroRetentionPolicy)
+
+		assert.Empty(t, listHolderNames(t, store))
+	})
+}
+
+func TestRepositoryThatIsDeletedDirectlyAfterItsTransferIsNoHolder(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		requireDeletion(t, server, "acme/sold")
+
+		assert.Empty(t, listHolderNames(t, store))
+	})
+}
+
 func TestForkHoldsWhatTheTenantDiscardedWhateverFollowsTheTransfer(t *testing.T) {
 	for _, hasOwnPacks := range []bool{false, true} {
 		runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {

@@ -82,6 +82,15 @@ func TestSubscriptionThatBeginsWhileTheStoreClockIsAheadCoversLaterSlots(t *test
 	}
 }
 
+func TestSweepDirectlyAfterASubscriptionOfAFastStoreClockDeliversTheFirstSlot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.subscribeAtOffset(24 * time.Hour)
+		slots := f.pushBranches(f.startCommand(), 1)
+		f.runSweeps(f.startServer(), 1)
+		require.Equal(t, slots, f.listDeliveredSlots())
+	})
+}
+
 func TestSubscriberWithASlowClockDeliversNoEarlierSlot(t *testing.T) {
 	const offset = 24 * time.Hour
 	runWithFixture(t, func(t *testing.T, f *fixture) {
