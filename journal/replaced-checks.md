@@ -239,9 +239,9 @@ The tests of the shared write rate choose instances without a seed, as the produ
 |---|---|---|
 | `TestRevocationLastsItsTTLIfTheStoreClockWasBehind`, added after `dd7fd986` | It is expected to fail after a step of the store's clock. Its other assertions remain. | [Its fix was reverted](bugs/slow-store-clock-shortens-revocation.md). Changed by the author of the revert. |
 
-## Second reading, from `5c11f12a` to `c8be58a4`
+## Second reading, from `5c11f12a` to `5d946508`
 
-This reading is model-labelled: another model, which wrote none of the changes, read those to existing tests and fixtures, including both commits and the edits of the previous reading.
+This reading is model-labelled: another model, which wrote none of the changes, read those to existing tests and fixtures, including `5c11f12a` and the edits of the previous reading.
 
 | Check | Verdict | Change after the reading |
 |---|---|---|
@@ -251,3 +251,5 @@ This reading is model-labelled: another model, which wrote none of the changes, 
 | The expected failures of a first copy's collector and of a subject at its rate | Stricter: a step of 5 hours instead of 2, and 125 of 125 writes instead of 25 of 30. Each has a new expected failure for what remains. | None |
 | Trusted branches; the TTL of a revocation | They follow undone fixes, on their former workloads. Each expected failure accepts only the known symptom. | None |
 | `RecoverUntilCrash`, `HasMissingLog`, the modes of replicas, stalled responses, and the restored cases | As strict, or stricter | None |
+
+**Repetitions.** The tests added after `5c11f12a` passed 10 times with `GOMAXPROCS=2` on a loaded machine, and 10 times with the race detector too.
