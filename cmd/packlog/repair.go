@@ -144,7 +144,7 @@ func (c *repairCommand) checkUnresolvedSlot(plan *repair.Plan) error {
 		return nil
 	}
 	return withExitCode(exitcode.CheckFailed, fmt.Errorf("recover has reported that the log of %s lacks slot %d, which this repair has not rebuilt, so it is not collected; "+
-		"stop the instances, and run: packlog recover; copy that log first, or add --discard-missing-logs", c.Name, plan.UnresolvedSlot))
+		"stop the instances, and run: packlog recover; copy that log first, or add --discard-missing-logs, and a larger --max-lag for old uploads", c.Name, plan.UnresolvedSlot))
 }
 
 // checkCompleteness accepts --prefer as the list of the acknowledged pushes, since NewPlan fails if one of those is lost.

@@ -307,6 +307,8 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`recover` created the middle name of two renames again](recover-revives-middle-name.md)
 - [A later write, or a `repair` without effect, resolved a slot that `recover` had reported](later-write-resolves-reported-slot.md)
 - [`recover` redirected two names to each other](recover-redirects-names-in-cycle.md)
+- [The advice for a reported name omitted `--max-lag`](recover-advice-omits-max-lag.md)
+- [A corrupt slot hid a missing last slot from `recover`](recover-misses-slot-after-corrupt-one.md)
 
 ## Stored bytes were trusted to remain
 

@@ -41,7 +41,9 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 		}
 		defects = append(defects, packDefects...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
-			err = p.markOldDefect(ctx, d, defects[index])
+			if err = p.markOldDefect(ctx, d, defects[index]); err == nil {
+				err = p.checkSlotAfterDefect(ctx, d)
+			}
 		} else {
 			err = p.keepUndatedSlots(ctx, d)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -172,5 +173,24 @@ func TestDiscardedNameIsNotReportedAgainWhileAnotherStaysDamaged(t *testing.T) {
 
 		damagedNames, _ = f.recoverBucket()
 		require.Equal(t, []reponame.Name{site}, damagedNames)
+	})
+}
+
+func TestAdviceForSeveralOldMissingSlotsResolvesTheName(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		for _, branch := range []string{"main", "second", "third", "fourth"} {
+			f.pushBranch(web, branch)
+		}
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.removeSlots(web, 2, 4)
+		f.recoverBucket()
+
+		_, err := f.TryCollect(t.Context(), web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention})
+		require.ErrorContains(t, err, "--discard-missing-logs, and a larger --max-lag")
+
+		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true, MaxLag: 2 * month})
+		require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.LinksRoot))
+		f.requireBranches(web, "main")
 	})
 }

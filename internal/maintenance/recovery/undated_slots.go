@@ -79,12 +79,29 @@ func (p *planner) readSlotsAfterHead(ctx context.Context, d *draft) (next *repos
 
 // readCandidateUploadTimes returns the times of the uploads that the slot after d.head may have accepted, and that neither d.head nor later decides.
 // It omits an old one that holds no change by a user, such as a pin, which a link replaces.
-func (p *planner) readCandidateUploadTimes(ctx context.Context, d *draft, later *history) (uploadTimes []time.Time, _ error) {
+func (p *planner) readCandidateUploadTimes(ctx context.Context, d *draft, later *history) ([]time.Time, error) {
 	head := d.head.state
+	return p.readUploadTimes(ctx, d, func(key string, upload keys.Upload) bool {
+		isOpen := upload.Base <= head.Slot && head.Slot < upload.Expiry && (!upload.HasPack || upload.Base >= head.Floor)
+		return isOpen && !d.head.isDecided(key) && !later.isDecided(key)
+	})
+}
+
+// checkSlotAfterDefect takes a draft with an old defect. An old upload that followed its last stored slot may belong to a missing one.
+func (p *planner) checkSlotAfterDefect(ctx context.Context, d *draft) error {
+	lastSlot := d.getLastSlot()
+	if p.DiscardsMissingLogs || d.report.LastKnownSlot != lastSlot {
+		return nil
+	}
+	uploadTimes, err := p.readUploadTimes(ctx, d, func(_ string, upload keys.Upload) bool { return upload.Base == lastSlot })
+	d.mayLackLastSlot = slices.ContainsFunc(uploadTimes, p.exceedsMaxLag)
+	return err
+}
+
+// readUploadTimes returns the times of the selected uploads of d. It omits old ones without a user's change.
+func (p *planner) readUploadTimes(ctx context.Context, d *draft, isSelected func(key string, upload keys.Upload) bool) (uploadTimes []time.Time, _ error) {
 	for key, info := range d.content {
-		upload, isUpload := keys.ParseUploadKey(key)
-		isOpen := isUpload && upload.Base <= head.Slot && head.Slot < upload.Expiry && (!upload.HasPack || upload.Base >= head.Floor)
-		if !isOpen || info.Size == 0 || d.head.isDecided(key) || later.isDecided(key) {
+		if upload, isUpload := keys.ParseUploadKey(key); !isUpload || info.Size == 0 || !isSelected(key, upload) {
 			continue
 		}
 		writtenAt, err := p.readOriginalTime(ctx, info)

@@ -1,0 +1,13 @@
+# A corrupt slot hid a missing last slot from `recover`
+
+**Found by** an independent model test of recovery, as a lead, and then shown in a Go test.
+
+**Symptom.** An old log had a corrupt slot, and lacked the next and last one. `recover` reported only the corrupt slot. After the advised `repair`, collection deleted the upload of the missing slot, an acknowledged push.
+
+**Cause.** The search for [an old upload of a missing last slot](recover-rolls-back-old-gap.md) ran only for a name without another old defect.
+
+**Fix.** It also runs for such a name, for the uploads whose base is the last stored slot. [That slot stays reported](later-write-resolves-reported-slot.md). An upload with an earlier base may belong to the corrupt slot, and does not count.
+
+**Test.** `TestMissingLastSlotAfterACorruptOneIsReported`. Its first form, an expected failure, showed the deletion.
+
+**Cost.** A damaged name with an old, failed and uncollected push needs `--discard-missing-logs` after its repair.
