@@ -60,4 +60,20 @@ and 6,250, 5,200, 5,690, 4,500, 4,330 and 6,430 ms with it. One commit's runs th
 MinIO's push p99 was 60 to 110 ms higher in each pair, within the spread of the runs.
 These workloads have no token with a write rate, no object of 0.4.0, no Ceph and no HAProxy.
 
+## The last fixes
+
+`dd7fd986`, which has all of the above, ran against `394a5d42` in the same way. The virtual processors waited for 138, 14 and 383 s in its runs, and for 10, 2 and 160 s in those of the later commit. Every workload exited with 0.
+
+| Workload | Figure, ms | `dd7fd986` | `394a5d42` |
+|---|---|---|---|
+| `burst-clones` | push p99 | 1,030, 447, 421 | 422, 449, 445 |
+| | push p50 | 485, 254, 255 | 261, 251, 252 |
+| `burst-clones --minio` | push p99 | 1,570, 1,650, 1,330 | 1,380, 1,380, 2,080 |
+| | push p50 | 1,130, 1,080, 993 | 988, 1,020, 1,340 |
+| `land` | merge p99 | 2,110, 2,440, 2,960 | 2,110, 2,010, 2,050 |
+| `land --minio` | merge p99 | 3,360, 3,290, 13,800 | 7,190, 5,820, 6,710 |
+
+Two of those pairs suggested slower merges on MinIO, so that workload ran seven more times, against `4f368d45`. Its p99 was 5,970, 4,950, 3,510, 7,290, 4,760, 4,210 and 6,620 ms before,
+and 6,620, 4,620, 4,260, 6,490, 3,980, 4,500 and 5,100 ms after. No workload shows a cost beyond the spread of its runs. None has idempotency keys, denied paths or a wrong clock.
+
 The fixes were not measured one by one, and no workload covers backups, repairs, purges, imports or the API's reads. Each [entry](bugs/README.md) counts its own requests.
