@@ -12,6 +12,7 @@ The stalled merge is told to retry, as for any change that it cannot order.
 
 **Limit.** Such a late copy keeps its status, but its reason says that the paths are unknown if the repository has since stored the oversized blob, has come to allow missing Git LFS objects, or the denied change has become trusted.
 Three older loads can still start at slot 1: for a `blocked` source whose checks have changed since, and two for a source `HEAD` with an old observed slot.
+No fix was tried for those, whose answers are exact. `TestMergeReadsNoSlotFromLongBeforeTheStateThatItNeeds` shows the first two kinds, and is expected to fail.
 
 **Test.** `TestCopyOfAMergeKeepsItsConflictWithoutAReplayOfTheLog` and `TestStalledMergeOfHEADDoesNotReplayTheLog`, which counted 616 and 3,017 requests before.
 
