@@ -71,6 +71,10 @@ type storedLargeObject struct {
 	pointerIDs []object.ID
 }
 
+func (o storedLargeObject) hasAllPointersIn(ids inventory.ObjectIDs) bool {
+	return !slices.ContainsFunc(o.pointerIDs, func(id object.ID) bool { return !ids.Contains(id) })
+}
+
 // listStoredLargeObjects returns the Git LFS objects that a repository has stored in segments, and that are still in the bucket.
 func (p *Purger) listStoredLargeObjects(ctx context.Context, segments []lineage.LogSegment) (stored []storedLargeObject, _ error) {
 	isPrefix := make(map[string]bool)

@@ -50,17 +50,28 @@ func (p *Purger) listObjectsOfFormerTenant(
 	if current := purged.current; err == nil && !purged.isDeleted { // That usually leaves no object, and reads only the slots since the last pruning.
 		ids, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), ids)
 	}
-	if err == nil {
-		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, ids)
+	// One reached pointer decides for its Git LFS object. The other spellings would need a search of every relative.
+	dropDecidedPointers := func() inventory.ObjectIDs {
+		var undecidedIDs []object.ID
+		for _, largeObject := range largeObjects {
+			if largeObject.hasAllPointersIn(ids) {
+				undecidedIDs = append(undecidedIDs, largeObject.pointerIDs...)
+			}
+		}
+		undecided := inventory.NewObjectIDs(undecidedIDs)
+		return slices.DeleteFunc(ids, func(id object.ID) bool { return !candidateIDs.Contains(id) && !undecided.Contains(id) })
 	}
-	if err == nil && len(ids) > 0 {
+	if err == nil {
+		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, dropDecidedPointers())
+	}
+	if ids = dropDecidedPointers(); err == nil && len(ids) > 0 {
 		ids, err = p.excludeReachedObjects(ctx, purged, transferred, network, ids)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, largeObject := range largeObjects {
-		if !slices.ContainsFunc(largeObject.pointerIDs, func(id object.ID) bool { return !ids.Contains(id) }) {
+		if largeObject.hasAllPointersIn(ids) {
 			isDiscardedPrefix[largeObject.prefix] = true
 		}
 	}

@@ -105,3 +105,18 @@ func TestTransferredRepositoryDoesNotHoldTheLargeObjectOfABranchThatItHasPruned(
 	})
 	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
 }
+
+func TestReachedLargeObjectOfATransferredRepositoryNeedsNoSearchOfItsForks(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "globex/sold", "main")
+		pushLargeObject(t, server, "globex/sold", "asset")
+		renameRepository(t, server, "globex/sold", "acme/sold")
+		requireFork(t, server, "acme/sold", "initech/copy")
+		key := server.Push("initech/copy", "own", maintenancetest.Commit{}, maintenancetest.NewCommit("own")).Pack.Key
+		content, err := store.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(make([]byte, len(content)))))
+
+		assert.Empty(t, listLargeObjectHolders(t, store))
+	})
+}
