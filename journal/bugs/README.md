@@ -233,6 +233,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
 - [A paused collection stored a purged secret while it finished the pruning of a purge](paused-retirement-stores-purged-secret.md)
 - [`namespace purge` ignored the Git LFS objects of a transferred repository](namespace-purge-ignores-lfs-of-transferred-repository.md)
+- [A corrupt pack of another tenant's fork failed `namespace purge`](corrupt-fork-blocks-namespace-purge.md)
 
 ## A copy of the bucket was no snapshot
 
@@ -309,6 +310,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`recover` redirected two names to each other](recover-redirects-names-in-cycle.md)
 - [The advice for a reported name omitted `--max-lag`](recover-advice-omits-max-lag.md)
 - [A corrupt slot hid a missing last slot from `recover`](recover-misses-slot-after-corrupt-one.md)
+- [`recover` redirected a middle name to a repository that it could not keep](recover-redirects-to-incomplete-repository.md)
 
 ## Stored bytes were trusted to remain
 

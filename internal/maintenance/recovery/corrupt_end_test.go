@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,21 +12,23 @@ import (
 )
 
 func TestMissingLastSlotAfterACorruptOneIsReported(t *testing.T) {
-	for _, lacksSlot := range []bool{true, false} {
-		runWithFixture(t, fmt.Sprintf("lacks a slot: %t", lacksSlot), func(t *testing.T, f *fixture) {
+	for _, missingSlot := range []string{"old", "recent", "none"} {
+		runWithFixture(t, missingSlot, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "first")
 			uploadKey := f.pushBranch(web, "main")
-			if lacksSlot {
+			if missingSlot == "old" {
 				uploadKey = f.pushBranch(web, "topic")
 			}
-			time.Sleep(month)
+			if time.Sleep(month); missingSlot == "recent" {
+				uploadKey = f.pushBranch(web, "topic")
+			}
 			f.pushBranch(other, "main")
 			f.removeSlots(web, 3, 3)
 			require.NoError(t, f.store.Put(t.Context(), keys.GetSlotKey(web, 2), objstore.NewBody([]byte("damaged"))))
 			f.recoverBucket()
 			f.repairLog(web)
 
-			if failedNames := f.collectForADay(web); lacksSlot {
+			if failedNames := f.collectForADay(web); missingSlot != "none" {
 				require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, uploadKey))
 				f.discardMissingLogs()
 			} else {

@@ -28,7 +28,7 @@ type draft struct {
 	lastValidSlot uint64
 	// substitutedKeys holds the missing packs that others replace, and unsubstitutedKeys the other missing keys of head.
 	substitutedKeys, unsubstitutedKeys []string
-	// mayLackLastSlot means that the name is damaged because of an old upload, although no key proves a further slot.
+	// mayLackLastSlot means that the name is damaged, and an upload may belong to a further slot, although no key proves one.
 	mayLackLastSlot bool
 	// lacksReportedSlot means that a slot which an earlier run has reported as missing may still not have arrived.
 	lacksReportedSlot bool

@@ -41,11 +41,12 @@ func (p *planner) enforceMaxLag(ctx context.Context) error {
 		}
 		defects = append(defects, packDefects...)
 		if index := slices.IndexFunc(defects, func(found defect) bool { return p.exceedsMaxLag(found.writtenAt) }); index >= 0 {
-			if err = p.markOldDefect(ctx, d, defects[index]); err == nil {
-				err = p.checkSlotAfterDefect(ctx, d)
-			}
+			err = p.markOldDefect(ctx, d, defects[index])
 		} else {
 			err = p.keepUndatedSlots(ctx, d)
+		}
+		if err == nil && d.isDamaged() && !d.mayLackLastSlot {
+			err = p.checkSlotAfterDefect(ctx, d)
 		}
 		if err != nil {
 			return err

@@ -40,22 +40,40 @@ func (p *planner) recreateMiddleNames(ctx context.Context) (isRecovered map[repo
 }
 
 // redirectRecreatedNames ends with a redirect each repository that recovery has created again, and that a later rename has provably moved on.
-func (p *planner) redirectRecreatedNames(context.Context) error {
-	return p.redirectMiddleNames(p.drafts)
+func (p *planner) redirectRecreatedNames(ctx context.Context) error {
+	return p.redirectMiddleNames(ctx, p.drafts)
 }
 
 // redirectMiddleNames is redirectRecreatedNames for only candidates.
-func (p *planner) redirectMiddleNames(candidates map[reponame.Name]*draft) error {
+func (p *planner) redirectMiddleNames(ctx context.Context, candidates map[reponame.Name]*draft) error {
 	for _, holder := range p.listUndamagedDrafts() {
 		for _, later := range holder.arrivals {
 			if middle := candidates[later.Settings.RenamedFrom]; middle != nil && middle.isRecreatedOriginOf(later) {
-				if err := middle.appendRedirect(holder, later); err != nil {
+				isComplete, err := p.isArrivalComplete(ctx, holder, later)
+				if isComplete {
+					err = middle.appendRedirect(holder, later)
+				}
+				if err != nil {
 					return fmt.Errorf("recover the rename of %s to %s: %w", middle.name, holder.name, err)
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// isArrivalComplete reports whether the copy has a complete version of the repository that later has created in holder.
+// Without one, its later names may end without any, and the middle name has the only version.
+func (p *planner) isArrivalComplete(ctx context.Context, holder *draft, later arrival) (bool, error) {
+	if holder.state.Exists() && holder.state.CreatedSlot == later.slot {
+		return true, nil
+	}
+	created, err := p.replayLog(ctx, holder.listing, later.slot, nil)
+	if err != nil || created.state.Slot != later.slot || !created.state.Exists() || created.state.IsIncomplete {
+		return false, err
+	}
+	missingKeys, err := p.inventory.listMissingKeys(ctx, holder.listing, created.state)
+	return err == nil && len(missingKeys) == 0, err
 }
 
 // isRecreatedOriginOf reports whether d holds the repository of later only in slots of this or an interrupted run, and can still freeze it in the original slot.

@@ -98,7 +98,7 @@ func (p *planner) recreateTarget(ctx context.Context, source *draft, rename depa
 	}
 	// An earlier rename to the same name may hold it only until the rename that has moved the repository on.
 	if occupant := p.drafts[rename.Target]; occupant != nil && occupant.state.Exists() && occupant.lastServedSlot < occupant.state.CreatedSlot {
-		if err := p.redirectMiddleNames(map[reponame.Name]*draft{rename.Target: occupant}); err != nil {
+		if err := p.redirectMiddleNames(ctx, map[reponame.Name]*draft{rename.Target: occupant}); err != nil {
 			return err
 		}
 	}

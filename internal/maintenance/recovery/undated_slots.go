@@ -87,14 +87,14 @@ func (p *planner) readCandidateUploadTimes(ctx context.Context, d *draft, later 
 	})
 }
 
-// checkSlotAfterDefect takes a draft with an old defect. An old upload that followed its last stored slot may belong to a missing one.
+// checkSlotAfterDefect takes a damaged draft. An upload that followed its last stored slot may belong to a missing one.
 func (p *planner) checkSlotAfterDefect(ctx context.Context, d *draft) error {
 	lastSlot := d.getLastSlot()
 	if p.DiscardsMissingLogs || d.report.LastKnownSlot != lastSlot {
 		return nil
 	}
 	uploadTimes, err := p.readUploadTimes(ctx, d, func(_ string, upload keys.Upload) bool { return upload.Base == lastSlot })
-	d.mayLackLastSlot = slices.ContainsFunc(uploadTimes, p.exceedsMaxLag)
+	d.mayLackLastSlot = len(uploadTimes) > 0
 	return err
 }
 
