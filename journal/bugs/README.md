@@ -311,6 +311,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The advice for a reported name omitted `--max-lag`](recover-advice-omits-max-lag.md)
 - [A corrupt slot hid a missing last slot from `recover`](recover-misses-slot-after-corrupt-one.md)
 - [`recover` redirected a middle name to a repository that it could not keep](recover-redirects-to-incomplete-repository.md)
+- [`recover` left no name with a repository that had been renamed back (partly open)](recover-loses-repository-renamed-back.md)
 
 ## Stored bytes were trusted to remain
 

@@ -93,7 +93,10 @@ func (p *planner) loadRenamedState(ctx context.Context, source *draft, rename de
 
 func (p *planner) recreateTarget(ctx context.Context, source *draft, rename departure) error {
 	renamed, holderSlot, err := p.loadRenamedState(ctx, source, rename)
-	if err != nil || renamed == nil || source.hasReturned(renamed) {
+	if err != nil || renamed == nil {
+		return err
+	}
+	if hasReturned, err := p.hasReturned(ctx, source, renamed); err != nil || hasReturned {
 		return err
 	}
 	// An earlier rename to the same name may hold it only until the rename that has moved the repository on.
@@ -162,9 +165,16 @@ func (p *planner) loadPinnedState(ctx context.Context, source *draft, pin repost
 	return before.state.ApplyThrough(record, pin.ID), nil
 }
 
-// hasReturned reports whether a later rename has provably brought the repository of pinned back to this name.
-func (h *history) hasReturned(pinned *repostate.State) bool {
-	return slices.ContainsFunc(h.arrivals, func(later arrival) bool { return later.slot > pinned.Slot && later.continuesRepository(pinned) })
+// hasReturned reports whether a later rename has provably brought a complete version of the repository of pinned back to source.
+func (p *planner) hasReturned(ctx context.Context, source *draft, pinned *repostate.State) (bool, error) {
+	for _, later := range source.arrivals {
+		if later.slot > pinned.Slot && later.continuesRepository(pinned) {
+			if isComplete, err := p.isArrivalComplete(ctx, source, later); err != nil || isComplete {
+				return isComplete, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // continuesRepository reports whether a provably holds the repository of earlier.
