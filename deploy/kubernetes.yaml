@@ -22,6 +22,8 @@ spec:
     spec:
       serviceAccountName: packlog
       enableServiceLinks: false # They would add unrelated PACKLOG_* variables.
+      dnsConfig:
+        options: [{ name: ndots, value: "2" }] # With the default of 5, each lookup of the store first tries every search domain.
       terminationGracePeriodSeconds: 330 # Above the drain delay plus the drain timeout.
       securityContext:
         runAsNonRoot: true

@@ -25,6 +25,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [sustained](sustained.md) | Fewer reads per push under sustained load | p99 of 0.9-1.3 s with 1,000 agents |
 | [store-overload](store-overload.md) | Budget throttled attempts per instance, and delay new requests before commits | Reads per push at three times the quota: 143 to 46 |
 | [prefix-throttling](prefix-throttling.md) | Delay all reads of a throttled prefix evenly; replaced by store-overload | p99: 3.0 to 1.2 s |
+| [baseline-listing](baseline-listing.md) | An early listing replaces the hashing of a burst's first uploads | Push p99: 413-463 to 364-368 ms |
+| [reads-at-the-quota](reads-at-the-quota.md) | Omit speculative reads while the store throttles; keep the whole tail | p99 at 1.1 times the quota: 7 to 0.5 s |
+| [syncs-per-slot](syncs-per-slot.md) | At most two syncs per paced slot | Reads at 7,500 pushes a second: 8,840 to 3,500 |
 | [record-encoding](record-encoding.md) | A fixed layout for accepted pushes | Slot reads per push: 130 to 64 KB |
 
 ## State and its freshness
@@ -39,6 +42,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [log-packages](log-packages.md) | Reading, writing and the checks for store defects as packages | The largest type has 24 methods, from 117 |
 | [catch-up-requests](catch-up-requests.md) | One probe as the look-ahead of an upload, and a longer idle timeout for an established combiner; other cuts cost latency or listings | At 10 pushes a second: 1.8 fewer GETs per push; p99 0.7 R lower |
 | [many-refs](many-refs.md) | Ref tables read by block; narrowed advertisements | Clone with 101,000 wants: 262 to 130 ms |
+| [ref-deletions](ref-deletions.md) | A slot records the refs that it reads, a delta holds its deletions, and readers leave a table early | Push p99 beside 100 deletions a second: 3.4-4.4 s to 0.34 s |
 | [ref-advertisement](ref-advertisement.md) | Encode and compress refs per chunk | 50,000 refs: 29.9 to 0.53 ms |
 | [rename-and-fork](rename-and-fork.md) | A fork pins its source's packs | At most 7 R, and no pack is read |
 
@@ -50,7 +54,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [push-validation](push-validation.md) | Validate on cached state while the sync runs | On a state 10 s old: 4 to 3 round trips |
 | [tip-hint](tip-hint.md) | A copy of the tip's blocks under a fixed key | Cold validation p99: 2.7 to 1.45 R |
 | [snapshot](snapshot.md) | Layered copies of the default branch's tree | Burst p99 while the default branch moves: 536 to 418 ms |
-| [former-heads](former-heads.md) | `.have` lines for the last values of the default branch | A shallow client sends only its new objects |
+| [former-heads](former-heads.md) | `.have` lines for the last values of the default branch, a sample of older ones, and those of the token's time | A push after a long task sends little but its new objects |
+| [resent-objects](resent-objects.md) | A large push omits the objects of which it has read an intact copy | 150 agents store their dependencies once |
 | [git-limits](git-limits.md) | Refuse what git's clone refuses | One branch can no longer break every clone |
 | [import](import.md) | Import as one push, and leave the repack to a sweep | django: 33-40 s, against 60 s for a local `git push` |
 
@@ -66,6 +71,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [pack-streaming](pack-streaming.md) | Copy stored entries, in one fixed order | No delta cycle, without a search |
 | [fetch-deltas](fetch-deltas.md) | Try deltas against the client's version of a path | git.git at depth 50: 5.2 to 1.2 times git's bytes |
 | [client-objects](client-objects.md) | Compare only the changed paths; use only near bitmaps | A one-commit fetch no longer grows with the history or the tree |
+| [upload-index](upload-index.md) | Read recent objects from their uploads, through an index of the slots | A fetch of a push beside 5,000 merged packs: over 200 ms to about 3 ms |
 | [path-index](path-index.md) | An inverted index of changed paths in each compacted pack | One file of golang/go, cold: 19 to 1.4 s |
 | [checkouts](checkouts.md) | Cache the closure of each subtree | A blobless checkout of 500,000 files: 845 to 40 ms of CPU |
 | [fetch-encoding](fetch-encoding.md) | Cheaper encoding of objects whose base is not sent | Repeated depth-50 clone of curl: 10.2 to 6.1 ms of CPU |
@@ -87,6 +93,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [malformed-trees](malformed-trees.md) | Normalize trees on reading | Right answers for unsorted and duplicate entries |
 | [access-tokens](access-tokens.md) | JWTs signed with Ed25519 | Instances hold no signing key |
 | [token-limits](token-limits.md) | A claim of the token, checked during validation | No stored state; the rate and the ref count are approximate |
+| [trusted-branches](trusted-branches.md) | A push with denied paths names the commit that it trusted | It holds against a rollback, with one upload beside amendments of `main` |
 | [token-revocation](token-revocation.md) | Numbered revisions of one list | Effective in 10 s, for one GET per check |
 | [lfs](lfs.md) | Register each Git LFS object in the log | A batch of 100 needs one sync; forks copy nothing |
 | [response-timing](response-timing.md) | Send the header after the body, and before storing | No silent resend of an applied push |
@@ -98,13 +105,17 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Entry | Decision | Gain |
 |---|---|---|
 | [compaction-policy](compaction-policy.md) | Groups and owners are a function of the log | One merge instead of 200 equal ones |
+| [promotions](promotions.md) | A busy repository repacks only what its default branch reaches, and instances share the rest afterwards | Repacks and promotions write 0.17 P instead of 0.43, and keep up; a clone of all branches is 17% slower |
 | [repack](repack.md) | Keep pushed deltas, and search by path | 33.3 MB, against git's 33.6 MB |
 | [segments](segments.md) | History in packs of bounded size, by commit generation | A purge at 10 million objects writes 147 MiB |
 | [blob-segments](blob-segments.md) | Move the versions of a file into one segment | A clone of 10 million objects is 1.17 times git's pack, from 1.46 |
 | [collection-and-pruning](collection-and-pruning.md) | Fence and condemn in the log before deleting | Safe with zero grace |
+| [pruning-scan](pruning-scan.md) | Read the log before choosing the packs | 1 attempt and 9,000 slot reads, against a failure after 73,000 |
 | [sweeps](sweeps.md) | Instances claim pages of one listing | $5 a month for 200 instances |
 | [due-markers](due-markers.md) | Overlapping collections keep a mark of pending work | Safe in all 63,515 states of a model |
 | [purge](purge.md) | Store the purged IDs, and search related repositories | Exit code 0 means that no fork holds the secret |
+| [lfs-removal](lfs-removal.md) | Condemn and retire Git LFS objects, with a floor in their keys | A purge removes them in place, in three slots per 4,096 |
+| [transfer-records](transfer-records.md) | Record what a tenant had discarded before a transfer | No false holder after a squash; no printed command removes other data |
 | [lost-slots](lost-slots.md) | Read the newest slot again beside each listing | Notices a lost write with no added round trip |
 | [repair](repair.md) | Rebuild a lost slot in an order that fits later evidence | Reports ambiguity, where the first version lost changes |
 
@@ -118,6 +129,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [cache-limits](cache-limits.md) | A pack writer unpins what it has sent | Peak resident size: 728 to 498 MiB |
 | [server-runtime](server-runtime.md) | Heap headroom follows the scanned heap | Peak resident size: 923 to 604 MiB |
 | [server-cpu](server-cpu.md) | Fewer wake-ups, allocations and system calls | Main job: 51 to 40 s of CPU |
+| [s3-first-use](s3-first-use.md) | Final denials, spread connections, a stricter probe, and measured latencies for `s3` | A denied push: from 61 s and "unavailable" to one attempt and its cause |
+| [deletion-pacing](deletion-pacing.md) | The rate of deleted keys follows the throttled share of the writes | Throttled pushes beside 10 deleters, in a model: 19% to 0.1% |
 | [s3-client](s3-client.md) | A small client in place of the SDK's | CPU per GET: 234 to 126 µs; per LIST: 23.7 to 2.6 ms |
 | [store-hedging](store-hedging.md) | Repeat a request at 1.25 times the 90th percentile | p99 with a slow tail: 1,155 to 410 ms, for 1.2% more requests |
 | [congested-store](congested-store.md) | A timeout after a slow response is congestion | Failed pushes and clones: 286 to 0 |
@@ -128,6 +141,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Entry | Decision |
 |---|---|
 | [format-3](format-3.md) | Record the facts that version 2 had to infer |
+| [format-4](format-4.md) | Typed fields instead of disguises; unknown fields are refused | No writer for earlier releases |
 | [late-writes](late-writes.md) | Declared dependencies, and one retry loop |
 | [repair-by-reset](repair-by-reset.md) | A repair appends, so instances keep running |
 | [store-profiles](store-profiles.md) | One profile names a store's defects |
@@ -136,6 +150,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [search-and-blame](search-and-blame.md) | Search without an index; blame as git computes it |
 | [webhooks](webhooks.md) | The log is the queue, and receipts are a growing set |
 | [recovery](recovery.md) | One offline command makes a copy of the bucket whole |
+| [recovery-without-times](recovery-without-times.md) | `recover` asks before it gives up a missing slot, and moves what it drops to `lost/` |
 | [merge-renames](merge-renames.md), [merge-reservations](merge-reservations.md), [late-merges](late-merges.md) | Merges follow renames, reserve their branch, and obey the rule for late writes |
 | [backup](backup.md) | Head markers find the changed repositories |
 | [missing-lfs-objects](missing-lfs-objects.md) | A setting replaces the markers |
@@ -168,6 +183,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 | Entry | Subject | Result |
 |---|---|---|
+| [time-table](time-table.md) | Where the time of the main job goes, beside its limit | Push p99 455 ms, then 391, and 1.5-1.7 s on MinIO, against a limit of 273; pushes wait for 96% of it |
+| [branch-lifetimes](branch-lifetimes.md) | The mixed workload deletes branches and fetches old ones, with scaled periods | Shows whether stored bytes level off |
+| [agent-workloads](agent-workloads.md) | Late pushes, forks, duplicate files and lockfile edits | A one-file push wrote 20 MB, and a fork 17 MB |
 | [benchmark-runs](benchmark-runs.md) | Versions 0.1.0, 0.2.0 and 0.4.0 on one machine, run by run | Push p99: 548, 374 and 387 ms |
 | [cost-of-fixes-after-0.4.0](cost-of-fixes-after-0.4.0.md) | The fixed code against 0.4.0 | Push p99 on MinIO: 0.7 to 1.3 s; on the embedded store: 0.39 to 0.46 s |
 | [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
@@ -175,6 +193,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [mixed-workload](mixed-workload.md) | All traffic at once, checked with checksums in bounded memory | Four faults that no other workload showed |
 | [load-generator](load-generator.md) | A protocol-level client that checks every answer | Generator CPU: 18.9 to 13.5 s |
 | [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
+| [instance-links](instance-links.md) | Model a link per instance; do not order store reads any further | Burst p99 at 40 MB/s: 1.10 times, also with ideal priority |
+| [slow-instances](slow-instances.md) | Measure a tenth of the instances at ten times the store latency | Push p99 on the others: unchanged; live packs double |
 | [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |
 | [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
 | [full-target](full-target.md) | The mixed workload at scale 1, lost machines, 4 million repositories and the peak rate | Scale 0.3 holds; scale 1 saturates the test store |

@@ -59,6 +59,21 @@ per push, which points at every instance loading the index of every merged pack 
 - **Ownership by operation number** cut a slot of 60 pushes into 7 groups and needed code to join them again. Cutting at
   slot ends is simpler and leaves no remainder.
 
+## Bounded groups
+
+A slot's size class was one group, and the submitter of the slot's last pack owned all groups. Above 16 MiB, a group moved to the queue of large merges, which has one permit and a low priority.
+A merge's output also ended 20-37% of the slots that held one, so the instance that had just merged got the next groups.
+
+A group now ends at 128 packs, or once another pack of its class might exceed a small merge. Its end must not depend on the actual next pack, which another merge may remove first. The submitter of its last push owns it.
+Eight packs above 2 MiB are still a large merge.
+
+| 5,000 pushes of 140 KiB at 1,500 a second, on 16 instances | `fa57d5ba` | `48816aca` |
+|---|---:|---:|
+| Live packs in the second half: mean | 1,675-1,713 | 1,004-1,043 |
+| Their peak | 2,061-2,068 | 1,079-1,125 |
+
+These are three runs each of the server's code in virtual time, with 50 ms per store request, no repack, and the upload of a merge's output at 50 MiB/s. That model has no CPU, and this change was not measured alone on a cluster.
+
 ## Not tuned
 
 The fan-in of 8, the class boundary of 128 KiB and the takeover after 64 slots come from the arithmetic above. Takeover

@@ -34,3 +34,10 @@ A repository that settles often while a pruning is pending has one marker for ea
 A writer stores a marker before an output that sweeps do not list. A purge deleted that marker too, so an output that arrived afterwards stayed if
 its writer then crashed. Such a marker now ends in `-guard`, and nobody else deletes it before it is due. A merge of uploads still relies on those
 uploads as its mark, which saves a PUT per settling. A purge deletes them, so it stores such a marker itself.
+
+## Marks in a batch deletion
+
+A collection deleted garbage under `packs/` and the uploads that marked it in one batch, whose keys can fail one by one. If it needed no fence, it stored no upload of its own,
+so a failed key under `packs/` stayed without a mark. The uploads now have their own batches, after the others. That costs one more DELETE if both kinds are garbage.
+
+A model-labelled review found it by reading. The crash and pause tests of collection, purges, erasures, backups, `repair` and `recover` had passed with each deletion split into single keys, in reverse order.

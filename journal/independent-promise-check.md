@@ -404,3 +404,36 @@ These used stock git, the API and real processes. Each interruption came after a
 ### Not checked
 
 The independent recorder of 0.1.0 was not run again. No run with real processes was aimed at paced slots or a throttled log, or used a store with TLS.
+
+## Storage format 4 (model-labelled)
+
+A model that wrote none of the code ran the unchanged reproduction scripts and two recorders on a heavily loaded machine. **It found no regression, lost write or stale read.** No failed run was repeated.
+
+**Scripts.** On 03c6560b and again on 9eca0196, 337 of 345 pass. The other eight fail on 36043081 too: five on the size or duration of fetches, MinIO's partial slot,
+a push that a proxy resends, and the merge of a source whose withdrawal is killed. Six that failed there now pass: five on losses, and the push of a ref-limited token.
+
+| Recorder | Commits | Store | Runs | Record |
+|---|---|---|---:|---|
+| Independent, 120 s | 821e07ba, 9eca0196 | embedded | 4 | 18,516 writes (14,741 acknowledged), 19,173 reads, 177 faults |
+| | | MinIO | 2 | 6,470 writes (4,903 acknowledged), 6,754 reads, 68 faults |
+| `packlog-bench chaos`, 90 s, seed 9101 | 821e07ba | embedded | 1 | 34,074 operations, no violation |
+| The same, seed 9102 | 821e07ba | MinIO | 1 | 22,101 operations, no violation |
+
+Two independent runs had ref tables, and one damaged the slots of every busy repository. They also covered 19,203 webhooks, 128 snapshots and 33 purges of an object.
+The one run with planted violations detected 47 of 47. All six reported some of these findings:
+
+| Finding | Count | Class |
+|---|---:|---|
+| Status 500 until a damaged slot was repaired | 45 | Known |
+| A resent or delayed write without a key applied late | 30 | Known. The recorder caused 27. HAProxy resent three from a stalled instance, and the logs show that they arrived after the change. The checker had attributed one of those to a stall of over 5.5 s. |
+| A token with a future `iat` outlived its revocation | 29 | Known |
+| A valid write was refused as late | 20 | Known. Each overlapped a pause or partition. |
+| A purge exited with 1, because its name changed | 10 | Documented |
+| The write rate was exceeded | 5 runs | Known: the double burst |
+| A clone took over 10 s behind HAProxy | 2 | Known. Each overlapped a long pause or partition. |
+| A filtered feed or stream had an extra event | 10 | Outdated check: each is a `reset` |
+| A Git LFS object got 404 | 7 | [Newly outdated check](replaced-checks.md#the-independent-recorder): `purge --all-unreachable` had removed it |
+| A merged source was kept | 6 | Outdated check: the target was rewound each time |
+
+**Not checked.** These workloads have small packs and low rates, so they are not aimed at promotions, paced syncs, paced deletions or pushes that omit stored objects.
+Only the scripts run `recover`. A passing script was not checked for a fault that no longer takes effect.

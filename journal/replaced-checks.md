@@ -253,3 +253,135 @@ This reading is model-labelled: another model, which wrote none of the changes, 
 | `RecoverUntilCrash`, `HasMissingLog`, the modes of replicas, stalled responses, and the restored cases | As strict, or stricter | None |
 
 **Repetitions.** The tests added after `5c11f12a` passed 10 times with `GOMAXPROCS=2` on a loaded machine, and 10 times with the race detector too.
+
+## Format 4
+
+| Check | Change | Reason |
+|---|---|---|
+| The five tests of a fleet with 0.4.0 (`TestReleaseOfTheSameFormat…`, `TestLifecycleIsSharedWithTheReleaseOfTheSameFormat`) | Removed. The tests of the upgrade from 0.3.0, which require refusals without a loss or deletion, now also run with 0.4.0 and 0.5.0. | No earlier release shares the format. |
+| `TestExactRefQuotaIsStoredForTheRulesOfTheLastRelease`, `TestCheckedTagIsStoredForTheRulesOfTheLastRelease` | They require the same verdicts, and that the slot has the uploaded push, as `TestExactRefQuotaCountsEveryRef` and `TestCheckedTagDoesNotDependOnMerges`. | The forms for 0.4.0 are no longer written. |
+| `TestQuotaInTheKeyOfAPackIsVerifiedByTheRulesOfTheLastRelease` | Its cases have version 3, and a new one requires the strict rule in version 4 (`…ByTheRulesOfItsVersion`). | Stricter |
+| `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged`, an expected failure | `TestWithdrawalThatCannotStopAMergeIsAcknowledgedOnlyByACopyThatDoes` asserts it for a branch, a repository, `delete_sources` and a copy that fails its guard. A second, model-labelled reading added the last two, which failed, and lets the instance read the packs that the fork shares. | Such a withdrawal is no longer acknowledged. |
+
+A second, model-labelled reading found the first row justified, and the others as strict or stricter. No check covered the [rollback](format-4.md) to a release of version 3, which failed.
+`TestPreviousReleaseServesABackupFromBeforeTheUpgrade` now runs it with each release.
+
+## Promotions
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestUnoptimizedBytesStayBoundedAboveTheSpeedOfARepack`, an expected failure | `TestPromotionsKeepUpWithPushesAboveTheSpeedOfARepack` has the same push size, push rate and speed of a repack, four times the pushes, 8 instances and a segment of 1 MiB. It bounds the unpromoted updates during the load, and the unoptimized bytes after it. | The unoptimized bytes of a busy repository now grow by design. The former workload, 7 MiB, is below one segment of the default size, and still falls behind. |
+| `TestMergesStayWithinObjectLimit` | Eight packs above one segment now form a backlog of two groups. Seven still form the former repack. | Follows the new rule; no group exceeds the limit in either case |
+| `TestWinnerOwnsOnlyOverdueMerges`, `TestPlannedMergesNeverConflict` | They use the functions that replaced `getOwner`. The second draws up to 40 pushes per slot instead of 12. | Each group has its own owner |
+
+A second, model-labelled reading found the last two rows as strict. The first is weaker by design: it no longer bounds the unoptimized bytes during the load,
+and it drops the control run with a fast repack. Its bounds on the unpromoted updates and on the bytes after the load are new, and caught a slower order of jobs.
+
+## `recover` without modification times
+
+These follow [that design](recovery-without-times.md).
+
+| Check | Change |
+|---|---|
+| `TestLaggingReplicaIsWholeAfterAnInterruptedRecovery`, `TestLaggingReplicaOfAnIdleRepositoryNeedsTheFlagOnlyForASlotWithoutItsUpload` | Replaced by `TestRecoveryKeepsEverythingThatARandomCopyCanRestore`, which has their checks and compares the result with the history. The flag is now allowed for every log that lacks a slot, and for no other. |
+| `maintenancetest.HasMissingLog` and `ListMissingLogs` | Replaced by `LacksSlots`, which does not require that the first slot is the missing one. `TestReceiptOfASlotThatAReplicaLostCoversNoNewSlot` and `TestGapBeforeAResetIsNoWholeLog` pass the flag. |
+| `TestLagAtTheEndOfALogIsRecovered`, `TestRecentGapIsRolledBack`, `TestRecentCreationWithoutItsFirstSlotIsRolledBack`, `TestCopyThatLagsBehindTheRepackOfAnIdleRepositoryIsRecovered` | Renamed to `…OnlyOnRequest`. They require no change without the flag, and the former result with it. The last also has the workloads of two expected failures. |
+| `TestOldUploadOfTheOnlyMissingSlotIsKeptInACopyWithoutTimes`, an expected failure | Now a case of `TestOldUploadOfTheOnlyMissingSlotIsKept` |
+| `TestRecentGapAfterARestoredSlotIsRolledBack`, the copy method `rclone`, `TestOriginalTimeIsThatOfRcloneOrElseTheListedOne` | Deleted with the code that read those times |
+| Four tests of a lagging source beside a fork without a log | The copy also lacks the uploads that would prove the source's missing slots, so that the source is still recovered while the fork is reported |
+| `TestAdviceForSeveralOldMissingSlotsResolvesTheName` | The flag suffices, without a larger `--max-lag` |
+| `TestUploadFromBeyondTheEndOfARestoredLogIsCollected`, `TestPurgeCollectsTheNamesWhoseLogsABackupLacks` | They delete `lost/` before the former assertions. The second requires the purge to fail until then. |
+
+A second reading, which is model-labelled, compared the changes of the seeded tests, and of the tests of missing logs, missing slots and unknown forks:
+
+| Check | Verdict | Remedy |
+|---|---|---|
+| The two seeded tests | Stricter on the result, but **two conditions were lost**: no first run had the flag, although the manual leads to that, and a run with the flag always had a `MaxLag` of 100 months. | `TestFirstRecoveryWithTheFlagKeepsEverythingThatARandomCopyCanRestore`. Every history of under a day now uses the default `MaxLag`. Neither showed a loss. |
+| The tests that required recovery without the flag, and the expected failure of a copy without times that lags behind a repack | Weaker by design: more copies need the flag, as the changelog says. That known issue was not fixed, but is now the rule. Each asserts the former result with the flag. | None |
+| The tests of rclone's times | Rightly deleted, since their code is gone. The copy method without times remains, and some tests that had skipped it now run it. | None |
+| The lagging source beside a fork without a log | The same assertions on a smaller copy. With the former copy, the source itself is now reported. | None |
+
+## The benchmark's time table and branch lifetimes
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestBreakdownMatchesEachPushWithTheUploadOfItsInstance` | `TestStagesAndKeyTrafficAreAveragedAndCounted` asserts the same two tables, and `TestPhasesAndSharesDivideTheLatencyOfAPush` the matching. | A push's log line names its upload, so nothing is matched by time |
+| `TestStoredBytesIncludeEveryRootAndShard` | The same keys and result, in a store instead of a directory | The size is now listed |
+| The checks of `mixed` | An event may delete an expiring branch. A fetch may miss a branch, and a merge may be refused, once that branch's lifetime has passed. With `--branch-lifetime 0s` they are as before. | Branches now end; listings check that none ends early |
+
+A second, model-labelled reading found the first two rows as strict. The third is weaker by design, and only for a branch whose lifetime has passed.
+
+## Removal of Git LFS objects, transfers and denied paths
+
+These follow [that removal](lfs-removal.md), [the records of transfers](transfer-records.md) and [trusted branches](trusted-branches.md). A second, model-labelled reading found each as strict as before, or required by the new behavior.
+The check of two renames no longer fails if one holder is named twice, which hides no holder.
+
+| Check | Change |
+|---|---|
+| Four expected failures on transfers, and two on denied paths | They assert the correct result, on the same histories |
+| `TestPurgeRemovesAnLFSObjectThatNoRefReaches`, an expected failure, and `TestPurgeOfAPointerReportsItsLFSObject` | Replaced by `TestPurgeRemovesOnlyTheLFSObjectThatNoRefReaches`, which requires the removal for each of three selectors |
+| `TestPurgeOfAllUnreachableObjectsReportsAnLFSObjectThatNoRefReaches`, `TestPurgeFailsForAnLFSObjectThatNoRefReaches` | Only `gc` still keeps such objects. `TestPurgeThatKeepsLFSObjectsReportsOneThatNoRefReaches` has the first one's assertions, and `TestSummaryNamesWhatAPurgeHasNotRemoved` the output. |
+| `TestManualRemovesOnlyTheLFSFileThatNoRefReaches` | The manual's copy is gone. `TestPurgeRemovesOnlyTheLFSFileThatNoRefReaches` purges the same history, and requires the same files. |
+| `TestPurgeOfADeletedRepositoryReportsTheForksThatKeepItsLFSObjects` | The purge of the old name now names three holders of the unreachable object, instead of none |
+| `TestForkIsAHolderAfterARepositoryWasRenamedTwiceAndCollected` | Both former names may report the one true holder, because the record of the transfer outlasts its pins |
+| `TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied` | It requires the name of the other log and no command, instead of the command |
+
+## The interval of syncs and the baseline
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestReadersOfAThrottledLogShareRoundsAndAPushDoesNotWait` | Replaced by `TestRepeatedThrottlingSpacesTheSyncsOfAnUnpacedLog` and `TestPacedLogGetsTwoFreshSyncsPerSlotAtAnyRequestRate`, which also check freshness | [A push now waits too](syncs-per-slot.md), for 2 R at most |
+| `end_of_onset.txt` | The slot numbers are 8 lower | The onset has 24 slots |
+| The mutation `invariant 5 read joins a probe in flight` | The call has one argument fewer | `canDeferSync` is gone |
+| Every case of `commitload` | A push also lists its [baseline](baseline-listing.md). No limit changed. | The server does that |
+
+A second, model-labelled reading found the last three rows as strict. The first is weaker by design: nothing requires any more that a push expedites a sync, and the bound of 2 R has no test.
+Its checks of freshness and of the number of reads are new.
+
+## The store client and the fault proxy
+
+| Check | Change | Reason |
+|---|---|---|
+| `TestProbeCost` | Three listings instead of two, in the same four round trips | The probe lists with a delimiter |
+| `TestS3LatencyHasAMedianPerKindOfRequest` | Replaced by `TestS3LatencyHasTheMeasuredMediansAndTails`, which has the same tolerance and also checks the mean | The distribution follows published measurements |
+| `TestThrottleHasAQuotaPerPrefixAndDirection` | It calls `chargeRequest`, with the same expectations | That replaced `getQuota` |
+
+A second, model-labelled reading found all three as strict. The new distribution has faster writes and listings, so times with `--store-latency s3` are not comparable with earlier ones.
+
+A second, model-labelled reading found all three as strict. The median PUT of `--store-latency s3` fell from 70 to 40 ms and its LIST from 50 to 24 ms, so figures from before that change are not comparable.
+
+## The upload index
+
+These follow [that index](upload-index.md) and [the omission of resent objects](resent-objects.md). The verdicts are model-labelled, from a second reading of the differences.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestPreferringListEqualsAListOfTheOtherPacksWithAPrefix` | A list now repeats a preferred pack among the live ones. `TestPreferringListEqualsAListOfTheLivePacksWithAPrefix` requires that, and also checks indexed uploads and each location. `TestSharedFilterRunsMatchThePrivateTable` follows. | Stricter |
+| `TestRecentPacksAreThoseOfTheRefBetweenTheFloorAndTheState` | It finds a ref's uploads by commit instead of by name, within the same floors and ages, and also requires that a rejected push is absent | As strict |
+| `TestLogWithManyPacksWritesAndReadsFewCheckpoints` | It counts the applied slots directly, because pushes without a filter are no longer remembered | As strict |
+| `TestPlanRound` | It passes whether the repository is quiet, instead of 64 or 65 packs. That threshold has moved to `packlist`. | It lost the threshold, which `TestListIsQuietUpTo64LivePacks` now pins |
+| `TestRandomLayoutsOfABusyRepositoryMatchGit` | The pushes that warm an index create new ref names | The former workload was wrong: a slow push that recreates a deleted ref may be [refused as late](../docs/guarantees.md#late-writes). The packs and comparisons are the same. |
+| `TestTokenLimitsThePackSize` (unlisted) | It expects the size of the new objects in the message | As strict, but the refusal now follows the whole transfer |
+| `TestShallowCloneSendsOnlyNewObjectsAfterTheDefaultBranchHasMoved` (unlisted) | A short rewind keeps the base. A longer one has the former expectation. | Stricter |
+| `TestFormerHeadsSurviveRenamesUntilARewind` (unlisted) | It compares the set of `.have` lines, because a rename also stores the values as older heads | It lost their order, which git ignores, and any bound on repetitions. It now allows at most twice as many lines as values. |
+
+## Slots that need no ref block
+
+These follow [ref-deletions](ref-deletions.md). A second, model-labelled reading found them as strict.
+
+| Check | Change |
+|---|---|
+| `TestRecordThatNeedsABlockIsAppliedBeforeSyncReturns`, `TestSyncEndsIfItsRefTableIsLostAndItsLastSlotIsReplaced`, and the five tests of `repolog/skipped_verdict_test.go` | Each needs a slot that cannot be applied without a block. That slot is now stored without ref lookups, as versions 1-3 did. Every assertion is unchanged. |
+
+## The independent recorder
+
+Format 4 outdates none of the reproduction scripts, and one check of [that recorder](independent-promise-check.md#storage-format-4-model-labelled). This entry is model-labelled.
+
+| Check | Reason | Covered by |
+|---|---|---|
+| "L2 uploaded object was not served", after `purge --all-unreachable` | The recorder commits no pointers, so that purge now [removes its Git LFS objects](lfs-removal.md). The check still holds without such a purge. | `TestPurgeRemovesOnlyTheLFSObjectThatNoRefReaches` |
+
+## The test of deletions in the mixed workload
+
+`TestMixedWorkloadDeletesBranchesAndFetchesOldOnes` runs for 15 s instead of 5, with the same assertions. With the race detector and a load average of 370, it
+reported no deletion by a push; by reading, no temporary branch had finished a lifetime before the end. This change had no second reading.

@@ -33,12 +33,17 @@ type commandLine struct {
 	Steady          bench.Steady          `cmd:"" help:"10 pushes per second to one repository."`
 	Sustained       bench.Sustained       `cmd:"" help:"1,000 agents push to one repository for 5 minutes."`
 	NewBranches     bench.NewBranches     `cmd:"" help:"300 pushes create branches beside 50,000 others."`
+	Deletions       bench.Deletions       `cmd:"" help:"30 pushes per second beside 200,000 branches, without and with 100 deletions per second."`
 	Busy            bench.Busy            `cmd:"" help:"200 pushes per second to 30 repositories with Zipf popularity."`
 	Watchers        bench.Watchers        `cmd:"" help:"30 pushes per second among 3,000 event streams, and among 2,000 ref listings per second."`
 	Sweeps          bench.Sweeps          `cmd:"" help:"30 pushes per second while 35,000 other repositories are due for collection."`
 	Mixed           bench.Mixed           `cmd:"" help:"All traffic of a fleet at once: 2,750 pushes per second, merges, fetches, checkouts and event streams."`
 	Trunk           bench.Trunk           `cmd:"" help:"16 agents rebase and race for the default branch."`
 	Land            bench.Land            `cmd:"" help:"300 agents merge their branches into the default branch at once, through the API."`
+	LatePush        bench.LatePush        `cmd:"" help:"Stock git pushes one file from a clone that is 1,040 updates behind."`
+	Forks           bench.Forks           `cmd:"" help:"A fork for each of 60 agents, of a source with 100,000 branches."`
+	Duplicates      bench.Duplicates      `cmd:"" help:"150 agents push the same 8,000 files."`
+	Lockfile        bench.Lockfile        `cmd:"" help:"300 agents each insert one line into a file of 1.2 MB."`
 	History         bench.History         `cmd:"" help:"A cold instance on a repository with 50,000 pushes."`
 	Wake            bench.Wake            `cmd:"" help:"The first clone or push of an idle repository, on a cold instance."`
 	Clone           bench.Clone           `cmd:"" help:"Server CPU per clone and fetch, against git http-backend."`
@@ -52,6 +57,8 @@ type commandLine struct {
 	Generate        bench.Generate        `cmd:"" help:"Write a generated monorepo, or another shape, as a bare repository."`
 	Prepare         bench.Prepare         `cmd:"" help:"Import, settle and age a repository in --data, for runs with --prepared."`
 	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
+	TimeTable       bench.TimeTable       `cmd:"" help:"Print one breakdown for the --trace files of several generators or runs."`
+	Monitor         monitorCommand        `cmd:"" help:"Serve the resource use and the request logs of this machine, for --monitor-url."`
 	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 	CheckHistory    bench.CheckHistory    `cmd:"" help:"Check a record that chaos --history wrote."`
 	StoreShard      storeShardCommand     `cmd:"" hidden:"" help:"Run one shard of a store in memory."`

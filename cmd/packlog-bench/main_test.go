@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -66,6 +67,8 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 12},
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
 		{"sustained --agents 4 --duration 200ms --windows 4", 1, "push", 4},
+		{"deletions --idle-branches 50 --agents 5 --rate 40 --deletion-rates 0,60 --duration 100ms --warm-up 50ms --idempotency-keys", 2, "deletion", 6},
+		{"deletions --idle-branches 50 --agents 5 --rate 20 --deletion-rates 20 --duration 100ms --warm-up 0s --stock-git", 1, "deletion", 2},
 		{"busy --repositories 3 --rates 40,80 --duration 100ms --store-tail 0.001", 1, "push", 12},
 		{"watchers --rate 40 --duration 100ms --streams 3 --listings 0", 1, "event after its ok", 12},
 		{"watchers --rate 40 --duration 100ms --streams 1 --listings 100", 2, "list one branch", 10},
@@ -75,6 +78,10 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
 		{"trunk --agents 4 --duration 1ns", 1, "push, won", 1},
 		{"land --agents 4", 1, "merge", 4},
+		{"late-push --updates 3 --kinds full,sparse", 2, "push", 1},
+		{"forks --forks 3 --rate 30 --idle-branches 20 --main-rate 30", 1, "fork", 3},
+		{"duplicates --agents 3 --rate 100 --dependency-files 30", 1, "push", 3},
+		{"lockfile --agents 3 --rate 100 --lockfile-size 5000", 1, "push", 3},
 		{"history --pushes 20 --agent-branches 4 --samples 1", 1, "list refs", 1},
 		{"wake --samples 1", 1, "push", 1},
 		{"clone --instances 1 --requests 2 --agent-branches 6", 8, "fetch, incremental", 2},
@@ -97,6 +104,23 @@ func TestEachWorkloadRuns(t *testing.T) {
 			assert.NotNil(t, results.Runs[0].Store)
 		})
 	}
+}
+
+func TestMixedWorkloadDeletesBranchesAndFetchesOldOnes(t *testing.T) {
+	t.Parallel()
+	readyPath := filepath.Join(t.TempDir(), "ready.json")
+	environment := []string{"PACKLOG_ALLOW_SHORT_PERIODS=true", "PACKLOG_GRACE=1s", "PACKLOG_SWEEP_INTERVAL=1s"}
+	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 3, Env: environment}).WriteFile(readyPath))
+	const workload = "mixed --scale 0.01 --duration 15s --windows 2 --push-rate 4000 --small-pushes --pushes-per-branch 1 --branch-lifetime 1s --old-fetch-rate 2000 " +
+		"--agent-branches 1000 --streams 100 --repositories 1 --fleet-rate 0 --creation-rate 0 --slow-rate 0 --json"
+	var results report.Report
+	require.NoError(t, json.Unmarshal([]byte(runTinyWorkload(t, workload, "--ready-file", readyPath)), &results))
+	run := results.Runs[0]
+	for _, operation := range []string{"branch deletion", "fetch of an old branch", "fetch of an old branch, unknown haves"} {
+		assert.Positive(t, run.GetOperation(operation).Count, operation)
+	}
+	assert.True(t, slices.ContainsFunc(run.Metrics, func(metric report.Metric) bool { return metric.Name == "drift of stored bytes, last window / middle" }))
+	assert.True(t, slices.ContainsFunc(run.Causes.Traffic, func(traffic report.CauseTraffic) bool { return traffic.Cause == "push" && traffic.BytesWritten > 0 }))
 }
 
 func TestPreparedStoreServesOneRun(t *testing.T) {
@@ -138,18 +162,32 @@ func TestRunningClusterIsMeasuredAndPlotted(t *testing.T) {
 	assert.Contains(t, stderr, "HTTP status 401")
 }
 
+func TestTimeTableCoversEveryPushOfSeveralRuns(t *testing.T) {
+	t.Parallel()
+	tracePaths := []string{filepath.Join(t.TempDir(), "first.json"), filepath.Join(t.TempDir(), "second.json")}
+	for index, routing := range []string{"", "--balancer"} {
+		table := runTinyWorkload(t, "burst --pushes 6 --spread 20ms "+routing, "--trace", tracePaths[index])
+		assert.Regexp(t, `(?s)complete records 6 of 6.*limit.*slot write.*computing.*the slowest 1%.*PUT uploads/`, table)
+	}
+	exitCode, stdout, stderr := runCommand(t, append([]string{"time-table"}, tracePaths...)...)
+	require.Equal(t, exitcode.Success, exitCode, stderr)
+	assert.Contains(t, stdout, "runs 2; pushes with complete records 12 of 12")
+}
+
 func TestGeneratorsShareOneWorkload(t *testing.T) {
 	e2e.SkipUnlessLong(t)
 	t.Parallel()
 	readyPath := filepath.Join(t.TempDir(), "ready.json")
 	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 3}).WriteFile(readyPath))
+	tracePaths := make([]string, 4)
 	startAt := time.Now().Add(20 * time.Second).Format(time.RFC3339)
 	var generators sync.WaitGroup
 	for index, expected := range []struct{ pushCount, cloneCount int }{{2, 0}, {2, 0}, {0, 10}, {0, 10}} {
+		tracePaths[index] = filepath.Join(t.TempDir(), "trace.json")
 		generators.Go(func() {
 			t.Run(strconv.Itoa(index), func(t *testing.T) {
 				output := runTinyWorkload(t, "burst-clones --pushes 4 --spread 20ms --clones 20 --clone-window 200ms --push-generators 2 --clone-generators 2 --json",
-					"--generator", strconv.Itoa(index), "--start-at", startAt, "--ready-file", readyPath)
+					"--generator", strconv.Itoa(index), "--start-at", startAt, "--ready-file", readyPath, "--trace", tracePaths[index])
 				var results report.Report
 				require.NoError(t, json.Unmarshal([]byte(output), &results))
 				operationCount := 0
@@ -162,6 +200,8 @@ func TestGeneratorsShareOneWorkload(t *testing.T) {
 		})
 	}
 	generators.Wait()
+	_, stdout, stderr := runCommand(t, append([]string{"time-table"}, tracePaths...)...)
+	assert.Contains(t, stdout, "runs 1; pushes with complete records 4 of 4", stderr)
 }
 
 func TestGeneratorsShareTheMixedWorkload(t *testing.T) {

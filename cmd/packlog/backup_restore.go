@@ -100,6 +100,6 @@ func (c *backupRestoreCommand) restoreRepository(ctx context.Context, output *co
 		return err
 	}
 	summary := fmt.Sprintf("restored %s from slot %d of %s in snapshot %d: %d refs, %d LFS objects",
-		result.Name, result.SourceSlot, result.SourceName, result.SnapshotNumber, result.RefCount, result.LargeObjectCount)
+		result.Name, result.SourceSlot, result.SourceName, result.SnapshotNumber, result.RefCount, result.LFSObjectCount)
 	return c.printWithProblems(output, result, summary, result.Problems, "the repository is restored, but lacks the listed objects, or may lack changes from before the snapshot")
 }

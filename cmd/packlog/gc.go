@@ -33,8 +33,6 @@ type collectorFlags struct {
 	memoryLimit int64
 	// detectsCorruption lets the run drop a pack whose reads the store keeps failing, although that may be temporary.
 	detectsCorruption bool
-	// failsForLargeObjects makes a Git LFS object that no ref reaches a remainder of the purge.
-	failsForLargeObjects bool
 }
 
 type gcCommand struct {
@@ -49,7 +47,7 @@ func (*gcCommand) Help() string {
 	return `Servers collect by themselves, so this needs no schedule. With a name, it drops unreachable objects past
 their retention, repacks the rest, and deletes garbage past its grace period. Without a name,
 it does the work that is due in each repository. It is safe at any time, with any periods.
-With a name and both periods 0s it is 'packlog purge --all-unreachable --no-wait', but exits with 0 if only Git LFS objects stay.
+With a name and both periods 0s it is 'packlog purge --all-unreachable --no-wait', but keeps the Git LFS objects of an existing repository.
 
 Examples:
 
@@ -70,7 +68,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 	c.isReadOnly, c.memoryLimit = c.DryRun, int64(c.MaintenanceMemory)
 	c.detectsCorruption = policy.Exhaustive && policy.Retention == 0 && !policy.UsesDefaultRetention
 	if policy.IsPurge() && !c.DryRun {
-		return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids})
+		return c.runPurge(ctx, output, c.Name, purge.Request{ObjectIDs: ids, KeepsLFSObjects: true})
 	}
 	return c.runCollector(ctx, output, c.Name, &gcSummary{DryRun: c.DryRun}, func(maintainer *maintenance.Maintainer, observer maintenance.Observer) (int, error) {
 		if c.Name == "" {
@@ -116,7 +114,7 @@ func (c *collectorFlags) runCollector(
 		return withExitCode(exitcode.NotFound, err)
 	case errors.Is(err, purge.ErrObjectFormat), errors.Is(err, purge.ErrNoDeletion):
 		return withExitCode(exitcode.Usage, err)
-	case errors.Is(err, maintenance.ErrReachable), errors.Is(err, purge.ErrLargeObjectRemains):
+	case errors.Is(err, maintenance.ErrReachable):
 		return withExitCode(exitcode.Conflict, err)
 	case err != nil:
 		return err
@@ -124,18 +122,24 @@ func (c *collectorFlags) runCollector(
 	return c.printSummary(output, name, summary)
 }
 
-// parseObjectIDs splits at commas itself, because the flag parser would drop an empty value.
-func parseObjectIDs(texts []string) (ids []object.ID, _ error) {
+func parseObjectIDs(texts []string) ([]object.ID, error) {
+	return parseIDFlag(texts, "--object %q is not a full object ID of 40 or 64 hexadecimal digits", object.SHA1, object.SHA256)
+}
+
+// parseIDFlag splits at commas itself, because the flag parser would drop an empty value. errorFormat receives a text that has none of formats.
+func parseIDFlag(texts []string, errorFormat string, formats ...object.Format) (ids []object.ID, _ error) {
 	if len(texts) == 0 {
 		return nil, nil
 	}
 	for text := range strings.SplitSeq(strings.Join(texts, ","), ",") {
-		id, err := object.SHA1.ParseID(strings.ToLower(text))
-		if err != nil {
-			id, err = object.SHA256.ParseID(strings.ToLower(text))
+		var id object.ID
+		for _, format := range formats {
+			if parsed, err := format.ParseID(strings.ToLower(text)); err == nil {
+				id = parsed
+			}
 		}
-		if err != nil || id.IsZero() {
-			return nil, fmt.Errorf("--object %q is not a full object ID of 40 or 64 hexadecimal digits", text)
+		if id.IsZero() {
+			return nil, fmt.Errorf(errorFormat, text)
 		}
 		ids = append(ids, id)
 	}
@@ -150,14 +154,10 @@ func (c *collectorFlags) printSummary(output *console, name reponame.Name, summa
 	}
 	if len(summary.Holders) > 0 {
 		return withExitCode(exitcode.Conflict, fmt.Errorf("the purge of %s is incomplete: %d other repositories hold its unreachable objects; "+
-			"run the commands in the summary, then this one again", name, len(summary.Holders)))
+			"follow the summary, then run this command again", name, len(summary.Holders)))
 	}
 	if len(summary.UnverifiedRelatives) > 0 {
 		return withExitCode(exitcode.Conflict, fmt.Errorf("the purge of %s is unverified: run it again with --object, as the summary shows", name))
-	}
-	if c.failsForLargeObjects && len(summary.KeptLargeObjects) > 0 {
-		return withExitCode(exitcode.Conflict, fmt.Errorf("the git objects of %s are purged, but %d unreachable Git LFS objects remain: %w",
-			name, len(summary.KeptLargeObjects), purge.ErrLargeObjectRemains))
 	}
 	return err
 }

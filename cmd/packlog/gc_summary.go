@@ -19,13 +19,14 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders, UnverifiedRelatives, KeptLargeObjects, IsVersioned, IsFinal and objectFlags are set only by a purge.
-	Holders             []maintenance.Holder `json:"holders,omitempty"`
-	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
-	KeptLargeObjects    []string             `json:"kept_lfs_objects,omitempty"`
-	IsVersioned         bool                 `json:"versioned,omitempty"`
-	IsFinal             *bool                `json:"final,omitempty"`
-	objectFlags         string
+	// The remaining fields are set only by a purge.
+	Holders               []maintenance.Holder `json:"holders,omitempty"`
+	UnverifiedRelatives   []reponame.Name      `json:"unverified,omitempty"`
+	RemovedLFSObjectCount int                  `json:"removed_lfs_objects,omitempty"`
+	KeptLFSObjects        []string             `json:"kept_lfs_objects,omitempty"`
+	IsVersioned           bool                 `json:"versioned,omitempty"`
+	IsFinal               *bool                `json:"final,omitempty"`
+	objectFlags           string
 }
 
 func (s *gcSummary) addReport(report maintenance.Report, err error) {
@@ -55,9 +56,12 @@ func (s *gcSummary) formatText() string {
 	} else {
 		fmt.Fprintf(&text, "Collected %d repositories: deleted %s, aborted %d multipart uploads.\n", len(s.Reports), formatUsage(deleted), s.AbortedUploadCount)
 	}
-	if count := len(s.KeptLargeObjects); count > 0 {
+	if s.RemovedLFSObjectCount > 0 {
+		fmt.Fprintf(&text, "Removed %d Git LFS objects from the repository.\n", s.RemovedLFSObjectCount)
+	}
+	if count := len(s.KeptLFSObjects); count > 0 {
 		fmt.Fprintf(&text, "Not removed: %d Git LFS objects that no ref reaches can still be downloaded, such as %s. --json lists them.\n"+
-			"  To remove them, replace the repository by a copy; see \"Removing a Git LFS object\" in docs/purge.md.\n", count, s.KeptLargeObjects[0])
+			"  'packlog purge' removes them.\n", count, s.KeptLFSObjects[0])
 	}
 	if s.IsVersioned {
 		text.WriteString(versioningNotice)
@@ -90,27 +94,25 @@ func formatRemainder(report maintenance.Report) string {
 	return text
 }
 
-// formatHolder prints commands that remove from holder only what the purge searches for. objectFlags select that.
+// formatHolder prints a command only if that removes from holder nothing but what the purge searches for. objectFlags select that.
 func formatHolder(holder maintenance.Holder, objectFlags string) string {
-	kind, content := "repository", fmt.Sprintf("%d git objects, such as %s", holder.ObjectCount, holder.ExampleID)
+	var contents []string
+	if holder.ObjectCount > 0 {
+		contents = append(contents, fmt.Sprintf("%d git objects, such as %s", holder.ObjectCount, holder.ExampleID))
+	}
+	if holder.HasLFSObjects {
+		contents = append(contents, fmt.Sprintf("%d Git LFS objects, such as %s", holder.LFSObjectCount, holder.ExampleLFSObject))
+	}
+	certainty, kind := "kept", "repository"
 	remedy := fmt.Sprintf("rewrite or delete its refs that reach them, then run: packlog purge %s --no-wait%s", holder.Repository, objectFlags)
-	gitRemedy := "\n    to remove only the git objects, " + remedy
-	if holder.ObjectCount == 0 {
-		content, objectFlags, gitRemedy = "every Git LFS object", "", ""
-	} else if holder.HasLFSObjects {
-		content += ", and every Git LFS object"
-	}
 	if holder.IsDeleted {
-		var deletionFlags strings.Builder
-		for _, slot := range holder.DeletionSlots {
-			fmt.Fprintf(&deletionFlags, " --deletion %d", slot)
-		}
-		kind, remedy = "deleted repository", fmt.Sprintf("to delete it permanently, run: packlog purge %s --no-wait%s%s", holder.Repository, &deletionFlags, objectFlags)
-	} else if holder.HasLFSObjects {
-		remedy = "Git LFS objects stay until that repository is deleted; if they must go, delete it, and repeat this command" +
-			"\n    to keep what its refs reach, copy it first; see \"Removing a Git LFS object\" in docs/purge.md" + gitRemedy
+		kind, remedy = "deleted repository", fmt.Sprintf("they stay until the deletions in slots %v expire; to remove them now, "+
+			"restore it and repeat this command, or give up all of its data: see \"Deleted holders\" in docs/purge.md", holder.DeletionSlots)
 	}
-	return fmt.Sprintf("  kept by the %s %s: %s\n    %s\n", kind, holder.Repository, content, remedy)
+	if holder.IsUnproven {
+		certainty, remedy = "possibly kept", "the bucket does not show whether they are that repository's own; ask its owner, and see \"Unproven holders\" in docs/purge.md"
+	}
+	return fmt.Sprintf("  %s by the %s %s: %s\n    %s\n", certainty, kind, holder.Repository, strings.Join(contents, ", and "), remedy)
 }
 
 func (s *gcSummary) formatUnverifiedRelatives() string {

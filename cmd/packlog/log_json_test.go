@@ -13,7 +13,7 @@ import (
 
 func TestLogPrintsTheObjectsOfTheFeed(t *testing.T) {
 	push := &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/main"}, {Name: "refs/heads/topic"}}}
-	record := &repostate.Record{Slot: 7, Decisions: []repostate.Decision{{Operation: &repostate.Operation{Push: push}}}}
+	record := &repostate.SlotRecord{Slot: 7, Decisions: []repostate.Decision{{Operation: &repostate.Operation{Push: push}}}}
 	expected, err := json.Marshal(logevent.ListFeedEvents(record)[0])
 	require.NoError(t, err)
 	var output strings.Builder

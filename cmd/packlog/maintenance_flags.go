@@ -35,10 +35,14 @@ type maintenanceFlags struct {
 	SweepInterval time.Duration `default:"15m" help:"Time between the collection sweeps that all instances share. 0s turns them off."`
 	SweepRate     int           `default:"250" positive:"" help:"Repositories per second that the sweeps of all instances together visit."`
 	Compaction    bool          `default:"true" negatable:"" help:"Merge packs and repack after pushes. Sweeps do so regardless."`
+	// AllowShortPeriods lets a test see days of maintenance in minutes. It is off because a fetch that
+	// outlasts the retention can fail once its branch is deleted. See journal/branch-lifetimes.md.
+	AllowShortPeriods bool `hidden:"" help:"For tests: accept a --retention below 1h, and expiry rules below 60 s."`
 }
 
 func (f *maintenanceFlags) checkPeriods() error {
-	if f.Retention != nil && *f.Retention < maintenance.MinServingRetention {
+	// A retention of 0 would make each sweep a purge.
+	if f.Retention != nil && *f.Retention < maintenance.MinServingRetention && (!f.AllowShortPeriods || *f.Retention < time.Second) {
 		return fmt.Errorf("--retention must be at least %s, so that a request can finish after its branch is deleted; "+
 			"to purge objects now, run 'packlog gc NAME --grace 0s --retention 0s'", maintenance.MinServingRetention)
 	}

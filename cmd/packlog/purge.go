@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -19,9 +20,10 @@ type purgeCommand struct {
 	maintenanceMemoryFlag
 	Name           reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
 	ObjectIDs      []string      `name:"object" sep:"none" xor:"objects" placeholder:"ID" help:"Full ID of a git object to remove, with the commits that reach it. Repeatable."`
-	ObjectsOf      reponame.Name `xor:"objects" placeholder:"NAME" help:"Remove the objects for which a purge of NAME with --all-unreachable has found holders."`
+	LFSObjectIDs   []string      `name:"lfs-object" sep:"none" xor:"lfs-objects" placeholder:"SHA256" help:"Hash of a Git LFS object to remove, with the commits that point to it. Repeatable."`
+	ObjectsOf      reponame.Name `xor:"objects,lfs-objects" placeholder:"NAME" help:"Remove the objects for which a purge of NAME with --all-unreachable has found holders."`
 	DeletionSlots  []uint64      `name:"deletion" xor:"deletions" placeholder:"SLOT" help:"Remove for good the repository of that name that was deleted in SLOT. Repeatable."`
-	AllUnreachable bool          `xor:"objects,deletions" help:"Remove every object that no ref reaches, and the deleted repositories of that name."`
+	AllUnreachable bool          `xor:"objects,lfs-objects,deletions" help:"Remove every git and Git LFS object that no ref reaches, and the deleted repositories of that name."`
 	purgeWaitFlag
 }
 
@@ -31,35 +33,42 @@ type purgeWaitFlag struct {
 
 func (*purgeCommand) Help() string {
 	return `Rewrite or delete every ref that reaches the object first. With --object, all other former ref values stay
-restorable. It exits with 4 while a ref, a fork or a source holds the object, or a Git LFS object stays, and can be repeated.
+restorable. It exits with 4 while a ref, a fork or a source holds the object, names them, and can be repeated.
 It deletes the object at once, and then waits 16 minutes for delayed uploads unless --no-wait is given.
 
 Examples:
 
 	packlog purge acme/web --object $(git hash-object secret.pem)
+	packlog purge acme/web --lfs-object $(sha256sum dump.bin | cut -c 1-64)
 	packlog purge acme/web --all-unreachable --no-wait`
 }
 
 func (c *purgeCommand) Run(ctx context.Context, output *console) error {
-	ids, err := parseObjectIDs(c.ObjectIDs)
-	if err == nil && len(ids)+len(c.DeletionSlots) == 0 && c.ObjectsOf == "" && !c.AllUnreachable {
-		err = errors.New("expected --object ID, --objects-of NAME, --deletion SLOT or --all-unreachable")
+	ids, gitErr := parseObjectIDs(c.ObjectIDs)
+	lfsIDs, lfsErr := parseIDFlag(c.LFSObjectIDs, "--lfs-object %q is not a SHA-256 of 64 hexadecimal digits", object.SHA256)
+	err := cmp.Or(gitErr, lfsErr)
+	if err == nil && len(ids)+len(lfsIDs)+len(c.DeletionSlots) == 0 && c.ObjectsOf == "" && !c.AllUnreachable {
+		err = errors.New("expected --object ID, --lfs-object SHA256, --objects-of NAME, --deletion SLOT or --all-unreachable")
 	}
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
 	c.memoryLimit, c.detectsCorruption = int64(c.MaintenanceMemory), c.AllUnreachable || len(c.DeletionSlots) > 0
-	request := purge.Request{ObjectIDs: ids, ObjectsOf: c.ObjectsOf, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait}
-	c.failsForLargeObjects = true
+	request := purge.Request{
+		ObjectIDs: ids, LFSObjectIDs: lfsIDs, ObjectsOf: c.ObjectsOf, KeepsOtherObjects: !c.AllUnreachable, DeletionSlots: c.DeletionSlots, AwaitsDelayedUploads: c.Wait,
+	}
 	return c.runPurge(ctx, output, c.Name, request)
 }
 
 func (c *collectorFlags) runPurge(ctx context.Context, output *console, name reponame.Name, request purge.Request) error {
 	summary := &gcSummary{objectFlags: " --objects-of " + string(cmp.Or(request.ObjectsOf, name))}
-	if request.KeepsOtherObjects && len(request.ObjectIDs) > 0 {
+	if request.KeepsOtherObjects && len(request.ObjectIDs)+len(request.LFSObjectIDs) > 0 {
 		var flags strings.Builder
 		for _, id := range request.ObjectIDs {
 			fmt.Fprintf(&flags, " --object %s", id)
+		}
+		for _, id := range request.LFSObjectIDs {
+			fmt.Fprintf(&flags, " --lfs-object %s", id)
 		}
 		summary.objectFlags = flags.String()
 	}
@@ -67,7 +76,7 @@ func (c *collectorFlags) runPurge(ctx context.Context, output *console, name rep
 		ctx, isVersioned := objstore.DetectVersioning(ctx)
 		result, err := maintainer.RunPurge(ctx, name, request, observer)
 		summary.Holders, summary.UnverifiedRelatives, summary.IsFinal = result.Holders, result.UnverifiedRelatives, &result.IsFinal
-		summary.KeptLargeObjects, summary.IsVersioned = result.KeptLargeObjects, isVersioned.Load()
+		summary.RemovedLFSObjectCount, summary.KeptLFSObjects, summary.IsVersioned = result.RemovedLFSObjectCount, result.KeptLFSObjects, isVersioned.Load()
 		return result.AbortedUploadCount, err
 	})
 }

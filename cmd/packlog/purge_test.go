@@ -20,20 +20,29 @@ func TestPurgeOfAllUnreachableObjectsMayDropACorruptPack(t *testing.T) {
 	}
 }
 
-func TestPurgeFailsForALargeObjectThatNoRefReaches(t *testing.T) {
-	command, _ := parseWithStderr[*purgeCommand](t, "purge acme/web --store s3://bucket --all-unreachable")
+func TestSummaryNamesWhatAPurgeHasNotRemoved(t *testing.T) {
 	var stdout strings.Builder
-	output := &console{Stdout: &stdout, Stderr: io.Discard}
-	command.Store = "invalid://"
-	require.Error(t, command.Run(t.Context(), output))
-	summary := &gcSummary{IsVersioned: true}
-	require.NoError(t, command.printSummary(output, command.Name, summary))
+	summary := &gcSummary{IsVersioned: true, KeptLFSObjects: []string{"3a6eb079"}}
+
+	require.NoError(t, new(gcCommand).printSummary(&console{Stdout: &stdout, Stderr: io.Discard}, "acme/web", summary))
+
 	assert.Contains(t, stdout.String(), "noncurrent versions")
+	assert.Contains(t, stdout.String(), "3a6eb079")
+}
 
-	summary.KeptLargeObjects = []string{"3a6eb079"}
-
-	require.ErrorIs(t, command.printSummary(output, command.Name, summary), purge.ErrLargeObjectRemains)
-	require.NoError(t, new(gcCommand).printSummary(output, command.Name, summary))
+func TestOnlyAProvenExistingHolderGetsACommand(t *testing.T) {
+	for _, holder := range []purge.Holder{
+		{ObjectCount: 1}, {HasLFSObjects: true, LFSObjectCount: 1},
+		{ObjectCount: 1, IsDeleted: true, DeletionSlots: []uint64{7}}, {HasLFSObjects: true, IsDeleted: true}, {ObjectCount: 1, IsUnproven: true},
+	} {
+		holder.Repository = "acme/task"
+		text := formatHolder(holder, " --objects-of acme/web")
+		if holder.IsDeleted || holder.IsUnproven {
+			assert.NotContains(t, text, "packlog ")
+		} else {
+			assert.True(t, strings.HasSuffix(text, "run: packlog purge acme/task --no-wait --objects-of acme/web\n"), text)
+		}
+	}
 }
 
 func TestPurgeRefusesAnEmptyObjectID(t *testing.T) {

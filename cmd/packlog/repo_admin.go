@@ -74,6 +74,9 @@ func formatDescription(description *repoadmin.Description) string {
 	addField("packs", description.PackCount)
 	addField("size", humanize.IBytes(uint64(description.Size)))
 	addField("unoptimized", humanize.IBytes(uint64(description.UnoptimizedSize)))
+	if count := description.UnpromotedUpdates; count != nil {
+		addField("unpromoted", fmt.Sprint(*count, " updates"))
+	}
 	addField("owned", formatByteCount(description.OwnedBytes)+", Git LFS "+formatByteCount(description.LFSBytes))
 	addField("shared", formatByteCount(description.SharedBytes)+", Git LFS "+formatByteCount(description.SharedLFSBytes))
 	addField("slot", description.Slot)

@@ -121,7 +121,7 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
 		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
 		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
-		OnMissingLargeObjects: func(oids []string) { // The repack may yet fail or be interrupted.
+		OnMissingLFSObjects: func(oids []string) { // The repack may yet fail or be interrupted.
 			result.MissingLFSOIDs = oids
 			printWarning(oids)
 		},

@@ -69,11 +69,12 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 	return node.Options{
 		Logger:                 running.logger,
 		Compaction:             c.Compaction,
+		AllowsShortExpiry:      c.AllowShortPeriods,
 		AdvertisementCacheSize: int64(c.AdvertisementCacheSize),
 		Objects:                odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory, SpoolDirectory: c.SpoolDirectory},
 		Logs: repolog.Options{
 			Strategy: c.CommitStrategy, OnRaceLost: running.metrics.ObserveRaceLost,
-			OnSlotWon: func(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
+			OnSlotWon: func(_ reponame.Name, record *repostate.SlotRecord, _ *repostate.State) {
 				running.metrics.ObserveSlotWon(record)
 			},
 		},

@@ -108,5 +108,5 @@ func (c *verifyCommand) printReport(output *console, report verify.Report) error
 	}
 	return output.printf("%s: ok (%s, %d slots, %d checkpoints, %d packs, %d refs, %d objects of which %d reachable, %d LFS objects)\n",
 		report.Repository, report.Status, report.Slot, report.CheckpointCount, report.PackCount, report.RefCount,
-		report.ObjectCount, report.ReachableObjectCount, report.LargeObjectCount)
+		report.ObjectCount, report.ReachableObjectCount, report.LFSObjectCount)
 }

@@ -12,12 +12,13 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestCollectionOfALogWithoutSlotsKeepsItsLargeObjectsAndWritesNoSlot(t *testing.T) {
+func TestCollectionOfALogWithoutSlotsKeepsItsLFSObjectsAndWritesNoSlot(t *testing.T) {
+	t.Parallel()
 	const lostName = "team/lost"
 	for _, hasFork := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-			key := addLargeObject(c, lostName)
+			key := addLFSObject(c, lostName)
 			if hasFork {
 				c.forkRepository(lostName, fork)
 				deleteRepository(c, fork) // It cannot copy the object.

@@ -22,7 +22,7 @@ import (
 
 // truncateLogs leaves the bucket of a backup that copied each of the logs when it ended with the given slot.
 func (c *cluster) truncateLogs(lastSlots map[reponame.Name]uint64) {
-	time.Sleep(10 * time.Minute) // No instance decides the remaining announcements any more.
+	time.Sleep(10 * time.Minute) // No instance decides the remaining uploads any more.
 	omittedKeys := append(c.listKeys(keys.HintsRoot), c.listKeys(keys.DerivedRoot)...)
 	for name, lastSlot := range lastSlots {
 		for slot := c.Sync(name).Slot; slot > lastSlot; slot-- {
@@ -49,7 +49,7 @@ func (c *cluster) restoreCopy(lastSlots map[reponame.Name]uint64) {
 // recoverBucket runs `packlog recover`, requires that a second run finds nothing, and restarts the instance.
 func (c *cluster) recoverBucket() []recovery.Report {
 	c.Stop()
-	return c.recoverWithOptions(recovery.Options{DiscardsMissingLogs: maintenancetest.HasMissingLog(c.t, c.store, recovery.Options{})})
+	return c.recoverWithOptions(recovery.Options{DiscardsMissingLogs: maintenancetest.LacksSlots(c.t, c.store, recovery.Options{})})
 }
 
 func (c *cluster) recoverWithOptions(options recovery.Options) []recovery.Report {
@@ -58,6 +58,13 @@ func (c *cluster) recoverWithOptions(options recovery.Options) []recovery.Report
 	require.Empty(c.t, maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DryRun: true}))
 	c.Instance = c.startInstance()
 	return reports
+}
+
+// deleteLostKeys deletes what recover has saved, as the operator does at the end.
+func (c *cluster) deleteLostKeys() {
+	lostKeys := c.listKeys(keys.LostRoot)
+	require.NotEmpty(c.t, lostKeys)
+	require.NoError(c.t, c.store.Delete(c.t.Context(), lostKeys...))
 }
 
 // collectActive runs `packlog gc`, and returns the errors of the repositories.
@@ -74,12 +81,13 @@ func (c *cluster) collectActive() (messages []string) {
 }
 
 func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
+	t.Parallel()
 	// The source's slots are a push, a Git LFS upload, the freeze, the pin, the redirect, and the creation of another repository.
 	for sourceSlot := uint64(2); sourceSlot <= 6; sourceSlot++ {
 		for targetSlot := range uint64(2) {
 			t.Run(fmt.Sprintf("source slot %d, target slot %d", sourceSlot, targetSlot), func(t *testing.T) {
 				runOnCluster(t, func(t *testing.T, c *cluster) {
-					addLargeObject(c, project)
+					addLFSObject(c, project)
 					renameRepository(c, project, renamed)
 					_, err := c.Node.Admin.Create(t.Context(), "tester", project, repoadmin.CreateOptions{})
 					require.NoError(t, err)
@@ -95,7 +103,7 @@ func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
 					}
 					c.RequireCollect(project, purgePolicy)
 					report := maintenancetest.RequireIntact(t, c.store, expectedName)
-					assert.Equal(t, []int{1, 3, 1}, []int{report.RefCount, report.ObjectCount, report.LargeObjectCount})
+					assert.Equal(t, []int{1, 3, 1}, []int{report.RefCount, report.ObjectCount, report.LFSObjectCount})
 				})
 			})
 		}
@@ -103,6 +111,7 @@ func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
 }
 
 func TestLostRenameTargetIsListedReportedAndRecovered(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
@@ -128,6 +137,7 @@ func TestLostRenameTargetIsListedReportedAndRecovered(t *testing.T) {
 }
 
 func TestLostRenameTargetIsKeptWhileItsNameIsTaken(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
@@ -145,6 +155,7 @@ func TestLostRenameTargetIsKeptWhileItsNameIsTaken(t *testing.T) {
 }
 
 func TestForkWithoutAPinDoesNotReleaseAnotherPinWithItsID(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.truncateLogs(map[reponame.Name]uint64{project: 1})
@@ -158,8 +169,9 @@ func TestForkWithoutAPinDoesNotReleaseAnotherPinWithItsID(t *testing.T) {
 }
 
 func TestRepeatedForkKeepsAPinWithTheIDOfALostOne(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		addLargeObject(c, project)
+		addLFSObject(c, project)
 		c.forkRepository(project, fork)
 		c.truncateLogs(map[reponame.Name]uint64{project: 2})
 		deleteRepository(c, fork)
@@ -168,11 +180,12 @@ func TestRepeatedForkKeepsAPinWithTheIDOfALostOne(t *testing.T) {
 		require.Equal(t, c.Sync(fork).Sources[0].PinID, c.Sync(fork).Sources[1].PinID)
 		deleteRepository(c, project)
 		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
-		assert.Equal(t, 1, maintenancetest.RequireIntact(t, c.store, fork).LargeObjectCount)
+		assert.Equal(t, 1, maintenancetest.RequireIntact(t, c.store, fork).LFSObjectCount)
 	})
 }
 
 func TestPurgeFindsAForkWhosePinWasLost(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
@@ -189,8 +202,9 @@ func TestPurgeFindsAForkWhosePinWasLost(t *testing.T) {
 }
 
 func TestDeletedForkWhosePinWasLostStaysRestorable(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		addLargeObject(c, project)
+		addLFSObject(c, project)
 		c.forkRepository(project, fork)
 		deleteRepository(c, fork)
 		c.restoreCopy(map[reponame.Name]uint64{project: 2})
@@ -203,6 +217,7 @@ func TestDeletedForkWhosePinWasLostStaysRestorable(t *testing.T) {
 }
 
 func TestRecreatedTargetIsRecognizedIfItsLogLostEarlierSlotsToo(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(renamed, "main", noCommit, leakCommit)
 		deleteRepository(c, renamed)
@@ -223,6 +238,7 @@ func TestRecreatedTargetIsRecognizedIfItsLogLostEarlierSlotsToo(t *testing.T) {
 }
 
 func TestDamagedLogOfAFormerNameDoesNotPreventADeletion(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		c.restoreCopy(nil)
@@ -233,6 +249,7 @@ func TestDamagedLogOfAFormerNameDoesNotPreventADeletion(t *testing.T) {
 }
 
 func TestRecreatedTargetHoldsAPinThatObservedLaterSlotsThanItsFreeze(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Submit(project, repostate.Operation{Freeze: &repostate.Freeze{Target: renamed}})
 		c.Submit(renamed, repostate.Operation{Fence: &repostate.Fence{}})
@@ -244,6 +261,7 @@ func TestRecreatedTargetHoldsAPinThatObservedLaterSlotsThanItsFreeze(t *testing.
 }
 
 func TestReplacementPinIsNotThePinOfARename(t *testing.T) {
+	t.Parallel()
 	replacement := newReplacementPin(renamed, repostate.Source{AddedAt: 1})
 	state := &repostate.State{Metadata: repostate.Metadata{Pins: []repostate.Pin{
 		{ID: 3, Slot: 3, Holder: renamed, Kind: replacement.Kind, SourceAddedAt: replacement.SourceAddedAt}, {ID: 4, Slot: 4, Holder: renamed},

@@ -54,6 +54,7 @@ func (c *cluster) startBesideUnreachablePushes(contentSize int, buildPack func(c
 }
 
 func TestPruningEndsWhileEveryNewPackHasUnreachableObjects(t *testing.T) {
+	t.Parallel()
 	runPurge := func(request purge.Request) func(*testing.T, *maintenancetest.Instance) {
 		return func(t *testing.T, instance *maintenancetest.Instance) {
 			_, err := instance.PurgeStore(t.Context(), project, request, maintenance.Observer{})
@@ -84,6 +85,7 @@ func TestPruningEndsWhileEveryNewPackHasUnreachableObjects(t *testing.T) {
 }
 
 func TestPurgeOfOneObjectEndsWithItsRemovalWhileEveryNewPackHasAnUnreachableBlob(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		content := make([]byte, repository.SmallPackSize) // No merge of the new packs includes its pack.
 		_, _ = rand.NewChaCha8([32]byte{1}).Read(content)

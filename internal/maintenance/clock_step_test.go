@@ -30,6 +30,7 @@ func (c *cluster) writeSlotsWithSlowClock(slotCount int) *maintenancetest.Instan
 }
 
 func TestSlowClockDoesNotEndTheRetentionOfARefValue(t *testing.T) {
+	t.Parallel()
 	for _, slotCount := range []int{8, 100, 1100} {
 		t.Run(fmt.Sprint(slotCount), func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -52,6 +53,7 @@ func TestSlowClockDoesNotEndTheRetentionOfARefValue(t *testing.T) {
 }
 
 func TestSlowClockDoesNotEndTheRetentionOfADeletedRepository(t *testing.T) {
+	t.Parallel()
 	for _, slotCount := range []int{0, 20} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.writeSlotsWithSlowClock(slotCount).Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
@@ -77,6 +79,7 @@ func (c *cluster) startInstanceWithClockSamples(offsets ...time.Duration) *maint
 }
 
 func TestSlowClockDoesNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct {
 		// trueOffset is how far the system clocks are behind the true time.
 		trueOffset  time.Duration
@@ -115,6 +118,7 @@ func TestSlowClockDoesNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
 }
 
 func TestSystemClockThatIsFarAheadDoesNotProlongTheRetention(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		instance := c.startInstanceWithClockSamples(-12 * month)
 		instance.Push(fork, "main", noCommit, baseCommit)
@@ -126,6 +130,7 @@ func TestSystemClockThatIsFarAheadDoesNotProlongTheRetention(t *testing.T) {
 }
 
 func TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		_, err := c.startInstanceWithClockSamples(-month).Node.Admin.Rename(t.Context(), "tester", project, renamed)
@@ -139,6 +144,7 @@ func TestSlowClockAtARenameDoesNotEndTheRetentionOfInheritedValues(t *testing.T)
 }
 
 func TestTwoSlowClocksDoNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		const trueOffset = month // The system clock, and the store's at the deletion, are that far behind.
@@ -152,6 +158,7 @@ func TestTwoSlowClocksDoNotEndTheRetentionOfAnIdleRepository(t *testing.T) {
 }
 
 func TestFastStoreClockDoesNotEndTheRetentionOfADeletedRepository(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		c.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})

@@ -53,6 +53,7 @@ func crashPush(c *cluster, commit maintenancetest.Commit) string {
 }
 
 func TestPurgeRemovesSecretInOneRun(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		crashPush(c, secondCommit)
@@ -71,6 +72,7 @@ func TestPurgeRemovesSecretInOneRun(t *testing.T) {
 }
 
 func TestDryRunWritesNothing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		crashPush(c, secondCommit)
@@ -84,6 +86,7 @@ func TestDryRunWritesNothing(t *testing.T) {
 }
 
 func TestCollectUnknownRepository(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Second) // The first push ends with a checkpoint in the background.
 		storeKeys := c.listKeys("")
@@ -95,6 +98,7 @@ func TestCollectUnknownRepository(t *testing.T) {
 
 // The orphan has the same base as the young upload, so a fence for one would also stop the other.
 func TestPusherPausedForTwoMinutesKeepsItsPack(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		orphanKey := crashPush(c, maintenancetest.NewCommit("orphan", baseCommit))
 		time.Sleep(2 * maintenance.DefaultGrace)
@@ -114,6 +118,7 @@ func TestPusherPausedForTwoMinutesKeepsItsPack(t *testing.T) {
 }
 
 func TestOrphanIsDeletedAfterGrace(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		orphanKey := crashPush(c, topicCommit)
 		c.runSweeps(45 * time.Minute)
@@ -125,6 +130,7 @@ func TestOrphanIsDeletedAfterGrace(t *testing.T) {
 }
 
 func TestGraceCountsFromRetirement(t *testing.T) {
+	t.Parallel()
 	for name, retire := range map[string]func(c *cluster){
 		"replace": func(*cluster) {},
 		"prune":   discardTopic,
@@ -149,6 +155,7 @@ func TestGraceCountsFromRetirement(t *testing.T) {
 }
 
 func TestRetentionCountsFromEachDiscard(t *testing.T) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		rewritten := maintenancetest.NewCommit("rewritten", baseCommit)
@@ -169,6 +176,7 @@ func TestRetentionCountsFromEachDiscard(t *testing.T) {
 }
 
 func TestDiscardThatLosesNoObjectRewritesNoPack(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "alias", noCommit, maintenancetest.Commit{ID: baseCommit.ID})
 		c.Push(project, "alias", baseCommit, noCommit)
@@ -182,6 +190,7 @@ func TestDiscardThatLosesNoObjectRewritesNoPack(t *testing.T) {
 }
 
 func TestMissingLivePackIsLoudAndKeepsTheOthers(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 2)
 		orphanKey := crashPush(c, topicCommit)
@@ -196,6 +205,7 @@ func TestMissingLivePackIsLoudAndKeepsTheOthers(t *testing.T) {
 }
 
 func TestForeignKeysAreLeftAlone(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		foreignKeys := []string{"due/notes", "uploads/notes", "uploads/team/project/notes", "packs/team/project/notes"}
 		for _, key := range foreignKeys {
@@ -210,6 +220,7 @@ func TestForeignKeysAreLeftAlone(t *testing.T) {
 
 // A collector whose clock is behind the store's sees every upload in the future.
 func TestZeroGraceIgnoresClockSkew(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		skewed := objstore.Intercept(c.store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {

@@ -50,6 +50,7 @@ func newLargeCommit(size int, parents ...maintenancetest.Commit) maintenancetest
 }
 
 func TestInstancesDoNotRepeatMerges(t *testing.T) {
+	t.Parallel()
 	for name, interval := range map[string]time.Duration{"quiet": 5 * time.Second, "steady": 100 * time.Millisecond, "burst": 5 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -79,6 +80,7 @@ func TestInstancesDoNotRepeatMerges(t *testing.T) {
 }
 
 func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.startCompactingInstances(1)[0].Push(project, "import", noCommit, newLargeCommit(300<<10, baseCommit))
 		time.Sleep(time.Second)
@@ -91,6 +93,7 @@ func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
 }
 
 func TestSupersededRepackStoresNothing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "import", noCommit, newLargeCommit(300<<10, baseCommit))
 		compactor := c.startInstance()
@@ -107,6 +110,7 @@ func TestSupersededRepackStoresNothing(t *testing.T) {
 }
 
 func TestMergeOfCrashedOwnerIsTakenOver(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 7)
 		abandoned := c.Sync(project).Packs
@@ -122,6 +126,7 @@ func TestMergeOfCrashedOwnerIsTakenOver(t *testing.T) {
 }
 
 func TestCheapMergeOfTheLargestPackCostsThreeWrites(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 8)
 		compactor := c.startInstance()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -31,14 +34,8 @@ type steadyLoad struct {
 	getCPUTime          func(ctx context.Context, request objstore.Request) time.Duration
 }
 
-// loadSample describes one push, and the repository just after it.
-type loadSample struct {
-	latency          time.Duration
-	unoptimizedBytes int64
-}
-
-// runPushes returns the maxima of each third of the pushes.
-func (l steadyLoad) runPushes(t *testing.T) (maxima [3]loadSample) {
+// runPushes returns the highest latency in each third of the pushes.
+func (l steadyLoad) runPushes(t *testing.T) (maxima [3]time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		core := make(chan struct{}, 1)
 		store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
@@ -58,20 +55,14 @@ func (l steadyLoad) runPushes(t *testing.T) (maxima [3]loadSample) {
 			_, _ = random.Read(content)
 			pushes.Go(func() {
 				startedAt := time.Now()
-				result, err := instance.TryPush(t.Context(), "acme/app", strconv.Itoa(index), maintenancetest.Commit{}, maintenancetest.NewCommit(string(content)))
+				_, err := instance.TryPush(t.Context(), "acme/app", strconv.Itoa(index), maintenancetest.Commit{}, maintenancetest.NewCommit(string(content)))
 				if !assert.NoError(t, err) {
 					return
-				}
-				var unoptimizedBytes int64
-				for _, pack := range result.State.Packs {
-					if !odb.IsOptimized(pack) {
-						unoptimizedBytes += pack.Size
-					}
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				maximum := &maxima[index*len(maxima)/l.pushCount]
-				*maximum = loadSample{max(maximum.latency, time.Since(startedAt)), max(maximum.unoptimizedBytes, unoptimizedBytes)}
+				*maximum = max(*maximum, time.Since(startedAt))
 			})
 			time.Sleep(l.pushInterval)
 		}
@@ -80,30 +71,50 @@ func (l steadyLoad) runPushes(t *testing.T) (maxima [3]loadSample) {
 	return maxima
 }
 
-// The model is scaled down from 50 MiB a second, and a repack of 17 MiB a second. See journal/bugs/compaction-falls-behind.md.
-func TestUnoptimizedBytesStayBoundedAboveTheSpeedOfARepack(t *testing.T) {
-	load := steadyLoad{pushCount: 150, pushSize: 50 << 10, pushInterval: time.Second, compacts: true}
-	measureUnoptimizedShare := func(repackBytesPerSecond time.Duration) float64 {
-		load.getCPUTime = func(ctx context.Context, request objstore.Request) time.Duration {
-			if admission.GetPriority(ctx) == admission.High || request.Kind != objstore.KindPut {
-				return 0
-			}
-			return time.Duration(request.Size) * time.Second / repackBytesPerSecond
+// The model is scaled down from 50 MiB a second, and a repack of 17 MiB a second. A segment has 1 MiB, and every 25th push reaches the default branch.
+func TestPromotionsKeepUpWithPushesAboveTheSpeedOfARepack(t *testing.T) {
+	t.Parallel()
+	const pushCount, pushSize, pushesPerMerge, repackBytesPerSecond, segmentSize = 600, 50 << 10, 25, 17 << 10, 1 << 20
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		store := delaySegmentWrites(c.store, func(size int64) time.Duration { return time.Duration(size) * time.Second / repackBytesPerSecond })
+		instances := make([]*maintenancetest.Instance, 8)
+		for index := range instances {
+			budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 2 * segmentSize}}})
+			instances[index] = maintenancetest.StartInstanceWithOptions(t, store, node.Options{Compaction: true, Maintenance: maintenance.Options{Budget: budget}})
 		}
-		maxima := load.runPushes(t)
-		return float64(maxima[2].unoptimizedBytes) / float64(load.pushCount*load.pushSize)
-	}
-	const maxUnoptimizedShare = 0.5 // A repack starts at a third.
-	require.Less(t, measureUnoptimizedShare(10<<20), maxUnoptimizedShare, "with a fast repack")
-	var violation error
-	if share := measureUnoptimizedShare(17 << 10); share >= maxUnoptimizedShare {
-		violation = fmt.Errorf("%.0f%% of the pushed bytes are unoptimized", 100*share)
-	}
-	knownbug.ExpectFailure(t, violation, "of the pushed bytes are unoptimized")
+		heads, random, nextPushAt := []maintenancetest.Commit{baseCommit}, rand.NewChaCha8([32]byte{}), time.Now()
+		for index := range pushCount {
+			content, head, instance := make([]byte, pushSize), heads[len(heads)-1], instances[index%len(instances)]
+			_, _ = random.Read(content)
+			commit := maintenancetest.NewCommit(string(content), head)
+			state := instance.Push(project, strconv.Itoa(index), noCommit, commit).State
+			if index%pushesPerMerge == 0 {
+				instance.Push(project, "main", head, maintenancetest.Commit{ID: commit.ID})
+				heads = append(heads, commit)
+			}
+			if index > pushCount/3 {
+				promotedIndex := slices.IndexFunc(heads, func(head maintenancetest.Commit) bool { return head.ID == state.GetPromotedCommit() })
+				require.LessOrEqual(t, len(heads)-1-promotedIndex, 3, "unpromoted updates after push %d", index)
+				require.LessOrEqual(t, instance.GetStats().UnoptimizedBytes, int64(3*pushSize))
+			}
+			nextPushAt = nextPushAt.Add(time.Second)
+			time.Sleep(time.Until(nextPushAt))
+		}
+		segments, _ := job.SplitPacks(c.Sync(project).Packs, odb.IsOptimized)
+		assert.Less(t, job.SumSizes(segments), int64(pushCount*pushSize/8))
+
+		time.Sleep(idlePeriod + 4*time.Minute) // One repack at a time would need 28 minutes.
+
+		assert.Less(t, odb.SumUnoptimizedSizes(c.Sync(project)), int64(segmentSize))
+		assert.Less(t, job.SumSizes(c.Sync(project).Packs), int64(pushCount*pushSize*101/100))
+		assert.Zero(t, sumStats(instances).FailureCount)
+		c.requireIntact(project)
+	})
 }
 
 // The pushes alone fit on the core, but not together with the merges of their packs.
 func TestPushLatencyStaysBoundedNearTheCPULimit(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 2 * time.Second
 	load := steadyLoad{pushCount: 180, pushSize: 100, pushInterval: 100 * time.Millisecond, getCPUTime: func(_ context.Context, request objstore.Request) time.Duration {
 		if !strings.HasPrefix(request.Key, "uploads/") || request.Kind == objstore.KindList {
@@ -111,11 +122,11 @@ func TestPushLatencyStaysBoundedNearTheCPULimit(t *testing.T) {
 		}
 		return 95 * time.Millisecond
 	}}
-	require.Less(t, load.runPushes(t)[2].latency, maxLatency, "without compaction")
+	require.Less(t, load.runPushes(t)[2], maxLatency, "without compaction")
 	load.compacts = true
 	var violation error
-	if maxima := load.runPushes(t); maxima[2].latency >= maxLatency && maxima[2].latency > 2*maxima[0].latency {
-		violation = fmt.Errorf("the latency grew from %s to %s", maxima[0].latency, maxima[2].latency)
+	if maxima := load.runPushes(t); maxima[2] >= maxLatency && maxima[2] > 2*maxima[0] {
+		violation = fmt.Errorf("the latency grew from %s to %s", maxima[0], maxima[2])
 	}
 	knownbug.ExpectFailure(t, violation, "the latency grew")
 }

@@ -19,6 +19,7 @@ import (
 )
 
 func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
+	t.Parallel()
 	for _, detectsCorruption := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
@@ -37,6 +38,7 @@ func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
 }
 
 func TestPurgeWaitsOnlyOnceForAPackWhoseReadsTheStoreFails(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
@@ -63,6 +65,7 @@ func failReadsOfKey(store objstore.Store, key string) objstore.Store {
 }
 
 func TestVerifyReportsAPackWhoseReadsTheStoreFailsAsDamaged(t *testing.T) {
+	t.Parallel()
 	for _, isLive := range []bool{true, false} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			corruptKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key

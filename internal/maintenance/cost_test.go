@@ -40,6 +40,7 @@ func TestRequestsOfMaintenance(t *testing.T) { checkRequestsOfMaintenance(t, obj
 
 // Each sync reads the last slot again.
 func TestRequestsOfMaintenanceIfTheStoreMayLoseWrites(t *testing.T) {
+	t.Parallel()
 	checkRequestsOfMaintenance(t, objstore.GenericProfile, 0.2)
 }
 

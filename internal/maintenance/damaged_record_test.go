@@ -14,6 +14,7 @@ import (
 )
 
 func TestDamagedPurgeRecordStandsForUnknownObjects(t *testing.T) {
+	t.Parallel()
 	for _, isCollected := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.forkRepository(project, fork)
@@ -38,6 +39,7 @@ func TestDamagedPurgeRecordStandsForUnknownObjects(t *testing.T) {
 }
 
 func TestUnreadablePurgeRecordIsKept(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		discardTopic(c)

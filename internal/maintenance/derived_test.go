@@ -19,6 +19,7 @@ func (c *cluster) putEmptyObject(key string) string {
 
 // Nothing marks a settled repository, as when a paused writer stores the key late.
 func TestSweepsDeleteDerivedKeyOfSettledRepositoryAfterGrace(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.RequireCollect(project, zeroGrace)
 		foreignKeys := []string{c.putEmptyObject("derived/team/project/reports/1"), c.putEmptyObject("sweeps/0-notes")}
@@ -32,6 +33,7 @@ func TestSweepsDeleteDerivedKeyOfSettledRepositoryAfterGrace(t *testing.T) {
 }
 
 func TestHintStaysUntilObjectsAreDropped(t *testing.T) {
+	t.Parallel()
 	for name, dropObjects := range map[string]func(c *cluster){
 		"prune":  discardTopic,
 		"delete": func(c *cluster) { deleteRepository(c, project) },

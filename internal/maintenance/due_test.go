@@ -21,6 +21,7 @@ import (
 // The paused collection lists a marker and an upload within its grace period.
 // The other one deletes that upload, and writes a marker with the same due time.
 func TestOverlappingCollectionsKeepTheMarkOfAPendingPruning(t *testing.T) {
+	t.Parallel()
 	for index, addUpload := range []func(c *cluster){
 		func(c *cluster) { c.Submit(project, repostate.Operation{Fence: &repostate.Fence{}}) },
 		func(c *cluster) { pushBranches(c, 1) },
@@ -44,6 +45,7 @@ func TestOverlappingCollectionsKeepTheMarkOfAPendingPruning(t *testing.T) {
 }
 
 func TestRequestedRepackDoesNotWaitForTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		require.NoError(t, c.RequestFirstRepack(t.Context(), project))
 		c.runSweeps(2 * maintenance.DefaultSweepInterval)
@@ -52,6 +54,7 @@ func TestRequestedRepackDoesNotWaitForTheGracePeriod(t *testing.T) {
 }
 
 func TestSweepsFindOutputThatIsStoredAfterAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		c.RequireCollect(project, zeroGrace)
@@ -67,6 +70,7 @@ func TestSweepsFindOutputThatIsStoredAfterAPurge(t *testing.T) {
 
 // Its writer stores no marker, because it relies on the uploads that it merges.
 func TestSweepsFindMergeOfUploadsThatIsStoredAfterAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		lateKey := pauseBeforeOutput(c, zeroGrace)
@@ -92,6 +96,7 @@ func pauseBeforeOutput(c *cluster, policy maintenance.Policy) (key string) {
 }
 
 func TestRepeatedPurgesLeaveOneMarkerPerMinuteAndRepository(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		startedAt := time.Now()

@@ -48,6 +48,7 @@ func runDuringErasure(t *testing.T, isReused bool, test func(t *testing.T, opera
 }
 
 func TestCreationDuringAnErasureSucceeds(t *testing.T) {
+	t.Parallel()
 	runDuringErasure(t, false, func(t *testing.T, operator *maintenancetest.Instance, admin *repoadmin.Service) {
 		_, err := admin.Create(t.Context(), "admin", fork, repoadmin.CreateOptions{})
 		require.NoError(t, err)
@@ -56,6 +57,7 @@ func TestCreationDuringAnErasureSucceeds(t *testing.T) {
 }
 
 func TestRequestThatAnErasureRejectsDoesNotReportAnotherRepository(t *testing.T) {
+	t.Parallel()
 	create := func(ctx context.Context, admin *repoadmin.Service) (*repoadmin.Description, error) {
 		return admin.Create(ctx, "admin", fork, repoadmin.CreateOptions{})
 	}

@@ -19,6 +19,7 @@ import (
 )
 
 func TestSweepsFindAnOperationWhoseAuthorWasPausedBeforeItsSlot(t *testing.T) {
+	t.Parallel()
 	for name, discardSecret := range map[string]func(*maintenancetest.Instance){
 		"repository deletion": func(i *maintenancetest.Instance) { i.Submit(project, repostate.Operation{Delete: &repostate.Delete{}}) },
 		"ref deletion":        func(i *maintenancetest.Instance) { i.Push(project, "topic", topicCommit, noCommit) },
@@ -43,8 +44,9 @@ func TestSweepsFindAnOperationWhoseAuthorWasPausedBeforeItsSlot(t *testing.T) {
 }
 
 func TestUploadFromBeyondTheEndOfARestoredLogIsCollected(t *testing.T) {
+	t.Parallel()
 	for name, collect := range map[string]func(c *cluster){
-		"sweeps": func(c *cluster) { c.runSweeps(6 * time.Hour) },
+		"sweeps": func(c *cluster) { c.runSweeps(6 * time.Hour); c.deleteLostKeys() },
 		"purge":  func(c *cluster) { assert.Empty(c.t, c.purge(project)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,6 +65,7 @@ func TestUploadFromBeyondTheEndOfARestoredLogIsCollected(t *testing.T) {
 }
 
 func TestFirstSweepAfterAnOutageVisitsEveryQuietRepository(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{maintenance.DefaultSweepInterval, 24 * time.Hour} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.runSweeps(3 * time.Hour)
@@ -76,6 +79,7 @@ func TestFirstSweepAfterAnOutageVisitsEveryQuietRepository(t *testing.T) {
 }
 
 func TestSweepsVisitPinnedUploadsLessOftenEachHour(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.runSweeps(48 * time.Hour)
@@ -85,6 +89,7 @@ func TestSweepsVisitPinnedUploadsLessOftenEachHour(t *testing.T) {
 }
 
 func TestCommandDoesNotPostponeTheShorterRetentionOfAServer(t *testing.T) {
+	t.Parallel()
 	unsetPolicy := maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}
 	for name, runCommand := range map[string]func(c *cluster){
 		"one repository":      func(c *cluster) { c.RequireCollect(project, unsetPolicy) },
@@ -108,6 +113,7 @@ func TestCommandDoesNotPostponeTheShorterRetentionOfAServer(t *testing.T) {
 }
 
 func TestLongestRetentionMakesNoPruningDue(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		report := c.RequireCollect(project, maintenance.Policy{Retention: math.MaxInt64})
@@ -116,6 +122,7 @@ func TestLongestRetentionMakesNoPruningDue(t *testing.T) {
 }
 
 func TestRenameBetweenCondemnAndRetireKeepsThePruningDue(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		secretKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
 		discardSlot := c.Push(project, "topic", topicCommit, noCommit).Slot
@@ -127,6 +134,7 @@ func TestRenameBetweenCondemnAndRetireKeepsThePruningDue(t *testing.T) {
 }
 
 func TestCollectionKeepsTheKeysOfOtherPrograms(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		foreignKeys := []string{"derived/Model Zoo/version=2/log/tail", keys.GetLFSPrefix(project, 1) + "model.bin"}
 		for kind := range strings.FieldsSeq("clone first-merge log merge unpinned") {
@@ -144,8 +152,9 @@ func TestCollectionKeepsTheKeysOfOtherPrograms(t *testing.T) {
 
 // A backup copies the slots first, and the other keys within the grace period.
 func TestPinnedKeysOutliveTheirPinByTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		pinnedKeys := []string{addLargeObject(c, project), c.Sync(project).Packs[0].Key}
+		pinnedKeys := []string{addLFSObject(c, project), c.Sync(project).Packs[0].Key}
 		c.forkRepository(project, fork)
 		pinnedKeys = append(pinnedKeys, c.Push(project, "topic", noCommit, topicCommit).Pack.Key)
 		deleteRepository(c, project)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestOrphanPinPastTheEndOfItsHoldersLogNeedsRecovery(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const holderSlot = 700
 		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: holderSlot}})
@@ -32,7 +33,8 @@ func TestOrphanPinPastTheEndOfItsHoldersLogNeedsRecovery(t *testing.T) {
 	})
 }
 
-func TestAnnouncementWithALongWindowStaysUntilThatHasClosed(t *testing.T) {
+func TestUploadWithALongWindowStaysUntilThatHasClosed(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		validatedAt := c.Push(project, "topic", noCommit, topicCommit).Slot
 		windows, resumed := make(chan keys.Upload), make(chan struct{})

@@ -26,11 +26,11 @@ func renameRepository(c *cluster, from, to reponame.Name) {
 	require.NoError(c.t, err)
 }
 
-func addLargeObject(c *cluster, name reponame.Name) (key string) {
-	largeObject := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("data"))), Size: 4, LFSPrefix: keys.GetLFSPrefix(name, c.Sync(name).CreatedSlot)}
-	key = largeObject.LFSPrefix + largeObject.OID
+func addLFSObject(c *cluster, name reponame.Name) (key string) {
+	lfsObject := repostate.LFSObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("data"))), Size: 4, LFSPrefix: keys.GetLFSPrefix(name, c.Sync(name).CreatedSlot)}
+	key = lfsObject.LFSPrefix + lfsObject.OID
 	require.NoError(c.t, c.store.Put(c.t.Context(), key, objstore.NewBody([]byte("data"))))
-	c.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
+	c.Submit(name, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}})
 	return key
 }
 
@@ -42,9 +42,10 @@ func assertOnlyLogsRemain(c *cluster) {
 }
 
 func TestForkSurvivesCompactionPruningAndDeletionOfSource(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
-		addLargeObject(c, project)
+		addLFSObject(c, project)
 		c.Fork(project, fork)
 		for _, changeSource := range []func(){
 			func() { pushBranches(c, 2) },
@@ -66,6 +67,7 @@ func TestForkSurvivesCompactionPruningAndDeletionOfSource(t *testing.T) {
 }
 
 func TestPruningOfForkCopiesNoPackOfSource(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		pushBranches(c, 8)
@@ -85,6 +87,7 @@ func TestPruningOfForkCopiesNoPackOfSource(t *testing.T) {
 }
 
 func TestForkThatUsesNothingOfSourceReleasesPin(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Fork(project, fork)
 		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("unrelated"))
@@ -97,6 +100,7 @@ func TestForkThatUsesNothingOfSourceReleasesPin(t *testing.T) {
 }
 
 func TestValueDiscardedBeforeARenameIsPrunedAfterRetention(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		renameRepository(c, project, fork)
@@ -109,6 +113,7 @@ func TestValueDiscardedBeforeARenameIsPrunedAfterRetention(t *testing.T) {
 }
 
 func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const finalName reponame.Name = "team/final"
 		discardTopic(c)
@@ -124,11 +129,12 @@ func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
 	})
 }
 
-func TestPurgeAfterRenamesKeepsOnlyLargeObjectsUnderOldNames(t *testing.T) {
+func TestPurgeAfterRenamesKeepsOnlyLFSObjectsUnderOldNames(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const finalName reponame.Name = "team/final"
 		discardTopic(c)
-		key := addLargeObject(c, project)
+		key := addLFSObject(c, project)
 		renameRepository(c, project, fork)
 		renameRepository(c, fork, finalName)
 		c.RequireCollect(finalName, purgePolicy)
@@ -143,6 +149,7 @@ func TestPurgeAfterRenamesKeepsOnlyLargeObjectsUnderOldNames(t *testing.T) {
 }
 
 func TestForkOfForkKeepsTheWholeChain(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		const grandchild reponame.Name = "team/grandchild"
 		c.Fork(project, fork)
@@ -160,14 +167,15 @@ func TestForkOfForkKeepsTheWholeChain(t *testing.T) {
 }
 
 func TestDeletedRepositoryStaysForRetention(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		keptKeys := []string{c.Sync(project).Packs[0].Key, addLargeObject(c, project)}
+		keptKeys := []string{c.Sync(project).Packs[0].Key, addLFSObject(c, project)}
 		deleteRepository(c, project)
 		sweeper := c.runSweeps(maintenance.DefaultRetention - time.Hour)
 		assert.Subset(t, c.listKeys(""), keptKeys)
 		assert.Less(t, sweeper.GetStats().CollectionCount, int64(50), "visits of pinned uploads back off")
 		c.runSweeps(2 * time.Hour)
-		// Only the announcement of the release and its due marker stay, for a backup that is in progress.
+		// Only the upload of the release and its due marker stay, for a backup that is in progress.
 		uploadKeys := c.listKeys(keys.UploadsRoot)
 		require.Len(t, uploadKeys, 1)
 		upload, _ := keys.ParseUploadKey(uploadKeys[0])
@@ -181,6 +189,7 @@ func TestDeletedRepositoryStaysForRetention(t *testing.T) {
 }
 
 func TestNameThatIsDeletedTwiceIsCollectedAfterEachRetention(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		deleteRepository(c, project)
 		c.Push(project, "main", noCommit, maintenancetest.NewCommit("reused name"))
@@ -192,6 +201,7 @@ func TestNameThatIsDeletedTwiceIsCollectedAfterEachRetention(t *testing.T) {
 }
 
 func TestPinOfCrashedForkIsReleasedAfterFencingTheHolder(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		create := c.StartFork(project, fork)
 		c.runSweeps(30 * time.Minute)
@@ -224,6 +234,7 @@ func TestForkIsCreatedWhileItsPinIsChecked(t *testing.T) {
 }
 
 func TestCollectionOfTemplateDoesNotReadOldForks(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		for index := range 10 {
 			c.Fork(project, reponame.Name(fmt.Sprint("agents/fork-", index)))
@@ -237,6 +248,7 @@ func TestCollectionOfTemplateDoesNotReadOldForks(t *testing.T) {
 }
 
 func TestPurgeAfterRenameToOriginalNameRemovesPacks(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		renameRepository(c, project, fork)

@@ -100,7 +100,7 @@ func TestCollectorPausedWhileSameContentIsCompactedAgain(t *testing.T) {
 	interleaving{
 		prepare: func(c *cluster) {
 			crashed := c.startInstance()
-			pause := crashed.PauseBefore(isAnnouncement)
+			pause := crashed.PauseBefore(isUpload)
 			running := startTask(c.t, func(ctx context.Context) { newCollector(zeroGrace)(ctx, c, crashed) })
 			<-pause.Reached
 			running.cancel()
@@ -114,12 +114,13 @@ func TestCollectorPausedWhileSameContentIsCompactedAgain(t *testing.T) {
 	}.runAtEveryPause(t)
 }
 
-func isAnnouncement(request objstore.Request) bool {
+func isUpload(request objstore.Request) bool {
 	return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot)
 }
 
 // The merge holds an unreachable commit but not its parent, which the Retire removes.
 func TestMergeOfCondemnedPackIsSuperseded(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		parent := newLargeCommit(150<<10, baseCommit)
 		child := maintenancetest.NewCommit("child", parent)
@@ -128,15 +129,15 @@ func TestMergeOfCondemnedPackIsSuperseded(t *testing.T) {
 		c.Push(project, "topic", child, noCommit)
 		pushBranches(c, 6)
 
-		compactor, pruner, announcementCount := c.startInstance(), c.startInstance(), 0
-		beforeReplace := compactor.PauseBefore(isAnnouncement)
+		compactor, pruner, uploadCount := c.startInstance(), c.startInstance(), 0
+		beforeReplace := compactor.PauseBefore(isUpload)
 		compaction := startTask(t, func(ctx context.Context) { assert.NoError(t, compactor.Compact(ctx, project)) })
 		<-beforeReplace.Reached
 		beforeRetire := pruner.PauseBefore(func(request objstore.Request) bool {
-			if isAnnouncement(request) {
-				announcementCount++
+			if isUpload(request) {
+				uploadCount++
 			}
-			return announcementCount == 2
+			return uploadCount == 2
 		})
 		pruning := startTask(t, func(ctx context.Context) { newCollector(purgePolicy)(ctx, c, pruner) })
 		<-beforeRetire.Reached
@@ -218,6 +219,7 @@ func pushOnTopic(ctx context.Context, c *cluster, pusher *maintenancetest.Instan
 }
 
 func TestPausedPushOnBranchThatIsPruned(t *testing.T) {
+	t.Parallel()
 	for name, commit := range pushesOnTopic {
 		t.Run(name, interleaving{
 			prepare: func(c *cluster) { c.Push(project, "topic", noCommit, topicCommit) },
@@ -234,6 +236,7 @@ func TestPausedPushOnBranchThatIsPruned(t *testing.T) {
 }
 
 func TestPushOnDeletedBranchDuringPruning(t *testing.T) {
+	t.Parallel()
 	for name, commit := range pushesOnTopic {
 		t.Run(name, interleaving{
 			prepare:      discardTopic,

@@ -15,6 +15,7 @@ import (
 )
 
 func TestSweepsFindAPausedOperationOfTheGroupStrategy(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		validatedAt := c.Push(project, "topic", noCommit, topicCommit).Slot
 		c.runSweeps(4 * time.Hour)

@@ -23,6 +23,7 @@ func (c *cluster) checkKeyIsAbsent(key, description string) error {
 }
 
 func TestDelayedUploadDoesNotOutliveAPurgeWithoutAWait(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
@@ -39,6 +40,7 @@ func TestDelayedUploadDoesNotOutliveAPurgeWithoutAWait(t *testing.T) {
 }
 
 func TestSweepsFindADelayedPackOfASettledRepository(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.runSweeps(4 * time.Hour)
@@ -53,14 +55,4 @@ func TestSweepsFindADelayedPackOfASettledRepository(t *testing.T) {
 		require.NoError(t, c.checkKeyIsAbsent(key, "the delayed pack"))
 	})
 	knownbug.ExpectFailure(t, violation, "the delayed pack remains")
-}
-
-func TestPurgeRemovesALargeObjectThatNoRefReaches(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		key := addLargeObject(c, project)
-		require.Empty(t, c.purge(project))
-		violation = c.checkKeyIsAbsent(key, "the Git LFS object")
-	})
-	knownbug.ExpectFailure(t, violation, "the Git LFS object remains")
 }

@@ -17,7 +17,8 @@ import (
 )
 
 // The log lacks the registration if a deletion has overwritten its slot. A repair within the grace period restores it.
-func TestUnregisteredLargeObjectOfADeletedRepositoryHasAGracePeriod(t *testing.T) {
+func TestUnregisteredLFSObjectOfADeletedRepositoryHasAGracePeriod(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		key := keys.GetLFSPrefix(project, 1) + strings.Repeat("a", 64)
 		require.NoError(t, c.store.Put(t.Context(), key, objstore.NewBody([]byte("content"))))
@@ -33,19 +34,19 @@ func TestUnregisteredLargeObjectOfADeletedRepositoryHasAGracePeriod(t *testing.T
 	})
 }
 
-// loseCreationWithLargeObject leaves what a backup has if it copied the log before the creation, and the object after it.
-func loseCreationWithLargeObject(c *cluster, hasFork bool) {
+// loseCreationWithLFSObject leaves what a backup has if it copied the log before the creation, and the object after it.
+func loseCreationWithLFSObject(c *cluster, hasFork bool) {
 	const lostName = "team/lost"
 	c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
 	deleteRepository(c, lostName)
 	c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-	addLargeObject(c, lostName)
+	addLFSObject(c, lostName)
 	if hasFork {
 		c.forkRepository(lostName, fork)
 		deleteRepository(c, fork) // It cannot copy the object.
 	}
 	c.truncateLogs(map[reponame.Name]uint64{lostName: 2})
-	if hasFork { // Release 0.2.0 writes no link, and its sweeps delete the announcements.
+	if hasFork { // Release 0.2.0 writes no link, and its sweeps delete the uploads.
 		require.NoError(c.t, c.store.Delete(c.t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
 	}
 	c.collectActive()
@@ -55,17 +56,19 @@ func loseCreationWithLargeObject(c *cluster, hasFork bool) {
 	c.RequireCollect(lostName, defaultPolicy)
 }
 
-func TestLargeObjectOfALostCreationStaysForAnUnlinkedFork(t *testing.T) {
+func TestLFSObjectOfALostCreationStaysForAnUnlinkedFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		loseCreationWithLargeObject(c, true)
+		loseCreationWithLFSObject(c, true)
 		require.Len(t, c.listKeys(keys.LFSRoot), 1)
 	})
 }
 
-func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
+func TestLFSObjectOfALostCreationIsCollected(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
-		loseCreationWithLargeObject(c, false)
+		loseCreationWithLFSObject(c, false)
 		if remainingKeys := c.listKeys(keys.LFSRoot); len(remainingKeys) > 0 {
 			violation = fmt.Errorf("the objects %v remain", remainingKeys)
 		}
@@ -73,11 +76,12 @@ func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
 	require.NoError(t, violation)
 }
 
-func TestReuseOfALostNameKeepsTheLargeObjectsOfItsDeletedFork(t *testing.T) {
+func TestReuseOfALostNameKeepsTheLFSObjectsOfItsDeletedFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const lostName = "team/lost"
 		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-		key := addLargeObject(c, lostName)
+		key := addLFSObject(c, lostName)
 		c.forkRepository(lostName, fork)
 		deleteRepository(c, fork)
 		c.restoreCopy(map[reponame.Name]uint64{lostName: 0})

@@ -21,6 +21,7 @@ var lifecycleNames = []reponame.Name{project, fork, "team/third"}
 
 // Whatever happened to some names, their repositories are intact, and once all are deleted the sweeps free all their data.
 func TestRandomLifecyclesLeakNothing(t *testing.T) {
+	t.Parallel()
 	const seedCount, stepCount = 24, 25
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -61,7 +62,7 @@ func runLifecycleStep(c *cluster, random *rand.Rand) {
 	case action == 7 && !state.Exists():
 		restoreRepository(c, name)
 	case action == 8 && state.Exists():
-		addLargeObject(c, name)
+		addLFSObject(c, name)
 	case action == 9 && state.Slot > 0:
 		c.RequireCollect(name, purgePolicy)
 	case action == 10:
@@ -91,7 +92,7 @@ func restoreRepository(c *cluster, name reponame.Name) {
 			deleted, err := c.Open(name).Log.History.LoadStateAt(c.t.Context(), pin.Slot-1)
 			require.NoError(c.t, err)
 			c.Submit(name, repostate.Operation{ValidatedAt: state.Slot, Create: &repostate.Create{
-				RestoredPinID: pin.ID, Refs: slices.Collect(deleted.MustViewRefs().All()), LargeObjects: slices.Collect(deleted.LargeObjects.All()),
+				RestoredPinID: pin.ID, Refs: slices.Collect(deleted.MustViewRefs().All()), LFSObjects: slices.Collect(deleted.LFSObjects.All()),
 			}})
 			return
 		}

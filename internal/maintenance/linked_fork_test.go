@@ -14,6 +14,7 @@ import (
 )
 
 func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const lostName, newName = "team/lost", "team/renamed"
 		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("first"))
@@ -31,8 +32,9 @@ func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing
 }
 
 func TestDamagedLogOfALinkedForkDefersEveryDeletion(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		key, packKey := addLargeObject(c, project), c.Sync(project).Packs[0].Key
+		key, packKey := addLFSObject(c, project), c.Sync(project).Packs[0].Key
 		deleteRepository(c, project)
 		require.NoError(t, c.store.Create(t.Context(), keys.GetSlotKey(fork, 1), []byte("damaged")))
 		require.NoError(t, c.store.Create(t.Context(), keys.Link{Owner: project, Holder: fork, AddedAt: 1}.GetKey(), nil))

@@ -73,6 +73,7 @@ func cloneHistory(t *testing.T, store objstore.Store, name reponame.Name, tip ob
 }
 
 func TestRepeatedPushReplacesAnUnreadablePack(t *testing.T) {
+	t.Parallel()
 	runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name) {
 		for _, name := range names {
 			require.ErrorIs(t, cloneHistory(t, store, name, tip.ID, 1), odb.ErrDamaged)
@@ -87,6 +88,7 @@ func TestRepeatedPushReplacesAnUnreadablePack(t *testing.T) {
 }
 
 func TestCollectionDropsAnUnreadablePackOnlyIfNothingNeedsIt(t *testing.T) {
+	t.Parallel()
 	runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, _ []reponame.Name) {
 		time.Sleep(2 * time.Hour)
 		instance := maintenancetest.StartInstance(t, store)
@@ -107,6 +109,7 @@ func TestCollectionDropsAnUnreadablePackOnlyIfNothingNeedsIt(t *testing.T) {
 }
 
 func TestPruningKeepsTheCopyThatReplacedADamagedObject(t *testing.T) {
+	t.Parallel()
 	for name, policy := range map[string]maintenance.Policy{"sweep": {}, "exhaustive": {Exhaustive: true}} {
 		t.Run(name, func(t *testing.T) {
 			runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name) {
@@ -138,6 +141,7 @@ func concatenatePacks(first, second []byte) []byte {
 }
 
 func TestPruningKeepsAnObjectWhoseNewerCopyIsDamaged(t *testing.T) {
+	t.Parallel()
 	content := make([]byte, 200<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	tip := maintenancetest.NewCommit(string(content))
@@ -174,6 +178,7 @@ func TestPruningKeepsAnObjectWhoseNewerCopyIsDamaged(t *testing.T) {
 }
 
 func TestRepeatedPushReplacesADamagedFullSegment(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		collect := func() {
 			_, err := newSmallMaintainer(t, c.startInstance()).Collect(t.Context(), project, purgePolicy, maintenance.Observer{})

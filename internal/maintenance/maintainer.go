@@ -1,4 +1,4 @@
-// Package maintenance connects the background jobs of one process: compaction, snapshots,
+// Package maintenance connects the background jobs of one process: compaction, the tree cache,
 // collection, sweeps and purges. Any number of instances may run any step at once,
 // and may pause or crash anywhere: the log decides every change, and clocks
 // decide only when work is attempted. docs/compaction.md has the rules.
@@ -9,8 +9,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
-	"github.com/veltrane/packlog/internal/maintenance/snapshot"
 	"github.com/veltrane/packlog/internal/maintenance/sweep"
+	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -58,18 +58,18 @@ type Maintainer struct {
 	*collection.Collector
 	*sweep.Sweeper
 	*purge.Purger
-	refresher *snapshot.Refresher
+	refresher *treecache.Refresher
 }
 
 // New returns a Maintainer. It starts no goroutine.
 func New(options Options) *Maintainer {
 	env := job.NewEnvironment(options)
-	refresher := snapshot.NewRefresher(env)
+	refresher := treecache.NewRefresher(env)
 	compactor := compaction.NewCompactor(env, refresher)
 	collector := collection.NewCollector(env, compactor, refresher)
 	return &Maintainer{
 		Environment: env, Compactor: compactor, Collector: collector,
-		Sweeper: sweep.NewSweeper(collector), Purger: purge.NewPurger(collector), refresher: refresher,
+		Sweeper: sweep.NewSweeper(collector, compactor), Purger: purge.NewPurger(collector), refresher: refresher,
 	}
 }
 
@@ -80,12 +80,12 @@ func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
 	m.Compactor.ObserveResult(name, result)
 }
 
-// ReplaceLayer rebuilds, in the background, the layer of a snapshot whose pack is unreadable.
+// ReplaceLayer rebuilds, in the background, the layer of a tree cache whose pack is unreadable.
 func (m *Maintainer) ReplaceLayer(packKey string) { m.refresher.ReplaceLayer(packKey) }
 
 // GetStats returns the current statistics.
 func (m *Maintainer) GetStats() Stats {
 	stats := m.Counters.LoadStats()
-	stats.UnoptimizedBytes = m.SumBacklogs()
+	stats.UnoptimizedBytes = m.SumPendingBytes()
 	return stats
 }

@@ -13,6 +13,7 @@ import (
 )
 
 func TestExhaustiveCollectionReadsTheForksConcurrently(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const forkCount = 64
 		for index := range forkCount {
@@ -28,6 +29,7 @@ func TestExhaustiveCollectionReadsTheForksConcurrently(t *testing.T) {
 }
 
 func TestCollectionOfARenamedSourceReadsTheForksConcurrently(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const forkCount = 128
 		for index := range forkCount {

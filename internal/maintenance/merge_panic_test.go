@@ -15,6 +15,7 @@ import (
 )
 
 func TestPanicFailsOneBackgroundMerge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		maintainer := maintenance.New(maintenance.Options{
 			Logger: slog.New(slog.DiscardHandler), OpenRepository: func(reponame.Name) *repository.Repository { panic("injected") },

@@ -28,10 +28,11 @@ func (c *cluster) forkWithoutReplicatedPin(source, target reponame.Name) {
 }
 
 func TestCollectionOfASourceStopsOnceAForkHasMissedItsPin(t *testing.T) {
+	t.Parallel()
 	for _, source := range []reponame.Name{project, fork} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.Push(project, "topic", noCommit, topicCommit)
-			addLargeObject(c, project)
+			addLFSObject(c, project)
 			if source != project {
 				c.forkRepository(project, source)
 			}
@@ -55,6 +56,7 @@ func TestCollectionOfASourceStopsOnceAForkHasMissedItsPin(t *testing.T) {
 }
 
 func TestSourceThatIsCollectedBeforeItsUnpinnedForkKeepsItsPacks(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestDeniedMultipartCleanupFailsOnlyTheEndOfAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)

@@ -32,10 +32,11 @@ func (s multipartStore) AbortMultipartUploads(_ context.Context, prefix string, 
 }
 
 func TestCollectionAbortsMultipartUploadsPastTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	upload := keys.Upload{HasPack: true}
 	recentKey, otherRepositoryKey := keys.GetPackKey(project, 2, upload.Hash), upload.GetKey(project+"-2")
-	largeObjectKey := keys.GetLFSPrefix(project, 1) + strings.Repeat("ab", 32)
-	abandonedKeys := []string{upload.GetKey(project), keys.GetPackKey(project, 1, upload.Hash), largeObjectKey, otherRepositoryKey}
+	lfsObjectKey := keys.GetLFSPrefix(project, 1) + strings.Repeat("ab", 32)
+	abandonedKeys := []string{upload.GetKey(project), keys.GetPackKey(project, 1, upload.Hash), lfsObjectKey, otherRepositoryKey}
 	foreignKeys := []string{"backups/database.dump", "uploads/team/project/video.mp4", "lfs/team/project/1/model.bin"}
 	dryRunPolicy := defaultPolicy
 	dryRunPolicy.DryRun = true

@@ -10,6 +10,7 @@ import (
 )
 
 func TestPinThatWasNarrowedTooEarlyIsReportedAndRecovered(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Submit(project, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{c.Sync(fork).Sources[0].PinID}, KeepsLFSPrefixes: true}})

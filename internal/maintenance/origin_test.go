@@ -48,6 +48,7 @@ func (c *cluster) markAsReplica() objstore.Store {
 }
 
 func TestCopyUnderTheNameOfItsOriginalIsCollectedOnlyAfterItsRecovery(t *testing.T) {
+	t.Parallel()
 	for tool, copyBucket := range map[string]func(*cluster) objstore.Store{"rclone": (*cluster).copyEveryKey, "replication": (*cluster).markAsReplica} {
 		t.Run(tool, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -70,6 +71,7 @@ func TestCopyUnderTheNameOfItsOriginalIsCollectedOnlyAfterItsRecovery(t *testing
 }
 
 func TestOriginalBucketIsCollectedWhateverAStartHasLeftOfItsOrigin(t *testing.T) {
+	t.Parallel()
 	for _, lostPrefix := range []string{keys.OriginKey, keys.OriginKey + "~", keys.LocationRoot} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.Push(project, "topic", noCommit, topicCommit)

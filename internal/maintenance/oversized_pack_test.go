@@ -23,6 +23,7 @@ import (
 )
 
 func TestSweepsOptimizePackThatExceedsTheSpool(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		content := make([]byte, 1<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -44,6 +45,7 @@ func TestSweepsOptimizePackThatExceedsTheSpool(t *testing.T) {
 }
 
 func TestSplitResumesAfterEveryStep(t *testing.T) {
+	t.Parallel()
 	const commitCount, objectsPerCommit = 8, 3
 	var tip maintenancetest.Commit
 	history := []maintenancetest.Commit{baseCommit}
@@ -84,6 +86,7 @@ func TestSplitResumesAfterEveryStep(t *testing.T) {
 }
 
 func TestConcurrentJobsStoreEachSegmentOnce(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const commitCount = 64
 		content := make([]byte, 1<<10)
@@ -124,6 +127,7 @@ func pushOversizedPack(c *cluster) []maintenancetest.Commit {
 }
 
 func TestSplitThatCrashedBeforeItsRetireIsTakenOver(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushOversizedPack(c)
 		ctx, crash := context.WithCancel(t.Context())
@@ -144,6 +148,7 @@ func TestSplitThatCrashedBeforeItsRetireIsTakenOver(t *testing.T) {
 }
 
 func TestPruningAlsoSearchesASegmentThatWasAddedAfterItsPlan(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		history := pushOversizedPack(c)
 		c.Push(project, "main", history[7], baseCommit)

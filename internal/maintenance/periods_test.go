@@ -15,6 +15,7 @@ import (
 )
 
 func TestDefaultNeverShortensTheRetentionOfAServer(t *testing.T) {
+	t.Parallel()
 	const serverRetention = 90 * 24 * time.Hour
 	unsetPolicy := maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}
 	for name, collect := range map[string]func(c *cluster) error{
@@ -59,6 +60,7 @@ func (s emptyPeriodsListing) List(ctx context.Context, query objstore.ListQuery)
 }
 
 func TestEmptyListingDoesNotShortenTheRetention(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		collector, unsetPolicy := maintenancetest.StartInstance(t, emptyPeriodsListing{c.store}), maintenance.Policy{UsesDefaultRetention: true}
 		collector.RequireCollect(project, unsetPolicy)

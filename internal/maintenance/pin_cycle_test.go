@@ -20,7 +20,7 @@ const promotedName, secondForkName = "team/source", "team/second-fork"
 func promoteForkDuringBackup(c *cluster, secondForkSource reponame.Name) {
 	c.Push(promotedName, "main", noCommit, baseCommit)
 	c.Push(promotedName, "topic", noCommit, topicCommit)
-	addLargeObject(c, promotedName)
+	addLFSObject(c, promotedName)
 	c.forkRepository(promotedName, fork)
 	if secondForkSource != "" {
 		c.forkRepository(secondForkSource, secondForkName)
@@ -45,6 +45,7 @@ func listKeysAfterExpiry(c *cluster, names ...reponame.Name) []string {
 }
 
 func TestPromotionOfAForkDuringABackupDoesNotPreventItsExpiry(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		promoteForkDuringBackup(c, "")
 		require.Empty(t, c.collectActive())
@@ -55,6 +56,7 @@ func TestPromotionOfAForkDuringABackupDoesNotPreventItsExpiry(t *testing.T) {
 
 // promotedName is collected while the packs of its lost repository are live, and is renamed before it has a replacement pin.
 func TestPromotionOfAForkDuringABackupKeepsADeletedForkRestorable(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		promoteForkDuringBackup(c, promotedName)
 		deleteRepository(c, secondForkName)
@@ -69,6 +71,7 @@ func TestPromotionOfAForkDuringABackupKeepsADeletedForkRestorable(t *testing.T) 
 }
 
 func TestPromotionOfAForkThatHasAForkDuringABackupDoesNotPreventItsExpiry(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		promoteForkDuringBackup(c, fork)

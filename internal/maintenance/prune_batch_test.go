@@ -14,6 +14,7 @@ import (
 )
 
 func TestPruningWritesPacksThatFitTheSpool(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const spoolSize, fileSize = 64 << 10, 10 << 10
 		for index := range byte(8) {

@@ -24,12 +24,13 @@ func (c *cluster) corruptPack(key string, offset int) {
 }
 
 func TestPruningKeepsAnObjectThatAConcurrentPushStoresDamaged(t *testing.T) {
+	t.Parallel()
 	tip := newLargeCommit(200<<10, baseCommit)
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, tip)
 		c.Push(project, "topic", tip, noCommit)
 		pruner := c.startInstance()
-		beforeCondemn := pruner.PauseBefore(isAnnouncement)
+		beforeCondemn := pruner.PauseBefore(isUpload)
 		pruning := startTask(t, func(ctx context.Context) { _, _ = pruner.TryCollect(ctx, project, maintenance.Policy{}) })
 		<-beforeCondemn.Reached
 		c.corruptPack(c.Push(project, "copy", noCommit, tip).Pack.Key, 40<<10)
@@ -42,6 +43,7 @@ func TestPruningKeepsAnObjectThatAConcurrentPushStoresDamaged(t *testing.T) {
 }
 
 func TestResumedPruningKeepsAnObjectWhoseOtherCopyIsUnreadable(t *testing.T) {
+	t.Parallel()
 	runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name) {
 		for _, name := range names {
 			crashed := maintenancetest.StartInstance(t, store)
@@ -57,6 +59,7 @@ func TestResumedPruningKeepsAnObjectWhoseOtherCopyIsUnreadable(t *testing.T) {
 }
 
 func TestCollectionKeepsADamagedPackWithTheOnlyIntactCopyOfAnObject(t *testing.T) {
+	t.Parallel()
 	parent := newLargeCommit(200<<10, baseCommit)
 	tip := newLargeCommit(201<<10, parent)
 	tip.Pack = concatenatePacks(parent.Pack, tip.Pack)
@@ -86,6 +89,7 @@ func TestCollectionKeepsADamagedPackWithTheOnlyIntactCopyOfAnObject(t *testing.T
 }
 
 func TestCollectionDropsADamagedPackWhoseReplacementIsInheritedToo(t *testing.T) {
+	t.Parallel()
 	runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, _ []reponame.Name) {
 		const laterFork = "team/later-fork"
 		instance := maintenancetest.StartInstance(t, store)

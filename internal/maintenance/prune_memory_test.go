@@ -27,6 +27,7 @@ func newSmallMaintainer(t *testing.T, instance *maintenancetest.Instance) *maint
 }
 
 func TestPurgeKeepsMoreObjectsThanOnePackHolds(t *testing.T) {
+	t.Parallel()
 	purge := func(ctx context.Context, c *cluster, instance *maintenancetest.Instance) error {
 		_, err := newSmallMaintainer(c.t, instance).Purge(ctx, project, nil, maintenance.Observer{})
 		return err
@@ -50,6 +51,7 @@ func TestPurgeKeepsMoreObjectsThanOnePackHolds(t *testing.T) {
 }
 
 func TestPruningsAboveTheMemoryLimitRunOneAtATime(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		for _, name := range createRepositories(c, 4) {
 			c.Push(name, "topic", noCommit, topicCommit)
@@ -72,6 +74,7 @@ func TestPruningsAboveTheMemoryLimitRunOneAtATime(t *testing.T) {
 }
 
 func TestFailingPruningKeepsOneDueMarker(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		c.RequireCollect(project, zeroGrace)

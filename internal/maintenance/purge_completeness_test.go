@@ -2,8 +2,6 @@ package maintenance_test
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"path"
 	"slices"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
@@ -22,6 +19,7 @@ import (
 )
 
 func TestPurgeDeletesAPackThatEveryListingOmits(t *testing.T) {
+	t.Parallel()
 	for _, isDeleted := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			discardTopic(c)
@@ -45,6 +43,7 @@ func TestPurgeDeletesAPackThatEveryListingOmits(t *testing.T) {
 }
 
 func TestPurgeOnMinIOIsNotFinalWhileAnUploadOfAnEarlyReleaseMayRemain(t *testing.T) {
+	t.Parallel()
 	for _, scenario := range []struct {
 		profile           objstore.Profile
 		isLegacy, isFinal bool
@@ -65,33 +64,15 @@ func TestPurgeOnMinIOIsNotFinalWhileAnUploadOfAnEarlyReleaseMayRemain(t *testing
 	}
 }
 
-func TestPurgeOfAPointerReportsItsLargeObject(t *testing.T) {
+func TestPurgeThatKeepsLFSObjectsReportsOneThatNoRefReaches(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		addLargeObject(c, project)
-		oid := fmt.Sprintf("%x", sha256.Sum256([]byte("data")))
-		purgeBlob := func(content string) error {
-			request := purge.Request{ObjectIDs: []object.ID{object.SHA1.HashObject(object.TypeBlob, []byte(content))}, KeepsOtherObjects: true}
-			_, err := c.RunPurge(t.Context(), project, request, maintenance.Observer{})
-			return err
-		}
-		require.NoError(t, purgeBlob("other"))
-		require.ErrorContains(t, purgeBlob(lfspointer.ListSpellings(oid, 4)[0]), oid)
-
-		deleteRepository(c, project)
-		require.Empty(t, c.purge(project))
-		require.NoError(t, purgeBlob(lfspointer.ListSpellings(oid, 4)[0]))
-		assert.Empty(t, c.listKeys(keys.LFSRoot))
-	})
-}
-
-func TestPurgeOfAllUnreachableObjectsReportsALargeObjectThatNoRefReaches(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		oid := path.Base(addLargeObject(c, project))
+		oid := path.Base(addLFSObject(c, project))
 		pointerCommit := maintenancetest.NewCommit(lfspointer.ListSpellings(oid, 4)[0])
 		listKeptObjects := func() []string {
-			result, err := c.RunPurge(t.Context(), project, purge.Request{}, maintenance.Observer{})
+			result, err := c.RunPurge(t.Context(), project, purge.Request{KeepsLFSObjects: true}, maintenance.Observer{})
 			require.NoError(t, err)
-			return result.KeptLargeObjects
+			return result.KeptLFSObjects
 		}
 		c.Push(project, "pointer", noCommit, pointerCommit)
 		assert.Empty(t, listKeptObjects())

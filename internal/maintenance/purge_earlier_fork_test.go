@@ -20,6 +20,7 @@ func reuseNameOfFork(c *cluster, otherName reponame.Name) {
 }
 
 func TestPurgeIgnoresTheSourceOfAnEarlierForkOfItsName(t *testing.T) {
+	t.Parallel()
 	for _, isPurged := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.forkRepository(project, fork)
@@ -43,6 +44,7 @@ func deleteForkWithOwnObjects(c *cluster, hasDescendant bool) {
 }
 
 func TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects(t *testing.T) {
+	t.Parallel()
 	for hasDescendant, expectedHolders := range map[bool][]string{false: nil, true: {string(renamed)}} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			deleteForkWithOwnObjects(c, hasDescendant)
@@ -55,6 +57,7 @@ func TestPurgeSearchesTheRelativesOfAnEarlierForkOnlyForItsObjects(t *testing.T)
 }
 
 func TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		deleteForkWithOwnObjects(c, true)
 		c.forkRepository(project, "team/sibling")
@@ -66,6 +69,7 @@ func TestRepeatedPurgeIgnoresAnotherForkOfTheSourceOfAnEarlierFork(t *testing.T)
 }
 
 func TestRepeatedPurgeNamesAHolderOfAnObjectThatBothRepositoriesOfItsNameHad(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "common", noCommit, maintenancetest.NewCommit("common"))

@@ -21,6 +21,7 @@ import (
 )
 
 func TestPausedPurgeDoesNotApplyToALaterRepository(t *testing.T) {
+	t.Parallel()
 	laterCommit := maintenancetest.NewCommit("later")
 	for _, isDeleted := range []bool{false, true} {
 		for packRequestCount, isReached := 0, true; isReached; packRequestCount++ {
@@ -75,6 +76,7 @@ func TestPausedPurgeDoesNotApplyToALaterRepository(t *testing.T) {
 
 // Each scenario leaves the secret on a branch of fork, and unreachable in the name that it returns.
 func TestPurgeFindsForkAcrossReusedNames(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(c *cluster) reponame.Name{
 		"fork of the former name of an expired repository": func(c *cluster) reponame.Name {
 			c.forkRepository(project, fork)
@@ -127,6 +129,7 @@ func TestPurgeFindsForkAcrossReusedNames(t *testing.T) {
 }
 
 func TestPurgeOfAReusedNameIgnoresTheRenamedRepository(t *testing.T) {
+	t.Parallel()
 	for _, isReused := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			renameRepository(c, project, renamed)
@@ -142,6 +145,7 @@ func TestPurgeOfAReusedNameIgnoresTheRenamedRepository(t *testing.T) {
 }
 
 func TestLostPackDoesNotKeepADeletedRepository(t *testing.T) {
+	t.Parallel()
 	for name, removeRepository := range map[string]func(c *cluster){
 		"sweeps": func(c *cluster) { c.runSweeps(maintenance.DefaultRetention + 24*time.Hour) },
 		"purge":  func(c *cluster) { c.purge(project) },
@@ -162,6 +166,7 @@ func TestLostPackDoesNotKeepADeletedRepository(t *testing.T) {
 }
 
 func TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		purger := c.startInstance()
@@ -181,6 +186,7 @@ func TestPurgeSucceedsIfItsRepositoryIsDeletedAfterThePruning(t *testing.T) {
 }
 
 func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		deleteRepository(c, project)
@@ -199,6 +205,7 @@ func TestPurgeSucceedsIfItsNameIsReusedAfterTheObjectsAreGone(t *testing.T) {
 }
 
 func TestPurgeSucceedsIfItsRepositoryIsDeletedDuringTheWait(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		time.AfterFunc(5*time.Minute, func() { deleteRepository(c, project) })
@@ -273,6 +280,7 @@ func TestPurgeOfADeletedRepositorySucceedsIfItsNameIsCreatedAtAnyRequest(t *test
 }
 
 func TestPurgeOfADeletedRepositoryFailsAfterAnyChangeButOneCreation(t *testing.T) {
+	t.Parallel()
 	create := func(c *cluster) { c.Push(project, "main", noCommit, baseCommit) }
 	restore := func(c *cluster) {
 		_, err := c.Node.Admin.Restore(c.t.Context(), "tester", project, repoadmin.RestoreOptions{})
@@ -340,6 +348,7 @@ func TestCreationDuringAPurgeHidesNoForkOfTheDeletedRepository(t *testing.T) {
 }
 
 func TestForkIntoThePurgedNameHidesNoHolder(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		deleteRepository(c, project)

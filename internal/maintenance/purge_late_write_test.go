@@ -20,6 +20,7 @@ import (
 )
 
 func TestRepackThatWasPausedAcrossAPurgeStoresNothing(t *testing.T) {
+	t.Parallel()
 	for name, discardSecret := range map[string]func(c *cluster){
 		"ref deletion":        func(c *cluster) { c.Push(project, "topic", topicCommit, noCommit) },
 		"repository deletion": func(c *cluster) { deleteRepository(c, project) },
@@ -54,6 +55,7 @@ func TestRepackThatWasPausedAcrossAPurgeStoresNothing(t *testing.T) {
 }
 
 func TestPurgeAbortsTheMultipartUploadsOfRelatives(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		renameRepository(c, project, renamed)
@@ -70,6 +72,7 @@ func TestPurgeAbortsTheMultipartUploadsOfRelatives(t *testing.T) {
 }
 
 func TestUploadMarkerDoesNotDeferAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.putEmptyObject(keys.GetPackKey(project, c.Sync(project).Slot, [32]byte{}))
 		discardTopic(c)
@@ -80,6 +83,7 @@ func TestUploadMarkerDoesNotDeferAPurge(t *testing.T) {
 
 // The network delivers the first copy of a hedged or retried PUT after the purge.
 func TestDelayedCopyOfAPushDoesNotOutliveAPurge(t *testing.T) {
+	t.Parallel()
 	for _, awaitsUploads := range []bool{true, false} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
@@ -102,6 +106,7 @@ func TestDelayedCopyOfAPushDoesNotOutliveAPurge(t *testing.T) {
 }
 
 func TestCollectionThatWasPausedAcrossAPurgeStoresNoHint(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Minute)
 		require.NoError(t, c.store.Delete(t.Context(), keys.ListHintKeys(project)...))
@@ -126,6 +131,7 @@ func TestCollectionThatWasPausedAcrossAPurgeStoresNoHint(t *testing.T) {
 
 // The collection finishes the pruning of a running purge, and so rescues the secret as a retained value.
 func TestRetirementThatWasPausedAcrossAPurgeStoresNothing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		purger, collector := c.startInstance(), c.startInstance()

@@ -20,8 +20,8 @@ import (
 
 var writtenObjectKey = keys.GetLFSPrefix(project, 1) + strings.Repeat("b", 64)
 
-// writeLargeObject stores an object of project. The store reads its body after delayBeforeBody, and answers after a further second.
-func (c *cluster) writeLargeObject(ctx context.Context, delayBeforeBody time.Duration) error {
+// writeLFSObject stores an object of project. The store reads its body after delayBeforeBody, and answers after a further second.
+func (c *cluster) writeLFSObject(ctx context.Context, delayBeforeBody time.Duration) error {
 	store := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		if request.Key != writtenObjectKey {
 			return send(ctx)
@@ -33,7 +33,7 @@ func (c *cluster) writeLargeObject(ctx context.Context, delayBeforeBody time.Dur
 		}
 		return objstore.Response{}, ctx.Err()
 	})
-	writer, err := c.Open(project).OpenLargeObjectWriter(ctx, store, 1)
+	writer, err := c.Open(project).OpenLFSObjectWriter(ctx, store, 1)
 	if err != nil {
 		return err
 	}
@@ -41,15 +41,17 @@ func (c *cluster) writeLargeObject(ctx context.Context, delayBeforeBody time.Dur
 	return writer.PutObject(ctx, writtenObjectKey, objstore.NewBody([]byte("secret")))
 }
 
-func TestSlowLargeObjectWriteOutlastsItsFirstMarker(t *testing.T) {
+func TestSlowLFSObjectWriteOutlastsItsFirstMarker(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		require.NoError(t, c.writeLargeObject(t.Context(), time.Hour))
+		require.NoError(t, c.writeLFSObject(t.Context(), time.Hour))
 		assert.Equal(t, []string{writtenObjectKey}, c.listKeys(keys.LFSRoot))
 		assert.Empty(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")))
 	})
 }
 
-func TestPurgeWaitsOnlyUntilALargeObjectWriteHasEnded(t *testing.T) {
+func TestPurgeWaitsOnlyUntilAnLFSObjectWriteHasEnded(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ delayBeforeBody, clientTimeout time.Duration }{
 		"in flight":                 {8 * time.Second, time.Hour},
 		"renewed after deletion":    {20 * time.Second, time.Hour},
@@ -58,7 +60,7 @@ func TestPurgeWaitsOnlyUntilALargeObjectWriteHasEnded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
-				write := startTask(t, func(ctx context.Context) { _ = c.writeLargeObject(ctx, test.delayBeforeBody) })
+				write := startTask(t, func(ctx context.Context) { _ = c.writeLFSObject(ctx, test.delayBeforeBody) })
 				defer time.AfterFunc(test.clientTimeout, write.cancel).Stop()
 				time.Sleep(time.Second)
 				deleteRepository(c, project)
@@ -75,6 +77,7 @@ func TestPurgeWaitsOnlyUntilALargeObjectWriteHasEnded(t *testing.T) {
 }
 
 func TestPurgeIgnoresTheWriteMarkerOfAnExistingRepository(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		deleteRepository(c, project)
 		c.putEmptyObject(keys.GetLFSWriteKey(project, c.Push(project, "main", noCommit, baseCommit).Slot, [8]byte{}))
@@ -84,10 +87,11 @@ func TestPurgeIgnoresTheWriteMarkerOfAnExistingRepository(t *testing.T) {
 	})
 }
 
-func TestLargeObjectWriteContinuesAfterItsMarkerHasExpired(t *testing.T) {
+func TestLFSObjectWriteContinuesAfterItsMarkerHasExpired(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		instance := c.startInstance()
-		writer, err := instance.Open(project).OpenLargeObjectWriter(t.Context(), c.store, 1)
+		writer, err := instance.Open(project).OpenLFSObjectWriter(t.Context(), c.store, 1)
 		require.NoError(t, err)
 		defer writer.Close(t.Context())
 		time.AfterFunc(10*time.Minute, instance.PauseAfterRequests(0).Resume) // Only the syncs stall.
@@ -99,6 +103,7 @@ func TestLargeObjectWriteContinuesAfterItsMarkerHasExpired(t *testing.T) {
 }
 
 func TestPurgeIgnoresTheWriteMarkersOfRenamedAndRestorableRepositories(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
@@ -116,6 +121,7 @@ func TestPurgeIgnoresTheWriteMarkersOfRenamedAndRestorableRepositories(t *testin
 }
 
 func TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	for firstErr, expectedMarkerCount := range map[error]int{objstore.ErrThrottled: 0, objstore.ErrTransient: 1} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			var hasFailed atomic.Bool
@@ -127,7 +133,7 @@ func TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome(t *testing.T) 
 				ctxtime.Sleep(ctx, 5*time.Second) // A hedge would cancel this attempt.
 				return objstore.Response{}, cmp.Or(ctx.Err(), firstErr)
 			})
-			writer, err := c.Open(project).OpenLargeObjectWriter(t.Context(), new(objstore.Retrier).Wrap(objstore.WithHedging(store)), 1)
+			writer, err := c.Open(project).OpenLFSObjectWriter(t.Context(), new(objstore.Retrier).Wrap(objstore.WithHedging(store)), 1)
 			require.NoError(t, err)
 			require.NoError(t, writer.PutObject(t.Context(), writtenObjectKey, objstore.NewBody([]byte("content"))))
 			writer.Close(t.Context())
@@ -138,7 +144,7 @@ func TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome(t *testing.T) 
 
 // purgeAfterClockStep deletes project during a write of a Git LFS object, steps the store's clock, and purges it. It returns the remaining Git LFS keys.
 func (c *cluster) purgeAfterClockStep(step time.Duration, collectsFirst bool) []string {
-	write := startTask(c.t, func(ctx context.Context) { _ = c.writeLargeObject(ctx, 12*time.Second) })
+	write := startTask(c.t, func(ctx context.Context) { _ = c.writeLFSObject(ctx, 12*time.Second) })
 	time.Sleep(time.Second)
 	deleteRepository(c, project)
 	instance, startedAt := c.startInstance(), time.Now()
@@ -153,21 +159,24 @@ func (c *cluster) purgeAfterClockStep(step time.Duration, collectsFirst bool) []
 	return c.listKeys(keys.LFSRoot)
 }
 
-func TestPurgeWaitsForALargeObjectWriteAcrossAForwardStepOfTheStoreClock(t *testing.T) {
-	for _, step := range []time.Duration{repository.MaxLargeObjectDelay - 3*time.Second, 30 * 24 * time.Hour} {
+func TestPurgeWaitsForAnLFSObjectWriteAcrossAForwardStepOfTheStoreClock(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{repository.MaxLFSObjectDelay - 3*time.Second, 30 * 24 * time.Hour} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			assert.Empty(t, c.purgeAfterClockStep(step, false), step)
 		})
 	}
 }
 
-func TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfALargeObjectWrite(t *testing.T) {
+func TestCollectionAfterAForwardStepOfTheStoreClockKeepsTheMarkerOfAnLFSObjectWrite(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		assert.Empty(t, c.purgeAfterClockStep(time.Hour, true))
 	})
 }
 
 func TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
 		deleteRepository(c, project)
@@ -180,6 +189,7 @@ func TestPurgeWaitsTwoMinutesForTheExpiredMarkerOfACrashedWriter(t *testing.T) {
 }
 
 func TestPurgeIgnoresTheExpiredWriteMarkerOfALiveRepository(t *testing.T) {
+	t.Parallel()
 	for _, isRenamed := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
@@ -199,6 +209,7 @@ func TestPurgeIgnoresTheExpiredWriteMarkerOfALiveRepository(t *testing.T) {
 }
 
 func TestPurgeWaitsForTheExpiredWriteMarkerOfARepositoryThatWasRenamedAndDeleted(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
 		renameRepository(c, project, renamed)

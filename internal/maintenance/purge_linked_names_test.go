@@ -33,6 +33,7 @@ func purgeCommonObject(c *cluster, name, otherName reponame.Name) []string {
 }
 
 func TestPurgeTellsALinkedForkFromARepositoryThatFollowsItsPin(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name, otherName reponame.Name
 		expected        []string
@@ -50,6 +51,7 @@ func TestPurgeTellsALinkedForkFromARepositoryThatFollowsItsPin(t *testing.T) {
 }
 
 func TestPurgeTellsALinkedForkFromARepositoryThatFollowsTheRecovery(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		linkForkAndReuseSource(c, func() { recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) }) })
 		assert.Empty(t, purgeCommonObject(c, project, fork))
@@ -63,6 +65,7 @@ func reuseSourceBeforeRecovery(c *cluster) {
 }
 
 func TestPurgeFindsALinkedForkIfTheNameOfItsSourceIsReusedBeforeTheRecovery(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		reuseSourceBeforeRecovery(c)
@@ -72,6 +75,7 @@ func TestPurgeFindsALinkedForkIfTheNameOfItsSourceIsReusedBeforeTheRecovery(t *t
 }
 
 func TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		reuseSourceBeforeRecovery(c)
@@ -83,6 +87,7 @@ func TestPurgeTellsALinkedForkFromARepositoryThatReusesEarlierSequenceNumbers(t 
 }
 
 func TestPurgeFindsALinkedForkThatASlowClockDatesBeforeItsSource(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		lastSlot := c.Push(project, "topic", noCommit, topicCommit).Slot
 		slow := maintenancetest.StartInstanceWithOptions(c.t, c.store, node.Options{Logs: repolog.Options{ReadWallClock: func() time.Time { return time.Now().Add(-20 * time.Second) }}})

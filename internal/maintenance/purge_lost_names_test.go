@@ -6,13 +6,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // A backup copied the logs before the renames, and the packs after them.
 func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
+	t.Parallel()
 	for _, targets := range [][]reponame.Name{{renamed}, {renamed, fork}} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			lastSlots, name := map[reponame.Name]uint64{project: c.Push(project, "topic", noCommit, topicCommit).Slot}, project
@@ -29,6 +33,9 @@ func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
 			c.putEmptyObject(clonePackKey)
 			c.recoverBucket()
 			c.Push(project, "topic", topicCommit, noCommit)
+			_, err := c.startInstance().Purge(t.Context(), project, nil, maintenance.Observer{})
+			require.ErrorIs(t, err, purge.ErrLostKeyRemains)
+			c.deleteLostKeys()
 
 			assert.Empty(t, c.purge(project))
 

@@ -12,6 +12,7 @@ import (
 )
 
 func TestPurgeOfALostPackIsUnverifiedWhileAForkStoresObjects(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, maintenance.DefaultRetention + 24*time.Hour} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.forkRepository(project, fork)

@@ -54,6 +54,7 @@ func (c *cluster) assertOnlyTheLeakIsGone(name reponame.Name) {
 }
 
 func TestPurgeOfOneObjectKeepsOtherValuesUntilTheirRetentionEnds(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardLeakAndUnrelatedBranch(c)
 		c.forkRepository(project, fork)
@@ -73,6 +74,7 @@ func TestPurgeOfOneObjectKeepsOtherValuesUntilTheirRetentionEnds(t *testing.T) {
 }
 
 func TestPurgeOfOneObjectKeepsADeletedRepositoryRestorable(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardLeakAndUnrelatedBranch(c)
 		deleteRepository(c, project)
@@ -82,6 +84,7 @@ func TestPurgeOfOneObjectKeepsADeletedRepositoryRestorable(t *testing.T) {
 }
 
 func TestPurgeOfOneObjectSurvivesACollectionAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for _, crashes := range []bool{false, true} {
 		var purgeErr error
 		t.Run(fmt.Sprint("crashes=", crashes), interleaving{
@@ -132,6 +135,7 @@ func TestPurgeOfOneObjectFailsIfAPushRestoresIt(t *testing.T) {
 }
 
 func TestAncestorOfAPurgedCommitIsRetainedByLaterPrunings(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		time.Sleep(maintenance.DefaultRetention) // A younger repository is not pruned.
 		discardLeakAndUnrelatedBranch(c)
@@ -148,6 +152,7 @@ func TestAncestorOfAPurgedCommitIsRetainedByLaterPrunings(t *testing.T) {
 }
 
 func TestPurgeOfOneObjectRemovesATag(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		time.Sleep(maintenance.DefaultRetention)
 		var builder packtest.Builder

@@ -17,6 +17,7 @@ import (
 )
 
 func TestRemedyForAHolderDestroysNothingElse(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.Push(fork, "main", noCommit, baseCommit)
@@ -40,7 +41,7 @@ func TestRemedyForAHolderDestroysNothingElse(t *testing.T) {
 		assert.Empty(t, result.Holders)
 		assert.Empty(t, c.listPacksWithSecret())
 		assert.Empty(t, c.purge(project))
-		_, err = c.ListUnfinishedObjects(t.Context(), project)
+		_, err = c.LoadUnfinishedPurge(t.Context(), project)
 		assert.ErrorIs(t, err, purge.ErrNoUnfinishedPurge)
 		assert.True(t, c.HasObject(fork, unrelatedCommit.ID))
 		deleteRepository(c, fork)
@@ -51,6 +52,7 @@ func TestRemedyForAHolderDestroysNothingElse(t *testing.T) {
 }
 
 func TestPurgeOfOneDeletionChangesNothingElse(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(expiringName, "topic", noCommit, maintenancetest.NewCommit("topic"))
 		deleteRepository(c, expiringName)
@@ -72,6 +74,7 @@ func TestPurgeOfOneDeletionChangesNothingElse(t *testing.T) {
 }
 
 func TestPurgeDeletesItsRecentOrphanUnderAReusedFormerName(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		crashPush(c, topicCommit)
 		time.Sleep(10 * time.Minute)
@@ -83,8 +86,9 @@ func TestPurgeDeletesItsRecentOrphanUnderAReusedFormerName(t *testing.T) {
 }
 
 func TestPurgeOfOneDeletionReportsItsForks(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		addLargeObject(c, project)
+		addLFSObject(c, project)
 		c.forkRepository(project, fork)
 		deleteRepository(c, project)
 		request := purge.Request{KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(project).DeletedSlot}}
@@ -99,6 +103,7 @@ func TestPurgeOfOneDeletionReportsItsForks(t *testing.T) {
 }
 
 func TestFinalPurgeOfOneObjectSearchesItsFormerHolders(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		discardTopic(c)
@@ -121,6 +126,7 @@ func TestFinalPurgeOfOneObjectSearchesItsFormerHolders(t *testing.T) {
 }
 
 func TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.Push(project, "other", noCommit, unrelatedCommit)
@@ -140,6 +146,7 @@ func TestRemedyRemovesTheObjectsThatTheRefsOfAHolderDoNotReach(t *testing.T) {
 }
 
 func TestRemedyForADeletedHolderDoesNotPruneALaterRepository(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)

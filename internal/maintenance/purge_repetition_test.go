@@ -17,6 +17,7 @@ import (
 )
 
 func TestPurgeOfOneObjectReportsNoCollectionThatItHasRepeated(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardLeakAndUnrelatedBranch(c)
 		fenceCount, reportCount := 0, 0

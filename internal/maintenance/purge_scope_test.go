@@ -21,6 +21,7 @@ import (
 )
 
 func TestPurgeDeletesNoExpiredRef(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []maintenance.Policy{purgePolicy, {Grace: time.Hour, Exhaustive: true}} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			instance := startWithExpiringBranches(t, c.store, "main", "agent")
@@ -34,6 +35,7 @@ func TestPurgeDeletesNoExpiredRef(t *testing.T) {
 }
 
 func TestPurgeRefusesAnIDOfAnotherObjectFormat(t *testing.T) {
+	t.Parallel()
 	request := purge.Request{ObjectIDs: []object.ID{object.SHA256.HashObject(object.TypeBlob, []byte("topic"))}, KeepsOtherObjects: true}
 	for name, prepare := range map[string]func(c *cluster){
 		"existing": func(*cluster) {},
@@ -49,15 +51,16 @@ func TestPurgeRefusesAnIDOfAnotherObjectFormat(t *testing.T) {
 	}
 }
 
-func TestPurgeOfADeletedRepositoryReportsTheForksThatKeepItsLargeObjects(t *testing.T) {
+func TestPurgeOfADeletedRepositoryReportsTheForksThatKeepItsLFSObjects(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const source = "team/source"
 		c.Submit(source, repostate.Operation{Create: &repostate.Create{}})
-		addLargeObject(c, source)
+		addLFSObject(c, source)
 		c.forkRepository(source, fork)
 		c.forkRepository(fork, secondFork)
 		renameRepository(c, source, renamed)
-		assert.Empty(t, c.purge(source))
+		assert.Equal(t, []string{"team/fork", "team/renamed", "team/second-fork"}, c.purge(source), "no ref reaches the object")
 		deleteRepository(c, renamed)
 		deleteRepository(c, secondFork)
 		assert.Equal(t, []string{"team/fork", "team/second-fork (deleted)"}, c.purge(renamed))
@@ -71,6 +74,7 @@ func TestPurgeOfADeletedRepositoryReportsTheForksThatKeepItsLargeObjects(t *test
 }
 
 func TestUnfinishedPurgeOfAForkDoesNotOutliveTheFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
@@ -86,6 +90,7 @@ func TestUnfinishedPurgeOfAForkDoesNotOutliveTheFork(t *testing.T) {
 }
 
 func TestPurgeOfAForkKeepsTheRecentUploadsOfItsSource(t *testing.T) {
+	t.Parallel()
 	for name, collectFork := range map[string]func(c *cluster){
 		"purge":      func(c *cluster) { assert.Empty(t, c.purge(fork)) },
 		"collection": func(c *cluster) { c.RequireCollect(fork, purgePolicy) },
@@ -105,6 +110,7 @@ func TestPurgeOfAForkKeepsTheRecentUploadsOfItsSource(t *testing.T) {
 }
 
 func TestPurgeOfAForkDeletesTheRecentOrphanOfItsSourceThatHasTheObject(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "topic", noCommit, topicCommit)
@@ -117,6 +123,7 @@ func TestPurgeOfAForkDeletesTheRecentOrphanOfItsSourceThatHasTheObject(t *testin
 }
 
 func TestPurgeFindsTheGarbageOfAnExpiredFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.Push(project, "other", noCommit, unrelatedCommit)
@@ -139,6 +146,7 @@ func TestPurgeFindsTheGarbageOfAnExpiredFork(t *testing.T) {
 
 // Before each upload of the purge, an agent amends its branch, and a pack merge replaces the packs of its former values.
 func TestPurgeEndsOnABusyRepository(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		c.Push(project, "repeated", noCommit, maintenancetest.NewCommit("amended 1")) // A later push repeats its blob.

@@ -67,6 +67,7 @@ func (c *cluster) listPacksWithSecret() []string {
 }
 
 func TestWarmInstanceServesNoObjectAfterItsPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.Push(project, "topic", topicCommit, noCommit)
@@ -86,6 +87,7 @@ func TestWarmInstanceServesNoObjectAfterItsPurge(t *testing.T) {
 }
 
 func TestPurgeNamesEveryHolderUntilTheObjectsAreGone(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
@@ -113,6 +115,7 @@ func TestPurgeNamesEveryHolderUntilTheObjectsAreGone(t *testing.T) {
 }
 
 func TestPurgeFindsForkThatCopiedTheObjects(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		other := maintenancetest.NewCommit("other", baseCommit)
 		c.Push(project, "other", noCommit, other)
@@ -136,6 +139,7 @@ func TestPurgeFindsForkThatCopiedTheObjects(t *testing.T) {
 }
 
 func TestPurgeOfDeletedForkIgnoresWhatItsSourceReaches(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "topic", noCommit, topicCommit)
@@ -146,6 +150,7 @@ func TestPurgeOfDeletedForkIgnoresWhatItsSourceReaches(t *testing.T) {
 }
 
 func TestPurgeDeletesGarbageAndDerivedKeysOfFormerName(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		crashPush(c, topicCommit)
 		renameRepository(c, project, renamed)
@@ -174,6 +179,7 @@ var renameScenarios = map[string]func(c *cluster){
 }
 
 func TestSweepsPruneRenamedRepositoryThatSharesPacks(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range renameScenarios {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -224,6 +230,7 @@ func TestPurgeOfForkRepeatedAfterCrashNamesItsSource(t *testing.T) {
 
 // After random forks, renames, deletions and restores, an operator removes the secret from one repository after another.
 func TestPurgeSucceedsExactlyWhenTheSecretIsGone(t *testing.T) {
+	t.Parallel()
 	const seedCount, stepCount = 40, 20
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -275,6 +282,7 @@ func changeLineage(c *cluster, action int, name, target reponame.Name) {
 
 // By the first purge, no pack of the purged repository has the secret any more.
 func TestPurgeAfterSweepsNamesAForkThatCopiedTheObjects(t *testing.T) {
+	t.Parallel()
 	for _, purged := range []reponame.Name{project, renamed} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.Push(project, "topic", noCommit, topicCommit)
@@ -297,6 +305,7 @@ func TestPurgeAfterSweepsNamesAForkThatCopiedTheObjects(t *testing.T) {
 }
 
 func TestPurgeAfterSweepsNamesTheSourceOfAFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
@@ -353,6 +362,7 @@ var sweptScenarios = map[string]func(c *cluster){
 }
 
 func TestPurgeSearchesForObjectsThatSweepsDeleted(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range sweptScenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -373,6 +383,7 @@ func TestPurgeSearchesForObjectsThatSweepsDeleted(t *testing.T) {
 }
 
 func TestPurgeOfOldNameNamesTheNewOne(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		c.Push(renamed, "topic", noCommit, topicCommit)
@@ -400,6 +411,7 @@ func (c *cluster) convertToVersion1() {
 }
 
 func TestPurgeAfterPruningByVersion1NeedsObjectIDs(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		sweptScenarios["fork pruned its first tip"](c)
 		c.runSweeps(2 * maintenance.DefaultRetention)
@@ -419,6 +431,7 @@ func TestPurgeAfterPruningByVersion1NeedsObjectIDs(t *testing.T) {
 }
 
 func TestPurgeDeletesCrashedPushToTheSource(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "topic", noCommit, topicCommit)
@@ -430,6 +443,7 @@ func TestPurgeDeletesCrashedPushToTheSource(t *testing.T) {
 }
 
 func TestPurgeSearchesForObjectsOfACondemnWithoutRecord(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		sweptScenarios["secret was pushed to both"](c)
 		c.Submit(project, repostate.Operation{ValidatedAt: c.Sync(project).Slot, Condemn: &repostate.Condemn{Inputs: []string{c.Sync(project).Packs[1].Key}}})

@@ -15,6 +15,7 @@ import (
 )
 
 func TestPurgeOfOneDeletionIgnoresUnrelatedRepositories(t *testing.T) {
+	t.Parallel()
 	for _, reusedName := range []reponame.Name{project, fork} {
 		for _, isDeleted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s deleted=%t", reusedName, isDeleted), func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestPurgeOfOneDeletionIgnoresUnrelatedRepositories(t *testing.T) {
 }
 
 func TestPurgeOfAnotherDeletionKeepsTheRecordOfAnUnfinishedPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		deleteRepository(c, project)
@@ -67,9 +69,9 @@ func TestPurgeOfAnotherDeletionKeepsTheRecordOfAnUnfinishedPurge(t *testing.T) {
 
 		assert.Zero(t, countHolders(c.Sync(project).DeletedSlot))
 
-		ids, err := c.ListUnfinishedObjects(t.Context(), project)
+		record, err := c.LoadUnfinishedPurge(t.Context(), project)
 		require.NoError(t, err)
-		assert.Contains(t, ids, baseCommit.ID)
+		assert.Contains(t, record.ObjectIDs, baseCommit.ID)
 		assert.Equal(t, 1, countHolders(firstSlot))
 	})
 }
@@ -91,6 +93,7 @@ func loseLaterSlots(c *cluster, addHolder func()) {
 }
 
 func TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		recoverWithoutLaterSlots(c, func() { c.forkRepository(project, fork) })
@@ -103,6 +106,7 @@ func TestPurgeFindsALinkedForkAfterTheNameOfItsSourceIsReused(t *testing.T) {
 }
 
 func TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		recoverWithoutLaterSlots(c, func() { renameRepository(c, project, renamed) })
 		deleteRepository(c, project)
@@ -113,6 +117,7 @@ func TestPurgeOfALinkedRenameIgnoresALaterRepositoryOfItsFormerName(t *testing.T
 }
 
 func TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("earlier"))
 		renameRepository(c, renamed, "team/legacy")
@@ -131,6 +136,7 @@ func TestPurgeFindsTheLinkedForkOfARenameThatRecoverHasRepeated(t *testing.T) {
 }
 
 func TestPurgeFindsTheForkOfARepositoryWhoseCreationACopyLacks(t *testing.T) {
+	t.Parallel()
 	for _, isDeletionCopied := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("earlier"))

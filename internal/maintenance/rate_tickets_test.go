@@ -18,6 +18,7 @@ import (
 )
 
 func TestSweepDeletesOnlyExpiredRateTickets(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		instance := c.startInstance()
 		policy := writelimit.Policy{Limits: writelimit.Limits{MaxWritesPerMinute: 60}, Subject: "agent"}
@@ -31,6 +32,7 @@ func TestSweepDeletesOnlyExpiredRateTickets(t *testing.T) {
 }
 
 func TestDeniedRateTicketsDoNotFailCollection(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		abortCount := 0
 		instance := maintenancetest.StartInstance(t, objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {

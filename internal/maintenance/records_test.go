@@ -18,6 +18,7 @@ import (
 )
 
 func TestUnpinnedPackOutlivesAnyFormOfItsRecord(t *testing.T) {
+	t.Parallel()
 	for _, expected := range []error{nil, repostate.ErrDamaged, repostate.ErrUnknownVersion} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			packKey := c.Sync(project).Packs[0].Key
@@ -44,6 +45,7 @@ func TestUnpinnedPackOutlivesAnyFormOfItsRecord(t *testing.T) {
 }
 
 func TestUnreadableUploadRecordFailsOnlyAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		instance := maintenancetest.StartInstance(t, objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Kind == objstore.KindAbort {

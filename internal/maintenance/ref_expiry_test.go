@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -38,6 +39,7 @@ func listExpiringBranches(instance *maintenancetest.Instance) (names []string) {
 }
 
 func TestSweepsExpireRefsRestorablyAndThenLeaveTheRepositoryIdle(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		instance := startWithExpiringBranches(t, store, "main", "protected", "abandoned", "updated")
@@ -66,7 +68,38 @@ func TestSweepsExpireRefsRestorablyAndThenLeaveTheRepositoryIdle(t *testing.T) {
 	})
 }
 
+func TestExpiryBesideManyRefsReadsOnlyTheBlockOfTheExpiredOne(t *testing.T) {
+	t.Parallel()
+	for _, branchCount := range []int{17_000, 170_000} {
+		synctest.Test(t, func(t *testing.T) {
+			store, policy := objstore.NewMemory(), maintenance.Policy{Grace: time.Hour, Retention: 48 * time.Hour}
+			instance := startWithExpiringBranches(t, store, "main", "abandoned")
+			time.Sleep(12 * time.Hour)
+			var creation repostate.Push
+			headID := instance.Sync(expiringName).GetHeadID()
+			for index := range branchCount {
+				creation.Updates = append(creation.Updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/agent/", index), New: headID})
+			}
+			instance.Submit(expiringName, repostate.Operation{Push: &creation})
+			time.Sleep(2 * time.Hour)
+			instance.RequireCollect(expiringName, policy)
+			time.Sleep(11 * time.Hour)
+
+			collector := maintenancetest.StartInstance(t, store)
+			collector.RequireCollect(expiringName, policy)
+			require.Equal(t, 1+branchCount, collector.Sync(expiringName).Refs.Len())
+			tableRequests := slices.DeleteFunc(collector.Recorder.GetStats().Requests, func(request objstore.Request) bool {
+				_, isTable := keys.ParseRefTableKey(request.Key)
+				return !isTable
+			})
+			require.Len(t, tableRequests, 1)
+			require.Less(t, tableRequests[0].Size, int64(16<<10))
+		})
+	}
+}
+
 func TestPausedExpiryYieldsToAnUpdateAndToARemovedRule(t *testing.T) {
+	t.Parallel()
 	for _, removesRule := range []bool{false, true} {
 		t.Run(fmt.Sprint(removesRule), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -95,6 +128,7 @@ func TestPausedExpiryYieldsToAnUpdateAndToARemovedRule(t *testing.T) {
 }
 
 func TestSlowStoreClockDuringAnUpdateDoesNotExpireItsRef(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		instance := startWithExpiringBranches(t, c.store, "main", "updated")
 		previous := maintenancetest.NewCommit("updated")

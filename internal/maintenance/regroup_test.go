@@ -49,6 +49,7 @@ func assertRegrouped(c *cluster, commitCount, wholeCount int) {
 }
 
 func TestRegroupingResumesAfterEveryStep(t *testing.T) {
+	t.Parallel()
 	for _, crashes := range []bool{false, true} {
 		var history []maintenancetest.Commit
 		t.Run(fmt.Sprint("crashes=", crashes), interleaving{
@@ -85,6 +86,7 @@ func TestPurgeDuringARegroupingLeavesNoCopy(t *testing.T) {
 }
 
 func TestLaterRegroupingReplacesTheBlobSegments(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		history := pushVersions(c, []maintenancetest.Commit{baseCommit}, 5)
 		require.NoError(t, optimizeInSmallSegments(t.Context(), c, c.Instance))
@@ -104,6 +106,7 @@ func TestLaterRegroupingReplacesTheBlobSegments(t *testing.T) {
 }
 
 func TestRegroupingKeepsTheBlobsOfALostBlobSegment(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushVersions(c, []maintenancetest.Commit{baseCommit}, 5)
 		loseBlobSegments := func(reponame.Name, string) {
@@ -119,6 +122,7 @@ func TestRegroupingKeepsTheBlobsOfALostBlobSegment(t *testing.T) {
 }
 
 func TestRegroupingEndsAfterAnotherSupersedesItsLastMerge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		history := pushVersions(c, []maintenancetest.Commit{baseCommit}, 9)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestRenameCycleDuringABackupDoesNotUndoADeletion(t *testing.T) {
+	t.Parallel()
 	const first, second = "team/first", "team/second"
 	for name, isPushedTo := range map[string]bool{"unchanged": false, "with pushes": true} {
 		t.Run(name, func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestRenameCycleDuringABackupDoesNotUndoADeletion(t *testing.T) {
 
 // The old name holds another fork of the same source, which shares a pack with the lost repository and came from its new name.
 func TestBlockedRenameOfAReusedNameStaysDue(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const archive = "team/archive"
 		c.forkRepository(project, fork)
@@ -71,6 +73,7 @@ func TestBlockedRenameOfAReusedNameStaysDue(t *testing.T) {
 
 // From the second promotion on, the repository and its fork have an equal ForkedFrom, and share a pack of the former.
 func TestPromotedForkIsNotTakenForTheRenamedRepository(t *testing.T) {
+	t.Parallel()
 	for _, isSecondPromotion := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			if isSecondPromotion {
@@ -93,6 +96,7 @@ func TestPromotedForkIsNotTakenForTheRenamedRepository(t *testing.T) {
 }
 
 func TestRenameCycleOfAForkDuringABackupDoesNotUndoADeletion(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		c.forkRepository(project, fork)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReaderFollowsItsRepositoryToARepackUnderTheNewName(t *testing.T) {
+	t.Parallel()
 	unrelatedCommit := maintenancetest.NewCommit("unrelated")
 	for _, isReused := range []bool{false, true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -36,6 +37,7 @@ func TestReaderFollowsItsRepositoryToARepackUnderTheNewName(t *testing.T) {
 }
 
 func TestRenamedForkReadsNoPackOfALaterRepositoryWithItsSourceName(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		for _, branch := range []string{"a", "b", "c", "d"} { // The fork's log grows past the source's.

@@ -14,6 +14,7 @@ import (
 
 // A backup copied the holder's log before the slots on which the fork was validated.
 func TestPinWhoseHolderSlotIsPastTheHoldersLogIsReleased(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const holderSlot = 7
 		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: holderSlot}})
@@ -25,6 +26,7 @@ func TestPinWhoseHolderSlotIsPastTheHoldersLogIsReleased(t *testing.T) {
 }
 
 func TestOrphanPinStaysWhileADeletedDescendantNeedsIt(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const lostName = "team/lost"
 		pushBranches(c, 3)
@@ -43,6 +45,7 @@ func TestOrphanPinStaysWhileADeletedDescendantNeedsIt(t *testing.T) {
 }
 
 func TestLostPackOfAForkDoesNotFailAPurge(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		require.NoError(t, c.store.Delete(t.Context(), c.Push(fork, "leak", noCommit, leakCommit).Pack.Key))

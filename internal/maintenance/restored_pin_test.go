@@ -20,6 +20,7 @@ func newReplacementPin(holder reponame.Name, source repostate.Source) *repostate
 }
 
 func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		for index := range 4 {
 			c.Push(project, fmt.Sprint("topic-", index), noCommit, topicCommit)
@@ -51,9 +52,10 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 }
 
 func TestForkOfARecoveredForkCopiesNothing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const earlierFork, laterFork = "team/earlier", "team/later"
-		addLargeObject(c, project)
+		addLFSObject(c, project)
 		c.forkRepository(project, fork)
 		c.forkRepository(fork, earlierFork)
 		c.restoreCopy(map[reponame.Name]uint64{project: 2})
@@ -70,6 +72,7 @@ func TestForkOfARecoveredForkCopiesNothing(t *testing.T) {
 }
 
 func TestBackupThatOverlapsTheExpiryOfAForkLeadsASweepToIt(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.forkRepository(project, fork)
 		c.Push(fork, "topic", noCommit, topicCommit)
@@ -93,6 +96,7 @@ func TestBackupThatOverlapsTheExpiryOfAForkLeadsASweepToIt(t *testing.T) {
 
 // The source's log lacks the push whose pack its descendants use, and every restored key is past its grace period.
 func TestSourceThatIsCollectedFirstKeepsThePacksOfUnpinnedDescendants(t *testing.T) {
+	t.Parallel()
 	const grandchild = "team/grandchild"
 	for name, derive := range map[string]func(*cluster){
 		"fork":   func(c *cluster) { c.forkRepository(fork, grandchild) },
@@ -127,6 +131,7 @@ func TestSourceThatIsCollectedFirstKeepsThePacksOfUnpinnedDescendants(t *testing
 }
 
 func TestPinThatIsPlacedAgainWithAnotherIDKeepsThePacksOfItsHolder(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
@@ -140,6 +145,7 @@ func TestPinThatIsPlacedAgainWithAnotherIDKeepsThePacksOfItsHolder(t *testing.T)
 }
 
 func TestPurgeFindsAForkOfANameThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
 	for isNameReused, expectedHolders := range map[bool][]string{false: {"team/fork"}, true: nil} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			const lostName = "team/lost"
@@ -162,6 +168,7 @@ func TestPurgeFindsAForkOfANameThatTheBackupLacks(t *testing.T) {
 }
 
 func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
+	t.Parallel()
 	for _, isRestored := range []bool{true, false} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			packKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
@@ -186,6 +193,7 @@ func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
 }
 
 func TestPinOfARenameOutlivesItsUseByTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	for _, hasPacks := range []bool{true, false} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			name := project
@@ -210,6 +218,7 @@ func TestPinOfARenameOutlivesItsUseByTheGracePeriod(t *testing.T) {
 }
 
 func TestConcurrentRecoveriesOfAForkSucceedAndLeaveNoPin(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const grandchild = "team/grandchild"
 		c.Push(project, "topic", noCommit, topicCommit)

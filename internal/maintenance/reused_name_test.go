@@ -33,6 +33,7 @@ func countRequestsWithPrefix(instance *maintenancetest.Instance, kind objstore.K
 }
 
 func TestExpiryOfManyForksOfOneNameIsNotQuadratic(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		forkAndDeleteRepeatedly(c)
 		time.Sleep(2 * maintenance.DefaultRetention)
@@ -45,6 +46,7 @@ func TestExpiryOfManyForksOfOneNameIsNotQuadratic(t *testing.T) {
 }
 
 func TestCollectionAfterManyRenamesBetweenTwoNamesIsNotQuadratic(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		for range reuseCount {
 			renameRepository(c, project, renamed)
@@ -59,6 +61,7 @@ func TestCollectionAfterManyRenamesBetweenTwoNamesIsNotQuadratic(t *testing.T) {
 }
 
 func TestPurgeOfManyForksOfOneNameDoesNotCollectTheSourcePerFork(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		forkAndDeleteRepeatedly(c)
 		collector := c.startInstance()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSweepCollectsAbandonedUploadsInEveryShard(t *testing.T) {
+	t.Parallel()
 	for shard := range keys.UploadShardCount {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			name := createRepositories(c, 1)[0]

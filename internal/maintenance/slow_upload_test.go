@@ -16,6 +16,7 @@ import (
 )
 
 func TestSlowUploadCommitsWithACollectionDuringEveryAttempt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const repositoryName, maxUploadCount = "team/app", 10
 		store, uploadCount := objstore.NewMemory(), 0

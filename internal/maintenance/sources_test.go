@@ -15,6 +15,7 @@ import (
 )
 
 func TestSweepsOptimizeRepositoryThatWasRenamedBeforeItsFirstRepack(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.Push(project, "topic", topicCommit, noCommit)
@@ -32,6 +33,7 @@ func TestSweepsOptimizeRepositoryThatWasRenamedBeforeItsFirstRepack(t *testing.T
 }
 
 func TestRenamedForkKeepsSharingUnoptimizedPacks(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		sharedKey := c.Sync(project).Packs[0].Key
 		c.forkRepository(project, fork)
@@ -42,6 +44,7 @@ func TestRenamedForkKeepsSharingUnoptimizedPacks(t *testing.T) {
 }
 
 func TestRepackAfterRenameDoesNotRestorePurgedObjects(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		renameRepository(c, project, renamed)

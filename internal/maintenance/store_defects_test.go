@@ -31,6 +31,7 @@ func (s emptyFirstPageStore) List(ctx context.Context, query objstore.ListQuery)
 }
 
 func TestSweepContinuesAfterAnEmptyPage(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		sweeper := maintenancetest.StartInstance(t, emptyFirstPageStore{c.store})
 		for range 3 {
@@ -44,6 +45,7 @@ func TestSweepContinuesAfterAnEmptyPage(t *testing.T) {
 }
 
 func TestCollectionOfActiveRepositoriesSkipsItsOwnMarkers(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		names := createRepositories(c, 20)
 		for _, name := range names {
@@ -68,6 +70,7 @@ func TestCollectionOfActiveRepositoriesSkipsItsOwnMarkers(t *testing.T) {
 
 // A versioned MinIO bucket lists a directory that holds only delete markers.
 func TestEmptyLFSPrefixNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		deleteRepository(c, project)
 		slot := c.Submit(project, repostate.Operation{Fence: &repostate.Fence{}}).Slot
@@ -84,6 +87,7 @@ func TestEmptyLFSPrefixNeedsNoRecovery(t *testing.T) {
 }
 
 func TestCollectionThatIsPausedAcrossAnErasureNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		paused := c.startInstance()

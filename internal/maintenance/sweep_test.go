@@ -38,6 +38,7 @@ func (s limitPageSize) List(ctx context.Context, query objstore.ListQuery) (objs
 }
 
 func TestQuietRepositorySettlesInTwoVisits(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 3)
 		sweeper := c.runSweeps(3 * time.Hour)
@@ -49,6 +50,7 @@ func TestQuietRepositorySettlesInTwoVisits(t *testing.T) {
 }
 
 func TestIdleRepositoriesCostSweepsNothing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		createRepositories(c, 10)
 		c.runSweeps(3 * time.Hour)
@@ -61,6 +63,7 @@ func TestIdleRepositoriesCostSweepsNothing(t *testing.T) {
 }
 
 func TestInstancesThatLoseAClaimListLessOften(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const instanceCount, pageCount = 20, 20
 		createRepositories(c, 5*pageCount-1)
@@ -86,6 +89,7 @@ func TestInstancesThatLoseAClaimListLessOften(t *testing.T) {
 }
 
 func TestInstancesDivideASweep(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		names := append(createRepositories(c, 39), project)
 		time.Sleep(maintenance.DefaultGrace)
@@ -106,6 +110,7 @@ func TestInstancesDivideASweep(t *testing.T) {
 }
 
 func TestAllInstancesTogetherClaimAtMostTheSweepRate(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const pageCount, pageTime = 8, 5 * time.Second / 250
 		createRepositories(c, 5*pageCount-1)
@@ -126,6 +131,7 @@ func TestAllInstancesTogetherClaimAtMostTheSweepRate(t *testing.T) {
 }
 
 func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)
 		defer cancel()
@@ -141,6 +147,7 @@ func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
 }
 
 func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Node.CompactsInBackground.Store(true)
 		const pushesPerHour = 4
@@ -155,6 +162,7 @@ func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
 }
 
 func TestCollectActiveWithShortPeriodsIgnoresDueTimes(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		names := append(createRepositories(c, 12), project)
 		discardTopic(c)
@@ -169,6 +177,7 @@ func TestCollectActiveWithShortPeriodsIgnoresDueTimes(t *testing.T) {
 }
 
 func TestDamagedClaimStopsOnlyItsSweep(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		key := keys.GetSweepClaimKey(time.Now().Truncate(time.Hour), 0)
 		require.NoError(t, c.store.Create(t.Context(), key, []byte(`PLSW 1 0 0 "~" 00000000`)))
@@ -179,6 +188,7 @@ func TestDamagedClaimStopsOnlyItsSweep(t *testing.T) {
 }
 
 func TestPausedSweepEndsIfItsClaimsWereDeleted(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		require.NoError(t, c.Sweep(t.Context(), defaultPolicy, time.Hour))
 		paused, done := c.startInstance(), make(chan error)
@@ -193,6 +203,7 @@ func TestPausedSweepEndsIfItsClaimsWereDeleted(t *testing.T) {
 }
 
 func TestBusyRepositoryIsVisitedIfPinnedUploadsFillThePage(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 6)
 		c.Fork(project, fork)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestOneInstanceTakesOverARepackOnlyAfterItsOwnerHasCrashed(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		content := make([]byte, 5<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -55,6 +56,7 @@ func TestOneInstanceTakesOverARepackOnlyAfterItsOwnerHasCrashed(t *testing.T) {
 }
 
 func TestLostReplyOfAClaimDoesNotDelayATakeover(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		content := make([]byte, 5<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)

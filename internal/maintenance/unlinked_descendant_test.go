@@ -24,10 +24,10 @@ func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, ta
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const lostName = "team/lost"
 		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-		addLargeObject(c, lostName)
+		addLFSObject(c, lostName)
 		createDescendant(c, lostName, fork)
 		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
-		// Release 0.2.0 writes no link, and its sweeps fence the log and delete the announcements.
+		// Release 0.2.0 writes no link, and its sweeps fence the log and delete the uploads.
 		c.Submit(lostName, repostate.Operation{Fence: &repostate.Fence{}})
 		require.NoError(t, c.store.Delete(t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
 		if isRecovered {
@@ -41,16 +41,17 @@ func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, ta
 			require.ErrorIs(t, err, map[bool]error{false: maintenance.ErrNeedsRecovery}[isRecovered])
 		}
 
-		largeObjects := slices.Collect(c.Sync(fork).LargeObjects.All())
-		require.Len(t, largeObjects, 1)
-		if key := largeObjects[0].LFSPrefix + largeObjects[0].OID; !slices.Contains(c.listKeys(keys.LFSRoot), key) {
+		lfsObjects := slices.Collect(c.Sync(fork).LFSObjects.All())
+		require.Len(t, lfsObjects, 1)
+		if key := lfsObjects[0].LFSPrefix + lfsObjects[0].OID; !slices.Contains(c.listKeys(keys.LFSRoot), key) {
 			violation = fmt.Errorf("the live Git LFS object %s was deleted", key)
 		}
 	})
 	return violation
 }
 
-func TestReuseOfALostNameKeepsTheLargeObjectsOfAnUnlinkedDescendant(t *testing.T) {
+func TestReuseOfALostNameKeepsTheLFSObjectsOfAnUnlinkedDescendant(t *testing.T) {
+	t.Parallel()
 	for name, createDescendant := range descendantCreations {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, recreateLostName(t, createDescendant, false))
@@ -58,7 +59,8 @@ func TestReuseOfALostNameKeepsTheLargeObjectsOfAnUnlinkedDescendant(t *testing.T
 	}
 }
 
-func TestRecoveryOfAnUnlinkedDescendantProtectsItsLargeObjects(t *testing.T) {
+func TestRecoveryOfAnUnlinkedDescendantProtectsItsLFSObjects(t *testing.T) {
+	t.Parallel()
 	for name, createDescendant := range descendantCreations {
 		t.Run(name, func(t *testing.T) { require.NoError(t, recreateLostName(t, createDescendant, true)) })
 	}

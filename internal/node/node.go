@@ -39,6 +39,8 @@ type Options struct {
 	// Compaction is the initial value of Node.CompactsInBackground.
 	Compaction             bool
 	AdvertisementCacheSize int64
+	// AllowsShortExpiry is that of repoadmin.Service.
+	AllowsShortExpiry bool
 
 	Objects      odb.CacheOptions
 	Logs         repolog.Options
@@ -102,7 +104,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
 	options.Ingest.Clock, options.Ingest.WriteRates = n.Clock, writelimit.NewRateLimiter(store, n.Clock, logger)
 	revocations := auth.NewRevocations(store, n.Clock)
-	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.Reservation) (bool, error) {
+	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.RefLease) (bool, error) {
 		return n.Merger.MergeForHolder(ctx, repo, reservation, revocations.CheckMergeCredential)
 	}
 	options.Ingest.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
@@ -117,6 +119,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	options.UploadPack.Refs, options.UploadPack.ClonePacks = n.Advertisements, n.clonePacks
 	n.UploadPack = uploadpack.NewService(options.UploadPack)
 	n.Admin = repoadmin.NewService(objstore.ConfirmListings(store), n.Clock, n.Repositories.Open, n.Ingester)
+	n.Admin.AllowsShortExpiry = options.AllowsShortExpiry
 	n.Merger = merge.NewService(store, n.Clock, n.Repositories.Open, n.Ingester)
 	return n, nil
 }
@@ -127,7 +130,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 		options.ReadWallClock = n.Clock.ReadTime
 	}
 	onSlotWon := options.OnSlotWon
-	options.OnSlotWon = func(name reponame.Name, record *repostate.Record, state *repostate.State) {
+	options.OnSlotWon = func(name reponame.Name, record *repostate.SlotRecord, state *repostate.State) {
 		if n.CompactsInBackground.Load() {
 			n.Maintainer.ObserveWonSlot(name, state)
 		}
@@ -149,7 +152,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *maintenance.Maintainer {
 	options.Store, options.Clock, options.OpenRepository, options.Logger = objstore.ConfirmListings(n.Store), n.Clock, n.Repositories.Open, cmp.Or(options.Logger, logger)
 	options.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
-		n.Ingester.FenceWithdrawnSources(ctx, repo, state, updates)
+		_ = n.Ingester.FenceWithdrawnSources(ctx, repo, state, updates) // No client awaits an expiry.
 	}
 	return maintenance.New(options)
 }

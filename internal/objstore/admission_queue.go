@@ -87,7 +87,7 @@ func (q *admissionQueue) enqueueRequest(repository string, isExempt bool) *waiti
 		waiting.element, q.backlogByName[repository] = q.backlog.PushBack(waiting), waiting
 	}
 	waiting.requestCount++
-	q.rate.hasDeferred, q.rate.futility.hasDeferred = true, true
+	q.rate.hasDeferred, q.rate.classifier.hasDeferred = true, true
 	if !q.isPolling {
 		q.isPolling = true
 		time.AfterFunc(backlogPollInterval, q.admitBacklog)
@@ -101,7 +101,7 @@ func (q *admissionQueue) tryAdmitNewRequestLocked(isExempt bool) bool {
 	}
 	q.newRequestTokens = max(q.newRequestTokens-1, 0)
 	q.rate.admittedCount++
-	q.rate.futility.admittedCount++
+	q.rate.classifier.admittedCount++
 	return true
 }
 
@@ -132,7 +132,7 @@ func (q *admissionQueue) admitBacklog() {
 		}
 		next, _ := element.Value.(*waitingRepository)
 		q.backlogTokens -= min(float64(next.requestCount), maxAdmissionCost)
-		q.rate.futility.admittedCount++
+		q.rate.classifier.admittedCount++
 		q.removeRepositoryLocked(next)
 	}
 	for q.backlog.Len() > 0 {
@@ -175,6 +175,6 @@ func (q *admissionQueue) recordPermitWait(wait time.Duration) {
 	if wait > maxRandomPermitWait {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.rate.futility.recordQueueing()
+		q.rate.classifier.recordQueueing()
 	}
 }

@@ -36,12 +36,12 @@ const (
 type admissionRate struct {
 	// integralRate is the integral term, in admissions per second. 0 means no limit.
 	integralRate float64
-	futility     futilityDetector
+	classifier   throttleClassifier
 	baseline     throttleBaseline
 
 	intervalStart time.Time
 	// reads and admittedCount are halved after each interval, so they approximate the counts of the last second.
-	reads         readCounts
+	reads         attemptCounts
 	admittedCount float64
 	// hasDeferred is set if a new request has joined the backlog in this interval.
 	hasDeferred bool
@@ -53,9 +53,9 @@ func (a *admissionRate) isLimited() bool { return a.integralRate > 0 }
 
 // recordRead takes the result of one attempt of a read of priority High.
 func (a *admissionRate) recordRead(isThrottled bool) {
-	a.reads.addRead(isThrottled)
-	a.futility.reads.addRead(isThrottled)
-	a.baseline.reads.addRead(isThrottled)
+	a.reads.addAttempt(isThrottled)
+	a.classifier.reads.addAttempt(isThrottled)
+	a.baseline.reads.addAttempt(isThrottled)
 	if !a.isLimited() && a.reads.throttled >= minThrottledCount && a.reads.getThrottledShare() > activationThrottleShare {
 		a.integralRate, a.emptyBacklogCount = max(a.admittedCount/2, minAdmissionRate), 0
 	}
@@ -63,7 +63,7 @@ func (a *admissionRate) recordRead(isThrottled bool) {
 
 // admitsAllNewRequests reports whether a new request may exceed getNewRequestRate.
 func (a *admissionRate) admitsAllNewRequests() bool {
-	return !a.isLimited() || a.futility.isFutile()
+	return !a.isLimited() || a.classifier.isLimitIneffective()
 }
 
 // getExcessShare returns the throttled share of the reads above the baseline.
@@ -90,7 +90,7 @@ func (a *admissionRate) getBacklogRate() float64 {
 		rate = max(rate, a.admittedCount)
 	}
 	rate *= max(1-a.getExcessShare()/spareThrottleShare, minBacklogShare)
-	if a.futility.isFutile() { // An unlimited backlog would sustain an overload that was mistaken for futility.
+	if a.classifier.isLimitIneffective() { // An unlimited backlog would sustain an overload that was mistaken for an ineffective limit.
 		return max(rate, a.admittedCount)
 	}
 	return rate
@@ -98,12 +98,12 @@ func (a *admissionRate) getBacklogRate() float64 {
 
 // updateRates applies the intervals that have ended by now.
 func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
-	a.futility.evaluatePeriod(now, a.baseline.isHigh())
+	a.classifier.evaluatePeriod(now, a.baseline.isHigh())
 	for index := range min(now.Sub(a.intervalStart)/controlInterval, maxIdleIntervalCount) {
 		if index == 0 || !hasBacklog { // A pause of the process does not show spare capacity.
 			a.updateIntegralRate(hasBacklog)
 		}
-		a.reads, a.admittedCount = readCounts{a.reads.total / 2, a.reads.throttled / 2}, a.admittedCount/2
+		a.reads, a.admittedCount = attemptCounts{a.reads.total / 2, a.reads.throttled / 2}, a.admittedCount/2
 		a.intervalStart, a.hasDeferred = now, false
 	}
 }
@@ -112,7 +112,7 @@ func (a *admissionRate) updateRates(now time.Time, hasBacklog bool) {
 func (a *admissionRate) updateIntegralRate(hasBacklog bool) {
 	a.unthrottledCount = countConsecutive(a.unthrottledCount, hasBacklog && a.reads.throttled < negligibleThrottledCount)
 	a.emptyBacklogCount = countConsecutive(a.emptyBacklogCount, !hasBacklog && !a.hasDeferred)
-	a.baseline.endInterval(hasBacklog, a.futility.hasQueuedRead)
+	a.baseline.endInterval(hasBacklog, a.classifier.hasQueuedRead)
 	gain := integralGain
 	if a.backlogCount = countConsecutive(a.backlogCount, hasBacklog); a.backlogCount > settlingIntervalCount {
 		gain = settledIntegralGain

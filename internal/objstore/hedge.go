@@ -23,7 +23,7 @@ const (
 	// A latency above outlierFactor times the median is what hedges avoid, so it must not raise their delay.
 	outlierFactor = 4
 	// Each answered request earns one token and each hedge costs hedgeCost, so
-	// that futile hedges add at most a tenth to the load.
+	// that ineffective hedges add at most a tenth to the load.
 	hedgeCost      = 10
 	maxHedgeTokens = 16 * hedgeCost
 )
@@ -97,7 +97,7 @@ func (h *hedger) recordLatency(latency time.Duration) {
 func (h *hedger) getDelay() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	// Most hedges are futile when a slow store or machine uses up the budget, so its second half is for ever slower requests.
+	// Most hedges are ineffective when a slow store or machine uses up the budget, so its second half is for ever slower requests.
 	return h.delay * (maxHedgeTokens / 2) / time.Duration(min(max(h.tokens, 2*hedgeCost), maxHedgeTokens/2))
 }
 

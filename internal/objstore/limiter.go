@@ -48,6 +48,7 @@ type Limiter struct {
 	reads, writes *directionLimits
 	parts         *admission.Pool
 	admissions    admissionQueue
+	deletions     deletionPacer
 }
 
 type directionLimits struct {
@@ -110,31 +111,37 @@ func (l *Limiter) AwaitCapacity(ctx context.Context, repository string) error {
 	return l.admissions.awaitAdmission(ctx, repository, &l.reads.scope)
 }
 
-// Wrap returns a Store whose attempts l limits. store must not retry.
+// Wrap returns a Store whose attempts l limits. store must not retry. The result needs a Retrier, because it splits large deletions.
 func (l *Limiter) Wrap(store Store) Store {
-	return Intercept(store, func(ctx context.Context, request Request, send Sender) (response Response, err error) {
-		limits, class := l.writes, getRequestClass(ctx)
-		if request.Kind.isRead() {
-			limits = l.reads
-		}
-		if entry := getQueueEntry(ctx); entry != nil {
-			response, err = entry.sendInTurn(ctx, send)
-		} else {
-			response, err = l.sendWithPermit(ctx, limits, class, request, send)
-		}
-		isThrottled := errors.Is(err, ErrThrottled)
-		if isThrottled {
-			limits.scope.addRepository(getKeyRepository(request.Key))
-			limits.runLimitHook(ctx)
-		}
-		if class == highClass && request.Kind.isRead() && (isThrottled || isConclusive(err)) {
-			l.admissions.recordRead(isThrottled)
-		}
-		for _, lowerLimit := range limits.byClass[class+1:] {
-			lowerLimit.recordResult(err, true)
-		}
-		return response, err
-	})
+	return pacedStore{Store: Intercept(store, l.sendLimited), pacer: &l.deletions}
+}
+
+func (l *Limiter) sendLimited(ctx context.Context, request Request, send Sender) (response Response, err error) {
+	limits, class := l.writes, getRequestClass(ctx)
+	if request.Kind.isRead() {
+		limits = l.reads
+	}
+	if entry := getQueueEntry(ctx); entry != nil {
+		response, err = entry.sendInTurn(ctx, send)
+	} else {
+		response, err = l.sendWithPermit(ctx, limits, class, request, send)
+	}
+	isThrottled := errors.Is(err, ErrThrottled)
+	if isThrottled {
+		limits.scope.addRepository(getKeyRepository(request.Key))
+		limits.runLimitHook(ctx)
+	}
+	switch {
+	case !isThrottled && !isConclusive(err):
+	case class == highClass && request.Kind.isRead():
+		l.admissions.recordRead(isThrottled)
+	case request.Kind == KindPut || request.Kind == KindCreate:
+		l.deletions.recordOtherWrite(isThrottled)
+	}
+	for _, lowerLimit := range limits.byClass[class+1:] {
+		lowerLimit.recordResult(err, true)
+	}
+	return response, err
 }
 
 func (l *Limiter) sendWithPermit(ctx context.Context, limits *directionLimits, class requestClass, request Request, send Sender) (_ Response, err error) {

@@ -1,11 +1,9 @@
 package objstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 )
@@ -23,7 +21,9 @@ const (
 type writeMonitor struct {
 	mutex sync.Mutex
 	// hasFailed is set if a write has failed since answeredAt.
-	hasFailed       bool
+	hasFailed bool
+	// wasPingDenied is set if the last failed ping got ErrDenied.
+	wasPingDenied   bool
 	failedPingCount int
 	answeredAt      time.Time
 	pingedAt        time.Time
@@ -53,21 +53,26 @@ func (m *writeMonitor) checkWrites(store Store) error {
 		m.pingedAt = time.Now()
 		go m.sendPing(store, m.pingKey, m.pingedAt)
 	}
-	if m.failedPingCount >= maxFailedWritePingCount {
+	switch {
+	case m.failedPingCount < maxFailedWritePingCount:
+		return nil
+	case m.wasPingDenied:
+		return fmt.Errorf("%w: the last %d writes failed", ErrDenied, m.failedPingCount)
+	default:
 		return fmt.Errorf("%w: the last %d writes failed", ErrUnavailable, m.failedPingCount)
 	}
-	return nil
 }
 
 func (m *writeMonitor) sendPing(store Store, key string, sentAt time.Time) {
 	ctx := context.Background() // The store's client has a timeout.
-	if store.Put(ctx, key, io.NewSectionReader(bytes.NewReader(make([]byte, writePingSize)), 0, writePingSize)) == nil {
+	err := store.Put(ctx, key, NewBody(make([]byte, writePingSize)))
+	if err == nil {
 		_ = store.Delete(ctx, key) // A later Probe deletes an abandoned key.
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.answeredAt.Before(sentAt) {
-		m.failedPingCount++
+		m.failedPingCount, m.wasPingDenied = m.failedPingCount+1, errors.Is(err, ErrDenied)
 	}
 }

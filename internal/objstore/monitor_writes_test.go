@@ -52,6 +52,14 @@ func TestInstanceWhoseWritesFailIsUnhealthyUntilTheyRecover(t *testing.T) {
 	}
 }
 
+func TestCheckNamesDeniedWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newWriteFaultStore(t, "", objstore.ErrDenied, 0, new(atomic.Bool))
+		require.Error(t, store.Create(t.Context(), "key", nil))
+		require.ErrorIs(t, store.runChecks(t.Context(), 3*time.Second), objstore.ErrDenied)
+	})
+}
+
 func TestWriteFailureThatIsNotTheInstancesFailsNoCheck(t *testing.T) {
 	for _, testCase := range []struct {
 		faultyPrefix       string

@@ -13,6 +13,7 @@ type Observation struct {
 	Key  string
 	// RequestID names the client request that caused the attempt, and is empty for shared work.
 	RequestID string
+	Cause     trace.Cause
 	// Bytes is the byte count that the attempt read or wrote.
 	Bytes    int64
 	Duration time.Duration
@@ -47,6 +48,7 @@ func WithObserver(store Store, observe func(Observation)) Store {
 			Kind:      request.Kind,
 			Key:       request.Key,
 			RequestID: trace.GetRequestID(ctx),
+			Cause:     trace.GetCause(ctx),
 			Bytes:     byteCount,
 			Duration:  time.Since(start),
 			Err:       err,

@@ -29,14 +29,14 @@ const (
 )
 
 // Probe checks that store enforces put-if-absent under concurrency, lists new
-// keys in order, and reports absent keys as such. It takes four round trips and
+// keys and directories in order, and reports absent keys as such. It takes four round trips and
 // about twenty requests, more on MinIO, and deletes what it wrote.
 func Probe(ctx context.Context, store Store) error {
 	// A hedge could create a key again after its deletion.
 	ctx = DisableHedging(ctx)
 	prefix := NewProbeKeyPrefix()
-	// A store that walks a directory tree lists b/c before b-c.
-	keys := []string{prefix + "a", prefix + "b-c", prefix + "b/c"}
+	// A store that walks a directory tree lists b/c before b-c, or the directory b/ before b-a/.
+	keys := []string{prefix + "b-a/c", prefix + "b-c", prefix + "b/c"}
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
 		return err
 	}
@@ -89,6 +89,7 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 		storeTime, err = checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:])
 		return err
 	})
+	group.Go(func() error { return checkDirectoryOrder(ctx, store, prefix, []string{prefix + "b-a/", prefix + "b/"}) })
 	group.Go(func() error { return checkExistingKey(ctx, store, keys[0]) })
 	for index, key := range keys {
 		group.Go(func() error { return checkContent(ctx, store, key, winners[index]) })
@@ -184,6 +185,21 @@ func checkListing(ctx context.Context, store Store, query ListQuery, expected []
 		return time.Time{}, fmt.Errorf("%w: LIST must be in byte order, also across \"/\", and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
 	}
 	return storeTime, nil
+}
+
+// checkDirectoryOrder tests what the pages of the repository list rely on.
+func checkDirectoryOrder(ctx context.Context, store Store, prefix string, expected []string) error {
+	var listed []string
+	for page, err := range ListPages(ctx, store, ListQuery{Prefix: prefix, GroupByDirectory: true}) {
+		if err != nil {
+			return fmt.Errorf("probe LIST with a delimiter: %w", err)
+		}
+		listed = append(listed, page.Directories...)
+	}
+	if !slices.Equal(listed, expected) {
+		return fmt.Errorf("%w: LIST with a delimiter must return common prefixes in byte order: listed %q, expected %q", ErrUnsuitable, listed, expected)
+	}
+	return nil
 }
 
 func listOldestProbeObjects(ctx context.Context, store Store) (ListPage, error) {

@@ -52,6 +52,17 @@ func (s directoryOrderStore) List(ctx context.Context, query objstore.ListQuery)
 	return page, err
 }
 
+// directoryNameOrderStore orders keys correctly, but common prefixes without their delimiter, as SeaweedFS 4.53 does.
+type directoryNameOrderStore struct{ objstore.Store }
+
+func (s directoryNameOrderStore) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
+	page, err := s.Store.List(ctx, query)
+	slices.SortFunc(page.Directories, func(left, right string) int {
+		return strings.Compare(strings.TrimSuffix(left, "/"), strings.TrimSuffix(right, "/"))
+	})
+	return page, err
+}
+
 func countObjects(t *testing.T, store objstore.Store) int {
 	page, err := store.List(t.Context(), objstore.ListQuery{})
 	require.NoError(t, err)
@@ -61,7 +72,7 @@ func countObjects(t *testing.T, store objstore.Store) int {
 func TestProbeRefusesUnsuitableStores(t *testing.T) {
 	for _, store := range []objstore.Store{
 		racyStore{objstore.NewMemory()}, unconditionalStore{objstore.NewMemory()},
-		unorderedStore{objstore.NewMemory()}, directoryOrderStore{objstore.NewMemory()},
+		unorderedStore{objstore.NewMemory()}, directoryOrderStore{objstore.NewMemory()}, directoryNameOrderStore{objstore.NewMemory()},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			require.ErrorIsf(t, objstore.Probe(t.Context(), store), objstore.ErrUnsuitable, "%T", store)
@@ -95,7 +106,7 @@ func TestProbeCost(t *testing.T) {
 		require.NoError(t, objstore.Probe(t.Context(), store))
 		stats := store.GetStats()
 		assert.Equal(t, 4, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 4, objstore.KindCreate: 13, objstore.KindList: 2, objstore.KindDelete: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 4, objstore.KindCreate: 13, objstore.KindList: 3, objstore.KindDelete: 1}, stats.Counts)
 	})
 }
 

@@ -20,6 +20,8 @@ type Profile struct {
 	MayOmitKeys bool
 	// MayFailCorruptReads: Get of a corrupt object fails like a request during an outage.
 	MayFailCorruptReads bool
+	// MayDenyValidWrites: a PUT can get AccessDenied while other keys of its directory are deleted, as in a store on a file system.
+	MayDenyValidWrites bool
 	// LocksKeys: each Create, also a losing one, delays all other requests for its key, and waits until no read of it is in progress.
 	LocksKeys bool
 	// SerializesListings: concurrent listings delay each other.
@@ -35,14 +37,14 @@ var (
 	// CephProfile has MayOverwrite, because Ceph ignores conditions from the instant at which versioning is enabled.
 	CephProfile = Profile{Name: "ceph", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOverwrite: true}
 	// GenericProfile is for a store that enforces conditions and lists every key, such as the embedded one.
-	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true}
-	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
+	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayDenyValidWrites: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayDenyValidWrites: true, MayOmitKeys: true, MayOverwrite: true, LocksKeys: true, SerializesListings: true}
 	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
-	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayDenyValidWrites: true, MayOmitKeys: true, LocksKeys: true, SerializesListings: true}
 	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
-	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOverwrite: true}
+	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayDenyValidWrites: true, MayOverwrite: true}
 	// UnknownProfile applies to every store that is not recognized. It may be any of the others behind a proxy that hides its headers.
-	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
+	UnknownProfile = Profile{Name: "unknown", MayLoseWrites: true, MayIgnoreConditions: true, MayFailCorruptReads: true, MayDenyValidWrites: true, MayOmitKeys: true, MayOverwrite: true}
 )
 
 // FindProfile returns the profile with name, in any letter case.

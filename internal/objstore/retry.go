@@ -61,19 +61,19 @@ func reportFailure(ctx context.Context, err error) {
 	}
 }
 
-// Wrap returns a Store that retries the requests of store.
+// Wrap returns a Store that retries the requests of store. Of a deletion, it repeats only the keys that remain.
 func (r *Retrier) Wrap(store Store) Store {
-	return Intercept(store, func(ctx context.Context, _ Request, send Sender) (response Response, err error) {
+	return resumingStore{Intercept(store, func(ctx context.Context, _ Request, send Sender) (response Response, err error) {
 		err = r.Run(ctx, func(ctx context.Context) error {
 			response, err = send(ctx)
 			return err
 		})
 		return response, err
-	})
+	})}
 }
 
 // Run calls attempt until its error is not ErrTransient. It returns
-// ErrUnavailable once the retry period has ended.
+// ErrUnavailable once the retry period has ended, with ErrDenied if the last attempt was denied.
 func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) error {
 	err := attempt(ctx)
 	if !r.recordResult(ctx, err) {
@@ -96,14 +96,18 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 		}
 	}
 	// The cause is not wrapped, so that an enclosing Run does not retry it.
-	return fmt.Errorf("%w after %s of retries: %s", ErrUnavailable, time.Since(firstFailureAt).Round(time.Second), err.Error())
+	finalErr := ErrUnavailable
+	if errors.Is(err, ErrDenied) {
+		finalErr = fmt.Errorf("%w: %w", ErrUnavailable, ErrDenied)
+	}
+	return fmt.Errorf("%w after %s of retries: %s", finalErr, time.Since(firstFailureAt).Round(time.Second), err.Error())
 }
 
 func (r *Retrier) isInRetryPeriod(firstFailureAt time.Time, lastErr error) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	elapsed := time.Since(firstFailureAt)
-	if errors.Is(lastErr, ErrConflict) { // Answers to other calls do not suggest that it will end.
+	if errors.Is(lastErr, ErrConflict) || errors.Is(lastErr, ErrDenied) { // Answers to other calls do not suggest that it will end.
 		return elapsed < retryPeriod
 	}
 	return elapsed < retryPeriod || elapsed < maxRetryPeriod && time.Since(r.lastAnswerAt) < retryPeriod

@@ -29,9 +29,14 @@ var (
 	ErrConflict = fmt.Errorf("%w beside another write", ErrTransient)
 	// ErrServerFailure is an ErrTransient from a store that answered with an error of its own.
 	ErrServerFailure = fmt.Errorf("%w on the server", ErrTransient)
+	// ErrDenied reports that the store's access policy refuses a request. Only an operator can change that.
+	ErrDenied = errors.New("object store denies access")
 	// ErrUnavailable reports that a Retrier has stopped repeating a request.
 	ErrUnavailable = errors.New("object store unavailable")
 )
+
+// DenialMessage describes ErrDenied to a client. It names no key.
+const DenialMessage = "the object store denies the server access, and an operator must correct its permissions"
 
 // Store is a strongly consistent bucket, safe for concurrent use. A write that
 // returns nil is durable and visible to every later Get and List. A write that
@@ -53,7 +58,7 @@ type Store interface {
 	// List returns one page of keys in ascending byte order. The page may be
 	// shorter than query.MaxKeys although more keys follow.
 	List(ctx context.Context, query ListQuery) (ListPage, error)
-	// Delete removes keys. An absent key is not an error.
+	// Delete removes keys, in any order. An absent key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 	// AbortMultipartUploads aborts the incomplete multipart uploads under
 	// prefix that filter selects, and returns their count.
@@ -144,5 +149,6 @@ func NewBody(data []byte) *io.SectionReader {
 
 // isConclusive reports whether err is the store's answer rather than a failure.
 func isConclusive(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
+	_, isPartial := errors.AsType[*PartialDeletionError](err)
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || isPartial
 }

@@ -14,7 +14,7 @@ const (
 // A minimum cannot rise with the admissions that it allows. So in a real overload, it raises the throttled share only once, to at most
 // about twice targetThrottleShare. The zero value is ready to use.
 type throttleBaseline struct {
-	reads    readCounts
+	reads    attemptCounts
 	minShare float64
 	// intervalCount counts the intervals of the backlog, up to the end of the ramp.
 	intervalCount int
@@ -32,7 +32,7 @@ func (b *throttleBaseline) endInterval(hasBacklog, hasQueuedRead bool) {
 	} else {
 		b.minShare = min(b.minShare, b.reads.getThrottledShare())
 	}
-	b.reads = readCounts{b.reads.total * baselineDecay, b.reads.throttled * baselineDecay}
+	b.reads = attemptCounts{b.reads.total * baselineDecay, b.reads.throttled * baselineDecay}
 }
 
 func (b *throttleBaseline) getShare() float64 {

@@ -126,7 +126,7 @@ func (h *NameHistory) scanIncarnations(ctx context.Context, state *repostate.Sta
 	return scan.incarnations, nil
 }
 
-func (s *incarnationScan) addRecord(name reponame.Name, record *repostate.Record) {
+func (s *incarnationScan) addRecord(name reponame.Name, record *repostate.SlotRecord) {
 	s.slot, s.time = record.Slot, record.Time
 	for _, decision := range record.Decisions {
 		if decision.Verdict.IsAccepted() {

@@ -19,7 +19,7 @@ func (h *NameHistory) scanAcrossDamage(ctx context.Context, state *repostate.Sta
 	reopened := &scan.incarnations[len(incarnations)-1] // The cached scan may have passed its end.
 	reopened.DeletedSlot, reopened.DeletedSequence, reopened.Rename = 0, 0, Rename{}
 	hasUnknownRename := false
-	_, err = h.visitReadableRecords(ctx, scan.slot+1, state.DeletedSlot, func(record *repostate.Record) bool {
+	_, err = h.visitReadableRecords(ctx, scan.slot+1, state.DeletedSlot, func(record *repostate.SlotRecord) bool {
 		scan.addRecord(h.name, record)
 		hasUnknownRename = endsWithUnknownRename(record, scan.lastRename)
 		return !hasUnknownRename
@@ -44,7 +44,7 @@ func (h *NameHistory) scanAcrossDamage(ctx context.Context, state *repostate.Sta
 }
 
 // endsWithUnknownRename reports whether record has a redirect whose freeze is not lastRename.
-func endsWithUnknownRename(record *repostate.Record, lastRename Rename) bool {
+func endsWithUnknownRename(record *repostate.SlotRecord, lastRename Rename) bool {
 	return slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
 		deletion := decision.Operation.Delete
 		return decision.Verdict.IsAccepted() && deletion != nil && deletion.RedirectTo != "" && deletion.RedirectTo != lastRename.Target

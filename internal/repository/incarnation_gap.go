@@ -17,7 +17,7 @@ type logGap struct {
 	acceptedCount uint64
 	// next is the first of those operations that may create or delete a repository, and nextRecord its slot.
 	next       *repostate.Operation
-	nextRecord *repostate.Record
+	nextRecord *repostate.SlotRecord
 	// freezeSlot is the last slot with a Freeze before next.
 	freezeSlot uint64
 	// hasReset means that State.Sequence may not count the operations of these slots.
@@ -28,7 +28,7 @@ type logGap struct {
 // scan unchanged, unless the other slots prove that the unreadable ones created, deleted and renamed nothing. The result is then exact.
 func (h *NameHistory) scanAcrossGap(ctx context.Context, state *repostate.State, scan *incarnationScan, damageErr error) error {
 	gap := logGap{firstSlot: scan.slot + 1, lastSlot: scan.slot + 1, repositoryExists: scan.hasRepository()}
-	unreadableSlots, err := h.visitReadableRecords(ctx, gap.firstSlot, state.Slot, func(record *repostate.Record) bool {
+	unreadableSlots, err := h.visitReadableRecords(ctx, gap.firstSlot, state.Slot, func(record *repostate.SlotRecord) bool {
 		gap.addRecord(record)
 		return gap.next == nil || gap.keepsIncarnation(state, 0) // Later slots cannot refute a failure.
 	})
@@ -44,7 +44,7 @@ func (h *NameHistory) scanAcrossGap(ctx context.Context, state *repostate.State,
 	}
 	continued := *scan
 	continued.incarnations, continued.sequence = slices.Clone(scan.incarnations), scan.sequence+lostCount
-	repeatedSlots, err := h.visitReadableRecords(ctx, gap.firstSlot, state.Slot, func(record *repostate.Record) bool {
+	repeatedSlots, err := h.visitReadableRecords(ctx, gap.firstSlot, state.Slot, func(record *repostate.SlotRecord) bool {
 		continued.addRecord(h.name, record)
 		return true
 	})
@@ -58,7 +58,7 @@ func (h *NameHistory) scanAcrossGap(ctx context.Context, state *repostate.State,
 }
 
 // visitReadableRecords visits the slots from firstSlot through lastSlot in order until visit returns false, and returns the lost and damaged ones.
-func (h *NameHistory) visitReadableRecords(ctx context.Context, firstSlot, lastSlot uint64, visit func(*repostate.Record) bool) (unreadableSlots []uint64, _ error) {
+func (h *NameHistory) visitReadableRecords(ctx context.Context, firstSlot, lastSlot uint64, visit func(*repostate.SlotRecord) bool) (unreadableSlots []uint64, _ error) {
 	for slot := firstSlot; slot <= lastSlot; {
 		for record, err := range h.log.History.ReadRecords(ctx, slot, lastSlot) {
 			if slot++; errors.Is(err, repostate.ErrDamaged) {
@@ -75,7 +75,7 @@ func (h *NameHistory) visitReadableRecords(ctx context.Context, firstSlot, lastS
 	return unreadableSlots, nil
 }
 
-func (g *logGap) addRecord(record *repostate.Record) {
+func (g *logGap) addRecord(record *repostate.SlotRecord) {
 	g.hasReset = g.hasReset || record.IsLost || record.GetReset() != nil
 	for _, decision := range record.Decisions {
 		if !decision.Verdict.IsAccepted() {
@@ -95,7 +95,7 @@ func (g *logGap) addRecord(record *repostate.Record) {
 // keepsIncarnation reports whether the unreadable slots, which have accepted lostCount operations, are known to hold no creation, deletion or last Freeze.
 func (g *logGap) keepsIncarnation(state *repostate.State, lostCount uint64) bool {
 	switch {
-	case g.next == nil || g.nextRecord.Slot < g.lastSlot || g.nextRecord.LegacyVersion == 1:
+	case g.next == nil || g.nextRecord.Slot < g.lastSlot || g.nextRecord.EarlierVersion == 1:
 		return false
 	case g.repositoryExists: // The log rejects a deletion if it has accepted a creation or deletion after the observed slot.
 		return g.next.Delete != nil && g.next.GetObservedSlot() < g.firstSlot && (g.next.Delete.RedirectTo == "" || g.freezeSlot > g.lastSlot)

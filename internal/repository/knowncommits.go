@@ -20,10 +20,10 @@ func (r *Repository) GetKnownCommits(state *repostate.State) []object.ID {
 	return nil
 }
 
-// SetKnownCommits retains ids, which are sorted commits that a snapshot of state has.
+// SetKnownCommits retains ids, which are sorted commits that a view of state has.
 func (r *Repository) SetKnownCommits(state *repostate.State, ids []object.ID) {
 	if !state.HasCondemnedPacks() {
-		// The snapshot may have moved to a newer state.
+		// The view may have moved to a newer state.
 		r.knownCommits.Store(&knownCommits{ids: ids, slot: r.Log.NewCursor().State.Slot, validationFloor: state.ValidationFloor})
 	}
 }

@@ -42,7 +42,7 @@ func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
 
 // isLargeState reports whether state is too large to stay in memory until the Manager's periodic trim.
 func isLargeState(state *repostate.State) bool {
-	return state.Refs.Len()+state.LargeObjects.Len() > maxUnreservedRefCount
+	return state.Refs.Len()+state.LFSObjects.Len() > maxUnreservedRefCount
 }
 
 // SyncWithinBudget returns the result of sync. If that had to load a large state, it evicts others and charges its refs to memory.
@@ -63,7 +63,7 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 
 // estimateTableSize returns the heap bytes of the loaded refs and the Git LFS entries of state.
 func estimateTableSize(state *repostate.State) int64 {
-	return state.Refs.EstimateSize() + int64(state.LargeObjects.Len()*bytesPerLargeObject)
+	return state.Refs.EstimateSize() + int64(state.LFSObjects.Len()*bytesPerLFSObject)
 }
 
 // NewRequestSpool returns an empty temporary file for what a request must not keep in memory.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/uploadindex"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -16,6 +18,8 @@ const (
 	maxBaseAge = 10 * time.Minute
 	// minBusyPushCount is the number of recent pushes from which uploads do not stay cached after a push.
 	minBusyPushCount = 4096
+	// maxRefUploadCount is the number of the last pushes to a ref in which a push to it looks first.
+	maxRefUploadCount = 32
 )
 
 // basePack is the optimized pack whose index the pushes of this process have loaded.
@@ -28,19 +32,28 @@ type basePack struct {
 
 // OpenHeadObjects is OpenObjects for a request that reads trees and blobs near the default branch's tip.
 // The packs that it searches first have no bitmaps and no generation numbers.
-func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.Snapshot {
-	if !HasSnapshot(state) {
+func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.View {
+	if !HasTreeCache(state) {
 		return r.OpenObjects(state)
 	}
 	return r.openPreferring(state, r.listHeadPacks(state))
 }
 
-func (r *Repository) openPreferring(state *repostate.State, preferred []*repostate.Pack) *odb.Snapshot {
-	return r.objects.OpenSnapshot(state, r.newRefreshFunc(state), preferred...)
+func (r *Repository) openPreferring(state *repostate.State, preferred []*repostate.Pack) *odb.View {
+	return r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{Packs: preferred, Uploads: r.getBusyUploads(state)})
 }
 
-// HasSnapshot reports whether OpenHeadObjects differs from OpenObjects for state.
-func HasSnapshot(state *repostate.State) bool { return len(listUsableLayerPacks(state)) > 0 }
+// getBusyUploads returns the index of recent uploads, or nil for a quiet repository. Its few packs are
+// rarely replaced, so they stay cached, and one read of a merged pack replaces many of uploads.
+func (r *Repository) getBusyUploads(state *repostate.State) *uploadindex.View {
+	if uploads := r.Log.RecentPushes.GetUploads(state); uploads.IsWarm() || len(state.Packs) > packlist.MaxQuietPackCount {
+		return uploads
+	}
+	return nil
+}
+
+// HasTreeCache reports whether OpenHeadObjects differs from OpenObjects for state.
+func HasTreeCache(state *repostate.State) bool { return len(listUsableLayerPacks(state)) > 0 }
 
 // listUsableLayerPacks returns nothing during a pruning, when only condemned packs may hold an object of a layer.
 func listUsableLayerPacks(state *repostate.State) []*repostate.Pack {
@@ -50,7 +63,7 @@ func listUsableLayerPacks(state *repostate.State) []*repostate.Pack {
 	return state.HeadHistory.ListLayerPacks()
 }
 
-// listHeadPacks returns the packs that hold the default branch's tree: its last uploads, and its snapshot or else the optimized pack.
+// listHeadPacks returns the packs that hold the default branch's tree: its last uploads, and its tree cache or else the optimized pack.
 func (r *Repository) listHeadPacks(state *repostate.State) []*repostate.Pack {
 	if layers := listUsableLayerPacks(state); len(layers) > 0 {
 		return append(state.ListHeadUploads(), layers...)
@@ -69,8 +82,7 @@ func (r *Repository) listRefPacks(state *repostate.State, update repostate.RefUp
 	if update.Old.IsZero() {
 		return nil, nil
 	}
-	uploads = slices.DeleteFunc(r.Log.RecentPushes.ListPacks(state, update.Name), func(pack *repostate.Pack) bool { return !packlist.IsFiltered(pack) })
-	if slices.ContainsFunc(uploads, func(upload *repostate.Pack) bool { return odb.MatchesFilter(upload, update.Old) }) {
+	if uploads = r.Log.RecentPushes.GetUploads(state).ListRefUploads(storedpack.GetKey(&update.Old), maxRefUploadCount); len(uploads) > 0 {
 		return uploads, nil
 	}
 	var ref repostate.Ref

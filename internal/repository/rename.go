@@ -48,7 +48,7 @@ func (r Rename) FindCreation(ctx context.Context, targetLog *repolog.Log, target
 		for _, decision := range record.Decisions {
 			if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && r.IsOriginOf(create.Settings) {
 				// The operation holds the whole repository, so its description needs no earlier state.
-				return new(repostate.State).Apply(&repostate.Record{Slot: record.Slot, Stamp: record.Stamp, Decisions: repostate.DecisionList{decision}}), nil
+				return new(repostate.State).Apply(&repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp, Decisions: repostate.DecisionList{decision}}), nil
 			}
 		}
 	}

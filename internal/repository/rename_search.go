@@ -63,7 +63,7 @@ func (h *NameHistory) searchRename(ctx context.Context, state *repostate.State, 
 		return Rename{}, false, err
 	}
 	for _, decision := range created.Decisions {
-		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && created.LegacyVersion != 1 {
+		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && created.EarlierVersion != 1 {
 			search.origin = create.Settings
 		}
 	}
@@ -88,12 +88,12 @@ func (h *NameHistory) searchRename(ctx context.Context, state *repostate.State, 
 	return search.rename, true, nil
 }
 
-func (s *renameSearch) addRecord(record *repostate.Record) {
+func (s *renameSearch) addRecord(record *repostate.SlotRecord) {
 	for _, decision := range slices.Backward(record.Decisions) {
 		operation := decision.Operation
 		switch isRestore := operation.Create != nil && operation.Create.RestoredPinID != 0; {
 		case !decision.Verdict.IsAccepted():
-		case record.LegacyVersion == 1, isRestore && s.origin.RenamedFrom == "":
+		case record.EarlierVersion == 1, isRestore && s.origin.RenamedFrom == "":
 			s.isInconclusive = true
 		case isRestore && Rename{Source: s.origin.RenamedFrom, FrozenSlot: s.origin.OriginSlot}.IsOriginOf(operation.Create.Settings):
 			s.nextSlot = 0 // This is the last restore of the repository.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -17,10 +18,10 @@ import (
 
 // Estimates of the heap bytes that an open repository needs.
 const (
-	bytesPerRepository  = 2 << 10
-	bytesPerLargeObject = 160
-	bytesPerID          = 33
-	bytesPerPack        = 900
+	bytesPerRepository = 2 << 10
+	bytesPerLFSObject  = 160
+	bytesPerID         = 33
+	bytesPerPack       = 900
 )
 
 // Repository is a name in the bucket, which need not hold a repository yet.
@@ -33,6 +34,7 @@ type Repository struct {
 	NameHistory NameHistory
 	PackMerges  PackMergeWaiter
 	Tip         TipLoader
+	Heads       HeadTimeline
 	// FeedSemaphore admits one of the large pages of events to the queue for memory.
 	FeedSemaphore chan struct{}
 
@@ -49,8 +51,8 @@ type Repository struct {
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
-func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
-	return r.objects.OpenSnapshot(state, r.newRefreshFunc(state))
+func (r *Repository) OpenObjects(state *repostate.State) *odb.View {
+	return r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{IsBusy: r.Log.RecentPushes.GetUploads(state).IsWarm()})
 }
 
 // newRefreshFunc returns the function that finds the replacements of the packs of opened, also after a rename.
@@ -83,5 +85,5 @@ func (r *Repository) estimateSize() int64 {
 	if known := r.knownCommits.Load(); known != nil {
 		size += int64(cap(known.ids) * bytesPerID)
 	}
-	return size + int64(bytesPerRepository+(len(state.Packs)+r.Log.RecentPushes.CountPushes())*bytesPerPack)
+	return size + r.Log.RecentPushes.GetMemorySize() + r.Heads.GetMemorySize() + int64(bytesPerRepository+len(state.Packs)*bytesPerPack)
 }

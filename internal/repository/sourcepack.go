@@ -20,7 +20,7 @@ const minUnoptimizedObjects = 4096
 // That pack may hold objects that the fork must not serve, so the result is only for what is
 // reachable from objects that OpenObjects has. If the pack is deleted, the result continues
 // with the fork's own packs. See journal/rename-and-fork.md.
-func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repostate.State) *odb.Snapshot {
+func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repostate.State) *odb.View {
 	// After a rename, OriginSlot is a slot of the former name's log, and no longer identifies the source.
 	if state.RenamedFrom != "" || !inheritsUnoptimizedPack(state) {
 		return nil
@@ -36,7 +36,7 @@ func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repos
 		return nil
 	}
 	combined := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: append(optimized, state.Packs...)}}
-	return r.objects.OpenSnapshot(combined, r.newRefreshFunc(state))
+	return r.objects.OpenView(combined, r.newRefreshFunc(state))
 }
 
 // inheritsUnoptimizedPack reports whether the largest pack of a fork is inherited, large and not optimized.

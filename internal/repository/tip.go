@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -44,11 +45,11 @@ type TipLoader struct {
 
 // FindTipBlocks returns what the hint of kind should hold for state, or nil if there should be none.
 func (l *TipLoader) FindTipBlocks(state *repostate.State, kind keys.HintKind) []*odb.TipBlocks {
-	base, packs := splitSnapshotPacks(state)
+	base, packs := splitTreeCachePacks(state)
 	if kind == keys.TipHint {
 		packs = base
 	}
-	if HasSnapshot(state) && sumPackSizes(base) > maxHintedBaseBytes {
+	if HasTreeCache(state) && sumPackSizes(base) > maxHintedBaseBytes {
 		// A push needs a round for its entries anyway, in which it also reads the small packs.
 		return l.objects.OpenTipBlocks(slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return pack.Size <= readahead.MaxSmallLayerBytes }), 0)
 	}
@@ -62,9 +63,9 @@ func sumPackSizes(packs []*repostate.Pack) (size int64) {
 	return size
 }
 
-// splitSnapshotPacks returns the packs of the lowest layer, and the later layers and uploads with the newest first.
+// splitTreeCachePacks returns the packs of the lowest layer, and the later layers and uploads with the newest first.
 // Until the default branch has moved enough for layers, the base is the output of the last repack or the first push.
-func splitSnapshotPacks(state *repostate.State) (base, upper []*repostate.Pack) {
+func splitTreeCachePacks(state *repostate.State) (base, upper []*repostate.Pack) {
 	if packs := listUsableLayerPacks(state); len(packs) > 0 {
 		base = state.HeadHistory.Layers[0].Packs
 		return base, append(state.ListHeadUploads(), packs[:len(packs)-len(base)]...)
@@ -87,7 +88,7 @@ func (l *TipLoader) StartTipLoad() {
 	if isFirst {
 		l.log.Runtime.StartTask(func(ctx context.Context) {
 			defer close(done)
-			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
+			ctx, cancel := context.WithTimeout(trace.WithCause(ctx, trace.CauseHint), tipLoadTimeout)
 			defer cancel()
 			var loads sync.WaitGroup
 			for _, kind := range keys.HintKinds {
@@ -104,6 +105,7 @@ func (l *TipLoader) AwaitTip(ctx context.Context, state *repostate.State) {
 	if done == nil || isClosed(*done) || l.FindTipBlocks(state, keys.TipHint) == nil {
 		return
 	}
+	defer trace.StartWait(ctx, trace.PhaseRead)()
 	select {
 	case <-*done:
 	case <-ctx.Done():

@@ -13,27 +13,30 @@ import (
 // ValidationReader reads the objects of one state. It searches first the packs that hold most of what a
 // push refers to: those of the pushed ref, and those of the default branch. See journal/sustained.md.
 type ValidationReader struct {
-	*odb.Snapshot
+	*odb.View
 	// GetLive opens the live packs in their usual order, which suits a walk of history.
-	GetLive func() *odb.Snapshot
+	GetLive func() *odb.View
 	repo    *Repository
 	state   *repostate.State
 	// uploads holds the small packs of the last pushes to the ref.
 	uploads []*repostate.Pack
+	// missesIndex means that the repository is busy, and that the last push to the ref is read from merged packs.
+	missesIndex bool
 	// head is the default branch's commit if the push is expected to build on it, and otherwise the zero ID.
 	head object.ID
 }
 
 // NewValidationReader returns a reader of state for a push that starts with update. It sends no request.
 func (r *Repository) NewValidationReader(state *repostate.State, update repostate.RefUpdate) *ValidationReader {
-	reader := &ValidationReader{repo: r, state: state, GetLive: sync.OnceValue(func() *odb.Snapshot { return r.OpenObjects(state) })}
+	reader := &ValidationReader{repo: r, state: state, GetLive: sync.OnceValue(func() *odb.View { return r.OpenObjects(state) })}
 	var merged []*repostate.Pack
 	if update.Name != state.Head || len(state.HeadHistory.Layers) == 0 {
 		reader.uploads, merged = r.listRefPacks(state, update)
 	}
-	reader.Snapshot = r.openPreferring(state, slices.Concat(reader.uploads, r.listHeadPacks(state), merged))
+	reader.View = r.openPreferring(state, slices.Concat(reader.uploads, r.listHeadPacks(state), merged))
 	packs := reader.GetReader()
-	packs.Locator.InterchangeableCount = packs.Packs.CountTrustedPacks()
+	reader.missesIndex = len(merged) > 0 && packs.Packs.HasIndex()
+	packs.Locator.InterchangeableCount = packs.Packs.CountInterchangeablePacks()
 	// A new branch usually starts from the default branch, while another may be much older.
 	if update.Old.IsZero() || update.Name == state.Head {
 		reader.head = state.GetHeadID()
@@ -43,6 +46,9 @@ func (r *Repository) NewValidationReader(state *repostate.State, update repostat
 
 // Close frees the uploads that r has read if the repository is busy. They would fill the cache long before they become idle.
 func (r *ValidationReader) Close() {
+	if r.missesIndex {
+		r.repo.Log.RecentPushes.ReportMiss(r.state)
+	}
 	if len(r.uploads) > 0 && r.repo.Log.RecentPushes.CountPushes() >= minBusyPushCount {
 		r.repo.DiscardCachedPacks(r.uploads)
 	}

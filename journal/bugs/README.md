@@ -157,7 +157,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`Packlog-Slot` was older than the refs of its response](slot-header-precedes-refs.md)
 - [`delete_sources` deleted a branch whose work the target no longer had](source-deletion-ignores-target.md)
 - [A merge landed a source that was rewritten after its observed slot](merge-lands-source-rewritten-after-observed-slot.md)
-- [A write changes a denied path after the default branch was replaced or rewound during its upload (open)](push-misses-change-of-trusted-branches.md)
+- [A write changes a denied path after the default branch was replaced or rewound during its upload](push-misses-change-of-trusted-branches.md)
 - [A push that waited for a reservation missed a pruning](reserved-push-misses-pruning.md)
 - [`restore-ref` ignored the observed slot if it changed nothing](unchanged-restoration-ignores-observed-slot.md)
 
@@ -211,7 +211,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`namespace purge` advised the destruction of a newer repository](namespace-purge-blames-later-repository.md)
 - [A purge failed although its objects were gone](purge-fails-after-name-reuse.md)
 - [`purge --all-unreachable` failed on a pack that MinIO cannot read](purge-fails-on-corrupt-pack.md)
-- [A purge leaves the content of a Git LFS file (partly open)](purge-keeps-lfs-object.md)
+- [A purge leaves the content of a Git LFS file](purge-keeps-lfs-object.md)
 - [After `recover`, a purge took a later repository of a name for the source](purge-mistakes-source-of-linked-repository.md)
 - [Snapshots had outdated purge records](snapshot-misses-purge-records.md)
 - [The log of another namespace's fork kept the ref names of an erased tenant](purged-fork-keeps-erased-ref-names.md)
@@ -229,7 +229,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [The former name of a live repository blocked `erase-logs` of its namespace](renamed-repository-blocks-erasure.md)
 - [Another tenant's fork of the same template blocked `namespace purge`](sibling-fork-blocks-namespace-purge.md)
 - [A branch expired seconds after an update, because the store's clock had been behind](slow-store-clock-expires-ref.md)
-- [`namespace purge` claimed another tenant's objects after a transfer (partly open)](transferred-repository-blocks-namespace-purge.md)
+- [`namespace purge` claimed another tenant's objects after a transfer](transferred-repository-blocks-namespace-purge.md)
 - [`namespace purge` ignored a transferred repository whose former name was used again](namespace-purge-ignores-transfer-under-reused-name.md)
 - [A paused collection stored a purged secret while it finished the pruning of a purge](paused-retirement-stores-purged-secret.md)
 - [`namespace purge` ignored the Git LFS objects of a transferred repository](namespace-purge-ignores-lfs-of-transferred-repository.md)
@@ -303,7 +303,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Pushes to a restored repository logged `storing a hint failed`](restore-logs-hint-failures.md)
 - [`recover` reported as missing a log that it had recovered](recover-reports-recovered-log-as-missing.md)
 - [`recover` rolled back an old log that ended before a repack](recover-rolls-back-repacked-log.md)
-- [`recover` rolled back a gap of old slots before a recent push (partly open)](recover-rolls-back-old-gap.md)
+- [`recover` rolled back a gap of old slots before a recent push](recover-rolls-back-old-gap.md)
 - [Collection deleted what `recover` had kept for a fork without a log](collection-deletes-packs-of-fork-without-log.md)
 - [`recover` created the middle name of two renames again](recover-revives-middle-name.md)
 - [A later write, or a `repair` without effect, resolved a slot that `recover` had reported](later-write-resolves-reported-slot.md)
@@ -312,6 +312,10 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A corrupt slot hid a missing last slot from `recover`](recover-misses-slot-after-corrupt-one.md)
 - [`recover` redirected a middle name to a repository that it could not keep](recover-redirects-to-incomplete-repository.md)
 - [`recover` left no name with a repository that had been renamed back (partly open)](recover-loses-repository-renamed-back.md)
+- [`repair` ignored its copy of a reset if the next slot was damaged too](repair-ignores-copy-of-reset.md)
+- [A `repair` that was killed after its reset left the name blocked](killed-repair-leaves-slot-reported.md)
+- [`repair` could not rebuild a slot whose time was in the state](repair-compares-lost-time.md)
+- [`repair` reordered a Git LFS removal, and applied a superseded merge](repair-reorders-version-4-operations.md)
 
 ## Stored bytes were trusted to remain
 
@@ -876,7 +880,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [`verify` exited with 1 for a pack that is corrupt on MinIO](verify-fails-on-corrupt-pack.md)
 - [Two kinds of withdrawal fenced no merge](withdrawal-skips-fence.md)
 - [Clones were larger than git's after many API commits](api-commits-enlarge-clone.md)
-- [Compaction falls behind a sustained load (open)](compaction-falls-behind.md)
+- [Compaction falls behind a sustained load (open for latency)](compaction-falls-behind.md)
 - [A warm instance answered 500 for an overwritten last slot that a checkpoint covers](covered-last-slot-fails-warm-instance.md)
 - [A late push of a new commit was refused after a split, or the fence of an unfinished fork](fence-of-fork-refuses-new-commit.md)
 - [A withdrawn source landed after a canceled rename of the target](frozen-target-drops-fence.md)

@@ -1,4 +1,4 @@
-# Compaction falls behind a sustained load (open)
+# Compaction falls behind a sustained load (open for latency)
 
 **Found by** [the mixed workload](../mixed-workload.md). Above the speed of one repack, unoptimized bytes grow without bound. Near the limit of the CPU, push latency does.
 
@@ -35,4 +35,4 @@ of each class on a quiet repository: `TestInstancesDoNotRepeatMerges` had 52 liv
 
 **Cost.** None, since nothing was changed.
 
-**Test.** `TestUnoptimizedBytesStayBoundedAboveTheSpeedOfARepack` and `TestPushLatencyStaysBoundedNearTheCPULimit`, both expected failures.
+**Test.** `TestPushLatencyStaysBoundedNearTheCPULimit`, an expected failure. [Promotions](../promotions.md) have since ended the need to repack every pushed byte during the load.

@@ -21,8 +21,10 @@
   It costs each rename and each batch of expired refs one listing, or two after an earlier rename. A rename costs the running merges from that fork one attempt, and each later attempt one more PUT and read.
 - **Wrong guess:** That only a write to the log of every possible target could close it.
 - **Rejected too:** A reservation in the fork's log, which saves the listing. It expires by a clock, a repository has only 64, and each merge would write two slots to a repository that its caller may only read.
-- **Still open:** The withdrawal is acknowledged, because it has been committed, also if its instance cannot write to the target's log within 10 s. Waiting would let one repository's fault block pushes to another.
-  `TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged` is expected to fail. The same holds if release 0.4.0 serves either request, or collection has deleted the notice of an attempt that is older than the grace period.
+- **Fifth fix:** A withdrawal whose instance cannot write to the target's log within 10 s gets "outcome unknown", and the fence is the operation `supersede_merges`, which a frozen repository accepts too.
+  A review found that the keyed copy of an API commit, and of a merge with `delete_sources`, was then acknowledged without a fence. Every path that reports a withdrawal now runs it
+  (`TestWithdrawalThatCannotStopAMergeIsAcknowledgedOnlyByACopyThatDoes`).
+- **Still open:** A source lands if collection has deleted the notice of an attempt that is older than the grace period. A repeated `git push` is up to date without a request, and so runs no fence.
   A withdrawal whose instance dies between its slot and the fence gets no answer, but is visible, and stops only the next attempt; a copy with its idempotency key runs the fence.
   `TestSourceWhoseWithdrawalIsKilledAfterItsCommitIsNotMerged` is expected to fail.
 - **Failed attempt:** A second fence before the withdrawal's commit. That test still landed the source, because an attempt that starts between that fence and the slot reads the ref unchanged.

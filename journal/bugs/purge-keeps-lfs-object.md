@@ -1,4 +1,6 @@
-# A purge leaves the content of a Git LFS file (partly open)
+# A purge leaves the content of a Git LFS file
+
+**Fixed** in format 4, by [three operations and a floor in the key](../lfs-removal.md). The rest of this entry describes format 3.
 
 **Found by** an independent review of the manual's caveats.
 

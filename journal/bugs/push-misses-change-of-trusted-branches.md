@@ -1,4 +1,6 @@
-# A write changes a denied path after the default branch was replaced or rewound during its upload (open)
+# A write changes a denied path after the default branch was replaced or rewound during its upload
+
+**Fixed** in format 4, by [naming the trusted branches](../trusted-branches.md). The rest of this entry describes format 3.
 
 **Found by** an independent model test of the core. A second one found the case of the implicit default branch, and the failures of the attempt.
 

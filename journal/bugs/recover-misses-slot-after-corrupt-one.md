@@ -12,3 +12,6 @@ The first version counted only old uploads, and an independent model test showed
 **Test.** `TestMissingLastSlotAfterACorruptOneIsReported`. Its first form, an expected failure, showed the deletion.
 
 **Cost.** A damaged name with a failed or interrupted push that is not yet collected needs `--discard-missing-logs` after its repair.
+
+**A second case.** The search did not run for a name that the scan itself had marked as damaged, because the store failed the reads of a slot. Collection then deleted the same upload.
+It is now a step of its own for every damaged name: `TestMissingLastSlotAfterAnUnreadableOneIsReported`.

@@ -1,6 +1,8 @@
-# `recover` rolled back a gap of old slots before a recent push (partly open)
+# `recover` rolled back a gap of old slots before a recent push
 
 **Found by** an independent model test of changes.
+
+[A later design](../recovery-without-times.md) has replaced this fix, and has closed what remained.
 
 **Symptom.** A log lacked 30-day-old slots, and its next slot was recent. `recover` deleted the old pushes, printed them as possibly lost with the copy's time, and exited with 0. Release 0.4.0 does the same.
 

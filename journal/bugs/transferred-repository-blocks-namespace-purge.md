@@ -1,4 +1,6 @@
-# `namespace purge` claimed another tenant's objects after a transfer (partly open)
+# `namespace purge` claimed another tenant's objects after a transfer
+
+**Fixed** in format 4, by [a record of each transfer](../transfer-records.md). The rest of this entry describes the inference, which remains for transfers without one.
 
 **Found by** an independent model test of off-boarding. A second one found the deleted repository.
 

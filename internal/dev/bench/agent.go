@@ -17,14 +17,18 @@ import (
 // agent pushes a chain of commits to its own branch, which starts at the tip of
 // the default branch. One goroutine at a time may prepare and push.
 type agent struct {
-	fixture   *fixture
-	generator *repogen.Agent
-	branch    string
-	token     string
-	base      repogen.Version
+	// isTemporary means that the branch may be deleted and pruned before the run is verified.
+	isTemporary bool
+	fixture     *fixture
+	generator   *repogen.Agent
+	branch      string
+	token       string
+	base        repogen.Version
 	// next is the prepared push, and previousID the branch's value before it.
 	next       repogen.Push
 	previousID object.ID
+	// delayedUntil is the end of the last push that a slow instance has delayed.
+	delayedUntil time.Time
 
 	mutex   sync.Mutex
 	history []*pushRecord
@@ -115,12 +119,14 @@ func (a *agent) push(ctx context.Context, client *gitclient.Client) error {
 func (a *agent) pushWith(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.fixture.timeout)
 	defer cancel()
-	ctx, endPush := a.fixture.pushTracer.startPush(ctx)
+	ctx, endPush := a.fixture.pushTracer.startPush(ctx, len(a.next.Pack))
 	defer endPush()
 	a.recordPushStart()
 	if err := send(ctx); err != nil {
 		return fmt.Errorf("%s: %w", a.branch, err)
 	}
+	a.fixture.pushCount.Add(1)
+	a.fixture.pushedBytes.Add(int64(len(a.next.Pack)))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.history[len(a.history)-1].acknowledge()

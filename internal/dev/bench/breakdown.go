@@ -1,46 +1,125 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"net/http"
+	"errors"
+	"fmt"
+	"net"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/dev/bench/monitor"
 	"github.com/veltrane/packlog/internal/dev/bench/report"
 	"github.com/veltrane/packlog/internal/dev/bench/target"
+	"github.com/veltrane/packlog/internal/dev/bench/timetable"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
-// runTrace is the content of the file of Options.Trace.
-type runTrace struct {
-	Start    time.Time               `json:"start"`
-	Pushes   []pushTrace             `json:"pushes"`
-	Requests []faultproxy.TraceEntry `json:"requests"`
+const (
+	// logDelay lets the instances write the lines of the last requests.
+	logDelay = 200 * time.Millisecond
+	// otherGeneratorsDelay keeps the store's trace running for the last pushes of the other generators.
+	otherGeneratorsDelay = 3 * time.Second
+)
+
+// measureRun runs load against server, and adds a run to the report, with a breakdown if the options ask for it.
+func (h *Harness) measureRun(ctx context.Context, server target.Target, label string, load func(*recorder)) (run *report.Run, err error) {
+	if h.pushTracer == nil || server.GetEndpoints().ServerName == target.PeerName {
+		return h.measureUntraced(ctx, server, label, load)
+	}
+	monitors, stopMonitor, err := h.openMonitors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stopMonitor()
+	trace := &timetable.Trace{RunID: fmt.Sprint(h.runID, "-", len(h.Report.Runs)), ClockOffset: h.cluster.MeasureProxyClockOffset(ctx)}
+	measure := func() (err error) {
+		run, err = h.measureUntraced(ctx, server, label, func(results *recorder) {
+			h.pushTracer.takePushes()
+			trace.Start = results.startedAt
+			load(results)
+		})
+		trace.Pushes = h.pushTracer.takePushes()
+		return err
+	}
+	if _, isUnmetered := server.(unmeteredTarget); isUnmetered {
+		err = measure()
+	} else {
+		err = h.traceStore(ctx, trace, measure)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(trace.Pushes) > 0 && ctxtime.Sleep(ctx, logDelay) {
+		if trace.Machines, err = h.readMonitors(ctx, monitors, trace.Start); err != nil {
+			return nil, err
+		}
+	}
+	if len(trace.Requests) > 0 {
+		run.Breakdown = timetable.BuildBreakdown(trace)
+	}
+	return run, h.writeTrace(trace)
 }
 
-// runWithBreakdown calls work and, if the options ask for it, sets run.Breakdown.
-func (h *Harness) runWithBreakdown(ctx context.Context, server target.Target, run *report.Run, work func()) (err error) {
-	if h.pushTracer == nil || run.Server == target.PeerName {
-		work()
-		return nil
-	}
-	var trace runTrace
-	trace.Requests, err = h.cluster.TraceStore(ctx, func() error {
-		h.pushTracer.takeTraces()
-		trace.Start = time.Now()
-		work()
-		trace.Pushes = h.pushTracer.takeTraces()
-		return nil
+// traceStore adds to trace the store requests that arrive after trace.Start, which measure sets.
+func (h *Harness) traceStore(ctx context.Context, trace *timetable.Trace, measure func() error) error {
+	requests, err := h.cluster.TraceStore(ctx, func() error {
+		err := measure()
+		if !h.options.StartAt.IsZero() {
+			ctxtime.Sleep(ctx, otherGeneratorsDelay)
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	matchUploads(trace.Pushes, trace.Requests, server.GetEndpoints().InstanceURLs)
-	run.Breakdown = &report.Breakdown{Pushes: summarizeStages(trace.Start, trace.Pushes), Requests: summarizeKeyTraffic(trace.Requests)}
+	trace.Requests = slices.DeleteFunc(requests, func(request faultproxy.TraceEntry) bool { return request.Start.Before(trace.Start) })
+	trace.Latency, err = h.cluster.ReadStoreLatency(ctx)
+	return err
+}
+
+// openMonitors returns those of Options.MonitorURLs, or else starts one for this machine.
+func (h *Harness) openMonitors(ctx context.Context) (monitors []monitor.Client, stop func(), _ error) {
+	for _, url := range h.options.MonitorURLs {
+		client := monitor.Client{URL: url}
+		if _, err := client.ReadClock(ctx); err != nil {
+			return nil, nil, err
+		}
+		monitors = append(monitors, client)
+	}
+	if len(monitors) > 0 {
+		return monitors, func() {}, nil
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, stop = context.WithCancel(ctx)
+	// If it fails, so does readMonitors.
+	go func() {
+		_ = monitor.Serve(ctx, listener, monitor.Options{Role: "local", Logs: h.cluster.FindLogDirectory()})
+	}()
+	return []monitor.Client{{URL: "http://" + listener.Addr().String()}}, stop, nil
+}
+
+// readMonitors returns the recordings since start, in the time of this machine.
+func (h *Harness) readMonitors(ctx context.Context, monitors []monitor.Client, start time.Time) ([]monitor.Recording, error) {
+	recordings := make([]monitor.Recording, len(monitors))
+	return recordings, runWorkers(ctx, len(monitors), len(monitors), func(index int) (err error) {
+		offset := target.MeasureClockOffset(ctx, monitors[index].ReadClock)
+		recording := &recordings[index]
+		*recording, err = monitors[index].ReadRecording(ctx, time.Since(start)+time.Second, h.pushTracer.requestIDPrefix)
+		for index := range recording.Samples {
+			timetable.ShiftTimes(-offset, &recording.Samples[index].Time)
+		}
+		return err
+	})
+}
+
+func (h *Harness) writeTrace(trace *timetable.Trace) error {
 	if h.options.Trace == "" {
 		return nil
 	}
@@ -51,32 +130,28 @@ func (h *Harness) runWithBreakdown(ctx context.Context, server target.Target, ru
 	return os.WriteFile(h.options.Trace, encoded, 0o600)
 }
 
-// summarizeKeyTraffic returns the most frequent kind of request first.
-func summarizeKeyTraffic(requests []faultproxy.TraceEntry) (rows []report.KeyTraffic) {
-	for _, request := range requests {
-		keyKind := GetKeyKind(request.Key)
-		index := slices.IndexFunc(rows, func(row report.KeyTraffic) bool { return row.Method == request.Kind && row.KeyKind == keyKind })
-		if index < 0 {
-			index, rows = len(rows), append(rows, report.KeyTraffic{Method: request.Kind, KeyKind: keyKind})
-		}
-		row := &rows[index]
-		row.Count++
-		row.Bytes += request.BytesRead + request.BytesWritten
-		if request.Status == http.StatusNotFound {
-			row.NotFoundCount++
-		} else if request.Fault != faultproxy.FaultNone {
-			row.FaultCount++
-		}
-	}
-	slices.SortStableFunc(rows, func(left, right report.KeyTraffic) int { return cmp.Compare(right.Count, left.Count) })
-	return rows
+// TimeTable prints one breakdown for the traces of several generators or runs.
+type TimeTable struct {
+	Files []string `arg:"" type:"existingfile" help:"Files that --trace wrote. Each run needs that of generator 0."`
 }
 
-// GetKeyKind returns the root of key, and the component after the repository's name unless that holds a number.
-func GetKeyKind(key string) string {
-	components := strings.Split(key, "/")
-	if len(components) < 4 || strings.ContainsAny(components[3], "0123456789") {
-		return components[0] + "/"
+// Run adds the breakdown to the report.
+func (c *TimeTable) Run(h *Harness) error {
+	traces := make([]*timetable.Trace, len(c.Files))
+	for index, path := range c.Files {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		traces[index] = &timetable.Trace{}
+		if err := json.Unmarshal(encoded, traces[index]); err != nil {
+			return fmt.Errorf("%s is not a file of --trace: %w", path, err)
+		}
 	}
-	return components[0] + "/" + components[3]
+	breakdown := timetable.BuildBreakdown(traces...)
+	if len(breakdown.Requests) == 0 {
+		return errors.New("no file has store requests: expected the --trace of generator 0")
+	}
+	h.Report.Runs = append(h.Report.Runs, &report.Run{Server: "packlog", Label: fmt.Sprintf("%d traces", len(traces)), Breakdown: breakdown})
+	return nil
 }

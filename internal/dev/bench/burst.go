@@ -22,6 +22,7 @@ const (
 	checkoutStream
 	mergeStream
 	hotSetStream
+	oldFetchStream
 )
 
 const largePushSize = 10 << 20

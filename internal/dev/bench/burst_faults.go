@@ -160,13 +160,13 @@ func (a *agent) pushWithRetries(ctx context.Context, client *gitclient.Client, p
 }
 
 // retryPush repeats request after an error, as a user would. A push whose
-// outcome was unknown has succeeded once the advertisement shows its commit.
+// outcome was unknown has succeeded once the advertisement shows its new value.
 func retryPush(ctx context.Context, client *gitclient.Client, repository string, request gitclient.PushRequest, prepareRetry func(error)) error {
 	update, mayBeApplied := request.Updates[0], false
 	for attemptCount := 1; ; attemptCount++ {
 		result := client.Push(ctx, repository, request)
 		err := getPushError(result)
-		if err == nil || result.Advertised[update.Name] == update.New {
+		if err == nil || attemptCount > 1 && result.Advertised != nil && result.Advertised[update.Name] == update.New {
 			return nil
 		}
 		isRejected := result.Outcome == gitclient.OutcomeRejected || result.Outcome == gitclient.OutcomePossibleResend

@@ -89,7 +89,7 @@ func (w *Cost) measureSettledBytes(ctx context.Context, h *Harness, repository *
 	if err != nil {
 		return err
 	}
-	storedBytes, err := h.cluster.GetStoredBytes(onCluster.name)
+	storedBytes, err := h.cluster.GetStoredBytes(ctx, onCluster.name)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type fixture struct {
 	warmUpKind                       cloneKind
 	fetchesPushes, hasRealisticSizes bool
 	pushFetchCount                   atomic.Int64
+	// pushCount and pushedBytes count the agents' acknowledged pushes and their packs.
+	pushCount, pushedBytes atomic.Int64
 
 	sampleMutex sync.Mutex
 	samples     []packSample
@@ -107,23 +109,25 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 			if err := f.server.Settle(ctx, f.name); err != nil {
 				return err
 			}
-			return h.ageFixture(ctx, f)
+			_, err := h.ageFixture(ctx, f, h.options.Age)
+			return err
 		})
 	})
 }
 
-// ageFixture pushes the commits of Options.Age, and waits for the compactions that they start.
-func (h *Harness) ageFixture(ctx context.Context, f *fixture) error {
-	requests, err := f.planAging(h.options.Age)
+// ageFixture pushes commitCount commits to the default branch, and waits for the compactions that they start.
+func (h *Harness) ageFixture(ctx context.Context, f *fixture, commitCount int) (pushedBytes int, _ error) {
+	requests, err := f.planAging(commitCount)
 	if len(requests) == 0 {
-		return err
+		return 0, err
 	}
 	for _, request := range requests {
 		if err := getPushError(f.getInstanceClient(0).SendPush(ctx, f.name, request)); err != nil {
-			return fmt.Errorf("advance the default branch of %s: %w", f.name, err)
+			return 0, fmt.Errorf("advance the default branch of %s: %w", f.name, err)
 		}
+		pushedBytes += len(request.Pack)
 	}
-	return h.cluster.WaitUntilQuiet(ctx)
+	return pushedBytes, h.cluster.WaitUntilQuiet(ctx)
 }
 
 // planAging makes f expect commitCount further commits on the default branch, and returns the pushes that add them.

@@ -34,8 +34,9 @@ type Options struct {
 	Prepared    bool          `help:"Do not import the first repository: the command prepare has stored it, with the same repository options, --seed and --age."`
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
-	Breakdown   bool          `help:"Also report the stages of the slowest 5% of pushes, and the store requests by kind of key."`
-	Trace       string        `help:"Write every push and store request of the last run to this JSON file. Implies --breakdown." placeholder:"FILE"`
+	Breakdown   bool          `help:"Also report where the time of the pushes went, beside its limit, and the store requests by kind of key."`
+	Trace       string        `help:"Write every push and store request of the last run to this JSON file, for the command time-table. Implies --breakdown." placeholder:"FILE"`
+	MonitorURLs []string      `help:"URL of the command monitor on each machine of a running cluster, for --breakdown. By default, only this machine is measured." name:"monitor-url" placeholder:"URL"`
 	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m" positive:""`
 	StartAt     time.Time     `help:"Start the measured run at this RFC 3339 time, together with other processes." placeholder:"TIME"`
 
@@ -74,7 +75,7 @@ func NewHarness(workload string, options Options, progress io.Writer) *Harness {
 		options: options, progress: progress, startedAt: time.Now(), runID: fmt.Sprintf("%08x", runID),
 	}
 	if options.Breakdown || options.Trace != "" {
-		harness.pushTracer = &pushTracer{}
+		harness.pushTracer = newPushTracer()
 	}
 	return harness
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -91,8 +90,8 @@ func (r *recorder) addOperations(elapsed time.Duration) {
 	}
 }
 
-// measureRun runs load against server, and adds a run with its latencies and resource use to the report.
-func (h *Harness) measureRun(ctx context.Context, server target.Target, label string, load func(*recorder)) (*report.Run, error) {
+// measureUntraced runs load against server, and adds a run with its latencies and resource use to the report.
+func (h *Harness) measureUntraced(ctx context.Context, server target.Target, label string, load func(*recorder)) (*report.Run, error) {
 	endpoints := server.GetEndpoints()
 	run := &report.Run{
 		Label: label, Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs),
@@ -104,16 +103,13 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 		return nil, err
 	}
 	results := &recorder{histograms: map[string][]report.Histogram{}, run: run}
-	var elapsed time.Duration
-	err = h.runWithBreakdown(ctx, server, run, func() {
-		results.startedAt = time.Now()
-		h.runWithProgress(results.formatProgress, func() {
-			load(results)
-			results.pendingOperations.Wait()
-		})
-		elapsed = time.Since(results.startedAt)
+	results.startedAt = time.Now()
+	h.runWithProgress(results.formatProgress, func() {
+		load(results)
+		results.pendingOperations.Wait()
 	})
-	if err := cmp.Or(ctx.Err(), err); err != nil {
+	elapsed := time.Since(results.startedAt)
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	after, err := server.ReadCounters(ctx)
@@ -176,7 +172,7 @@ func addCostPerPush(run *report.Run) {
 func countPushes(run *report.Run) int {
 	count := 0
 	for _, operation := range run.Operations {
-		if strings.HasPrefix(operation.Name, pushOperation) {
+		if strings.HasPrefix(operation.Name, pushOperation) && operation.Name != healthyPushOperation {
 			count += operation.Count
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
-// Mixed measures all traffic of a fleet at once. Its memory does not grow with the duration or the number of branches.
+// Mixed measures all traffic of a fleet at once. Its memory does not grow with the duration or the number of branches, as long as the expiry rule deletes its half.
 type Mixed struct {
 	GeneratorOptions
 	FailureOptions
@@ -19,14 +19,17 @@ type Mixed struct {
 	Duration time.Duration `help:"Length of the run." default:"10m" positive:""`
 	Windows  int           `help:"Number of intervals to report separately." default:"10" positive:""`
 
-	Agents          int     `help:"Agents of the busiest repository, each with a ref-limited token." default:"5000" positive:""`
-	PushRate        float64 `help:"Their pushes per second. Each is fetched at once." default:"1000" positive:""`
-	PushesPerBranch int     `help:"Pushes after which an agent starts a new branch from the default branch." default:"4" positive:""`
-	AgentBranches   int     `help:"Branches that the agents have before the run." default:"1000000"`
-	SmallPushes     bool    `help:"Omit the binary files that give those pushes a median of 20 KiB and a p99 of 3 MiB."`
-	MergeRate       float64 `help:"Finished branches per second that the API merges into the default branch." default:"4"`
-	CheckoutRate    float64 `help:"Sparse blobless checkouts of the default branch per second." default:"300"`
-	Streams         int     `help:"Event streams, each of which receives every event." default:"3000"`
+	Agents          int           `help:"Agents of the busiest repository, each with a ref-limited token." default:"5000" positive:""`
+	PushRate        float64       `help:"Their pushes per second. Each is fetched at once." default:"1000" positive:""`
+	PushesPerBranch int           `help:"Pushes after which an agent starts a new branch from the default branch." default:"4" positive:""`
+	AgentBranches   int           `help:"Branches that the agents have before the run." default:"1000000"`
+	BranchLifetime  time.Duration `help:"Time after which a finished branch is deleted: half by pushes, and half by an expiry rule, which needs sweeps. 0s keeps them." default:"1m"`
+	SmallPushes     bool          `help:"Omit the binary files that give those pushes a median of 20 KiB and a p99 of 3 MiB."`
+	MergeRate       float64       `help:"Finished branches per second that the API merges into the default branch." default:"4"`
+	CheckoutRate    float64       `help:"Sparse blobless checkouts of the default branch per second." default:"300"`
+	OldFetchRate    float64       `help:"Fetches per second, by ID, of a sample of finished branches of all ages." default:"20"`
+	UnknownHaves    int           `help:"Commits that the server lacks, among the haves of every second such fetch." default:"256"`
+	Streams         int           `help:"Event streams, each of which receives every event." default:"3000"`
 
 	Repositories   int           `help:"Number of other repositories, with Zipf popularity." default:"100000" positive:""`
 	FleetRate      float64       `help:"Pushes per second to new branches of those." default:"1500"`
@@ -49,6 +52,7 @@ type mixedRun struct {
 	*Mixed
 	harness *Harness
 	busiest *fixture
+	causes  causeMeter
 }
 
 func (w *Mixed) scaleCount(count int) int { return int(math.Ceil(float64(count) * w.Scale)) }
@@ -106,7 +110,7 @@ func (m *mixedRun) prepareTraffic(ctx context.Context) ([]mixedTraffic, error) {
 	busiest, err := m.newBusiestTraffic()
 	if err == nil && m.Generator == 0 {
 		err = h.cluster.RunWithoutLatency(ctx, func() error {
-			return errors.Join(busiest.pushInitialBranches(ctx), h.cluster.WaitUntilQuiet(ctx))
+			return errors.Join(busiest.pushInitialBranches(ctx), busiest.remover.setExpiryRule(ctx), h.cluster.WaitUntilQuiet(ctx))
 		})
 	}
 	if err != nil {
@@ -117,6 +121,7 @@ func (m *mixedRun) prepareTraffic(ctx context.Context) ([]mixedTraffic, error) {
 
 func (m *mixedRun) measureTraffic(ctx context.Context, parts []mixedTraffic) (run *report.Run, err error) {
 	timeline := &report.Timeline{WindowSeconds: m.Duration.Seconds() / float64(m.Windows), Failures: make([]string, m.Windows)}
+	var storedSizes []int64
 	loads := []loadFunc{}
 	for _, part := range parts {
 		loads = append(loads, func(results *recorder) { part.sendTraffic(ctx, results) })
@@ -124,12 +129,15 @@ func (m *mixedRun) measureTraffic(ctx context.Context, parts []mixedTraffic) (ru
 	if m.Generator == 0 {
 		loads = append(loads,
 			func(results *recorder) { m.sampleResources(ctx, results, timeline) },
+			func(results *recorder) { storedSizes = m.sampleStoredBytes(ctx, results) },
 			func(results *recorder) { m.injectFailures(ctx, results, timeline.Failures) })
 	}
 	measure := func() (err error) {
+		m.causes.scrapeTarget(ctx, m.busiest.server)
 		run, err = m.harness.measureRun(ctx, m.busiest.server, fmt.Sprintf("scale %g for %s", m.Scale, m.Duration), func(results *recorder) {
 			results.divideIntoWindows(m.Windows, m.Duration)
 			runLoads(results, loads...)
+			addStoredBytes(results.run, timeline, storedSizes)
 			results.addTimeline(timeline)
 		})
 		return err
@@ -139,8 +147,13 @@ func (m *mixedRun) measureTraffic(ctx context.Context, parts []mixedTraffic) (ru
 	} else {
 		err = cluster.RunWithFaults(ctx, func(faults *faultproxy.Faults) { setFaultRates(faults, m.SlowRate, m.ErrorRate) }, measure)
 	}
-	if err == nil && m.PushGenerators == 1 {
+	if err != nil {
+		return nil, err
+	}
+	if m.PushGenerators == 1 {
 		addCostPerPush(run)
 	}
-	return run, err
+	m.causes.scrapeTarget(ctx, m.busiest.server)
+	m.causes.addCauses(run, m.busiest, m.PushGenerators)
+	return run, nil
 }

@@ -63,7 +63,7 @@ func (c *eventChecker) expectUpdate(update gitclient.RefUpdate) (recordOutcome f
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.getStreamCount() > 0 {
-		c.expected[logevent.RefUpdate{Ref: update.Name, Old: object.SHA1.FormatID(update.Old), New: update.New.String()}] = record
+		c.expected[logevent.RefUpdate{Ref: update.Name, Old: object.SHA1.FormatID(update.Old), New: object.SHA1.FormatID(update.New)}] = record
 	}
 	return func(err error) {
 		c.mutex.Lock()
@@ -187,13 +187,18 @@ func (c *eventChecker) appendEvent(index int64, data []byte) error {
 			record.acknowledge()
 			checked.acknowledgedAt = record.acknowledgedAt
 			delete(c.expected, update)
-		} else if c.isOwnBranch(update.Ref) {
+		} else if c.isOwnBranch(update.Ref) && !isExpiry(update) {
 			return fmt.Errorf("event %s is unknown or repeated: %v", checked.position, update)
 		}
 	}
 	c.events[index%retainedEventCount] = checked
 	c.eventCount.Add(1)
 	return nil
+}
+
+// isExpiry reports a deletion by the expiry rule, which branchRemover.checkExpiries checks.
+func isExpiry(update logevent.RefUpdate) bool {
+	return isExpiringBranch(update.Ref) && update.New == object.SHA1.FormatID(object.ID{})
 }
 
 func (c *eventChecker) isOwnBranch(name string) bool {

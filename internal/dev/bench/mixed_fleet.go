@@ -69,7 +69,7 @@ func (t *zipfTraffic) pushBranch(ctx context.Context, results *recorder, next ar
 		return err
 	}
 	ctxtime.SleepUntil(ctx, next.scheduledAt)
-	err = pusher.pushWithRetries(ctx, f.client, t.newRetryHandler(ctx, results))
+	err = pusher.pushWithRetries(withDueTime(ctx, next.scheduledAt), f.client, t.newRetryHandler(ctx, results))
 	results.recordOperation(getPushOperation(rank), next.scheduledAt, err)
 	t.digests[index].recordUpdate(pusher.getRequest().Updates[0], err)
 	return nil

@@ -48,6 +48,8 @@ type mainCommit struct {
 type finishedBranch struct {
 	name      string
 	base, tip repogen.Version
+	// pushedAt precedes the start of its last push.
+	pushedAt time.Time
 }
 
 func newMainTraffic(m *mixedRun) *mainTraffic {
@@ -131,10 +133,11 @@ func (t *mainTraffic) offerBranch(branch finishedBranch) {
 	t.finished = appendBounded(t.finished, branch, maxFinishedCount)
 }
 
+// takeNewestBranch leaves a branch that may be deleted during its merge.
 func (t *mainTraffic) takeNewestBranch() (branch finishedBranch, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found = len(t.finished) > 0; found {
+	if found = len(t.finished) > 0 && !t.hasOutlived(t.finished[len(t.finished)-1].pushedAt, 0.5); found {
 		branch, t.finished = t.finished[len(t.finished)-1], t.finished[:len(t.finished)-1]
 	}
 	return branch, found
@@ -163,6 +166,10 @@ func (t *mainTraffic) mergeNextBranch(ctx context.Context, results *recorder, sc
 			answer, err = t.busiest.mergeBranch(ctx, t.busiest.client.WithIdempotencyKey(branch.tip.ID.String()), branch.name)
 			return err
 		})
+		if isRefusal := answer.Status != "merged" && answer.Status != "conflict" && !isTransient(err); isRefusal && t.hasOutlived(branch.pushedAt, 1) {
+			results.recordOperation("merge, outlived its source", scheduledAt, nil)
+			return nil
+		}
 		if answer.Status != "conflict" {
 			if results.recordOperation("merge", scheduledAt, err); err != nil {
 				return nil //nolint:nilerr // It is recorded.

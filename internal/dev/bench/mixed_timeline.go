@@ -23,17 +23,20 @@ func (m *mixedRun) sampleResources(ctx context.Context, results *recorder, timel
 	previous, _ := cluster.ReadCounters(ctx)
 	for index := 0; index < m.Windows && ctxtime.SleepUntil(ctx, results.startedAt.Add(results.windowLength*time.Duration(index+1))); index++ {
 		var current target.Counters
-		var metrics map[string]float64
+		var samplesByURL map[string]map[string]float64
 		var packs target.LivePacks
 		var readers sync.WaitGroup
 		ctx, cancel := context.WithTimeout(ctx, samplingTimeout)
 		readers.Go(func() { current, _ = cluster.ReadCounters(ctx) })
-		readers.Go(func() { metrics = cluster.SumMetrics(ctx) })
+		readers.Go(func() { samplesByURL = cluster.ScrapeInstances(ctx) })
 		readers.Go(func() { packs, _ = cluster.DescribeLivePacks(ctx, m.busiest.name) })
 		readers.Wait()
 		cancel()
+		m.causes.addScrape(samplesByURL)
+		metrics := target.SumSamples(samplesByURL)
 		timeline.SetValue("live packs, busiest repository", index, float64(packs.Count))
 		timeline.SetValue("unoptimized MiB, busiest repository", index, float64(packs.UnoptimizedSize>>20))
+		timeline.SetValue("unpromoted updates, busiest repository", index, float64(packs.UnpromotedUpdates))
 		for _, kind := range []string{"merges", "packs", "repositories"} {
 			timeline.SetValue("maintenance backlog, "+kind, index, metrics[`packlog_maintenance_backlog{kind="`+kind+`"}`])
 		}

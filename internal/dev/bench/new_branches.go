@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -24,7 +25,7 @@ func (w *NewBranches) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	if err != nil {
 		return err
 	}
-	if err := h.cluster.RunWithoutLatency(ctx, func() error { return w.pushIdleBranches(ctx, h, f) }); err != nil {
+	if err := h.pushIdleBranches(ctx, f, listIdleBranches(w.IdleBranches, w.Pushes)); err != nil {
 		return err
 	}
 	if err := h.resetInstances(ctx, f, "", false); err != nil {
@@ -44,21 +45,29 @@ func (w *NewBranches) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	return h.finishRun(ctx, f, run)
 }
 
-func (w *NewBranches) pushIdleBranches(ctx context.Context, h *Harness, f *fixture) error {
-	h.logf("pushing %d branches", w.IdleBranches)
-	f.hasForeignRefs = w.IdleBranches > 0
-	for first := 0; first < w.IdleBranches; first += branchesPerPush {
-		var branches []string
-		for index := first; index < min(first+branchesPerPush, w.IdleBranches); index++ {
-			branches = append(branches, fmt.Sprintf("refs/heads/agent-%d/idle-%d", index%w.Pushes, index))
-		}
-		request, err := f.repository.CreateBranches(branches)
-		if err != nil {
-			return err
-		}
-		if err := getPushError(f.getInstanceClient(0).SendPush(ctx, f.name, request)); err != nil {
-			return err
-		}
+// listIdleBranches returns branchCount names, spread over the directories of agentCount agents.
+func listIdleBranches(branchCount, agentCount int) []string {
+	branches := make([]string, branchCount)
+	for index := range branches {
+		branches[index] = fmt.Sprintf("refs/heads/agent-%d/idle-%d", index%agentCount, index)
 	}
-	return h.cluster.WaitUntilQuiet(ctx)
+	return branches
+}
+
+// pushIdleBranches creates each of branches at the commit of repogen.Repository.EncodeEmptyCommit.
+func (h *Harness) pushIdleBranches(ctx context.Context, f *fixture, branches []string) error {
+	h.logf("pushing %d branches", len(branches))
+	f.hasForeignRefs = len(branches) > 0
+	return h.cluster.RunWithoutLatency(ctx, func() error {
+		for batch := range slices.Chunk(branches, branchesPerPush) {
+			request, err := f.repository.CreateBranches(batch)
+			if err != nil {
+				return err
+			}
+			if err := getPushError(f.getInstanceClient(0).SendPush(ctx, f.name, request)); err != nil {
+				return err
+			}
+		}
+		return h.cluster.WaitUntilQuiet(ctx)
+	})
 }

@@ -23,7 +23,9 @@ var pushFetch = cloneKind{operation: "fetch of a push"}
 func (a *agent) measurePush(ctx context.Context, results *recorder, operation string, scheduledAt time.Time) error {
 	f, commit := a.fixture, a.next.Commit
 	pushClient, fetchClient := f.newPushAndFetchClients()
-	err := a.push(ctx, pushClient)
+	pushContext, endHealthyPush := a.startHealthyPush(ctx, results, scheduledAt)
+	err := a.push(withDueTime(pushContext, scheduledAt), pushClient)
+	endHealthyPush(err)
 	results.recordOperation(operation, scheduledAt, err)
 	if err == nil && f.fetchesPushes {
 		results.pendingOperations.Go(func() {
@@ -65,7 +67,7 @@ func (a *agent) fetchCommit(ctx context.Context, client *gitclient.Client, commi
 		return err
 	}
 	request := gitclient.FetchRequest{Wants: []object.ID{commit.ID}, Haves: []object.ID{commit.Parent.ID}}
-	isSample := f.pushFetchCount.Add(1) <= pushFetchSampleCount
+	isSample := !a.isTemporary && f.pushFetchCount.Add(1) <= pushFetchSampleCount
 	return f.runFetch(packSample{kind: pushFetch, haves: request.Haves}, isSample, func(output io.Writer) (gitclient.CloneResult, error) {
 		request.Output = output
 		result, err := client.Fetch(ctx, f.name, request)

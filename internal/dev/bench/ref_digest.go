@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,6 +49,11 @@ func (d *refDigest) checkRefs(refs []gitclient.Ref) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var listed refDigest
+	for name, update := range d.unknownUpdates {
+		if update.New.IsZero() && !slices.ContainsFunc(refs, func(ref gitclient.Ref) bool { return ref.Name == name }) {
+			listed.recordUpdate(gitclient.RefUpdate{Name: name, New: update.Old}, nil)
+		}
+	}
 	for _, ref := range refs {
 		if update := d.unknownUpdates[ref.Name]; update.New == ref.ID {
 			ref.ID = update.Old
@@ -60,11 +66,11 @@ func (d *refDigest) checkRefs(refs []gitclient.Ref) error {
 	return nil
 }
 
-// checkListing is checkRefs for the refs of repository that start with prefix.
+// checkListing is checkRefs for the refs of repository that start with prefix, apart from the expiring ones.
 func (d *refDigest) checkListing(ctx context.Context, client *gitclient.Client, repository, prefix string) error {
 	refs, err := client.ListRefs(ctx, repository, prefix)
 	if err == nil {
-		err = d.checkRefs(refs)
+		err = d.checkRefs(slices.DeleteFunc(slices.Clone(refs), func(ref gitclient.Ref) bool { return isExpiringBranch(ref.Name) }))
 	}
 	if err != nil {
 		return fmt.Errorf("after the run, %s* of %s: %w", prefix, repository, err)

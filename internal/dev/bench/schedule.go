@@ -26,6 +26,11 @@ func drawArrivals(random *rand.Rand, count int, window time.Duration) []time.Dur
 // getArrivalCount returns the arrivals in window at rate per second.
 func getArrivalCount(rate float64, window time.Duration) int { return int(rate * window.Seconds()) }
 
+// getArrivalWindow returns the time in which count operations arrive at rate per second.
+func getArrivalWindow(count int, rate float64) time.Duration {
+	return time.Duration(float64(count) / rate * float64(time.Second))
+}
+
 // runOpenLoop starts operation at each offset from start, whether or not earlier
 // ones have ended, and waits for all. Latency must be counted from scheduledAt.
 func runOpenLoop(ctx context.Context, start time.Time, offsets []time.Duration, operation func(index int, scheduledAt time.Time)) {

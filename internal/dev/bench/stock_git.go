@@ -43,19 +43,32 @@ func (h *Harness) createCheckouts(ctx context.Context, f *fixture, agents []*age
 	})
 }
 
-// pushWithStockGit sends the prepared push with git push from checkout. Stock git uses one
-// URL for a whole command, so it goes through the balancer if there is one.
+// pushWithStockGit sends the prepared push with git push from checkout.
 func (a *agent) pushWithStockGit(ctx context.Context, checkout stockgit.Directory) error {
-	endpoints := a.fixture.server.GetEndpoints()
-	remote, err := url.Parse(cmp.Or(endpoints.BalancerURL, endpoints.InstanceURLs[rand.IntN(len(endpoints.InstanceURLs))]))
+	return a.pushWith(ctx, func(ctx context.Context) error {
+		return a.fixture.runGitPush(ctx, checkout, a.token, a.next.ID.String()+":"+a.branch)
+	})
+}
+
+// runGitPush runs git push in checkout. Stock git uses one URL for a whole command, so it goes through the balancer if there is one.
+func (f *fixture) runGitPush(ctx context.Context, checkout stockgit.Directory, token, refspec string) error {
+	endpoints := f.server.GetEndpoints()
+	remote, err := formatRemote(cmp.Or(endpoints.BalancerURL, endpoints.InstanceURLs[rand.IntN(len(endpoints.InstanceURLs))]), token, f.name)
 	if err != nil {
 		return err
 	}
-	remote.User = url.UserPassword("git", a.token)
-	return a.pushWith(ctx, func(ctx context.Context) error {
-		_, err := checkout.Run(ctx, "push", remote.JoinPath(a.fixture.name+".git").String(), a.next.ID.String()+":"+a.branch)
-		return err
-	})
+	_, err = checkout.Run(ctx, "push", remote, refspec)
+	return err
+}
+
+// formatRemote returns the URL with which stock git reaches repository on the server at serverURL.
+func formatRemote(serverURL, token, repository string) (string, error) {
+	remote, err := url.Parse(serverURL)
+	if err != nil {
+		return "", err
+	}
+	remote.User = url.UserPassword("git", token)
+	return remote.JoinPath(repository + ".git").String(), nil
 }
 
 // checkVisibilityElsewhere reads the branch on two instances at once. At least one of them did not serve the push.

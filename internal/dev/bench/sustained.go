@@ -93,6 +93,8 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 	getDueTime := w.planPushes(h, rate)
 	sendTraffic := w.prepareLoad(ctx, h, f, w.Duration)
 	var packCounts []int
+	var causes causeMeter
+	causes.scrapeTarget(ctx, f.server)
 	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
 		results.divideIntoWindows(w.Windows, w.Duration)
 		results.pendingOperations.Go(func() { sendTraffic(results) })
@@ -113,6 +115,8 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 		return err
 	}
 	addCostPerPush(run)
+	causes.scrapeTarget(ctx, f.server)
+	causes.addCauses(run, f, w.PushGenerators)
 	if run.OfferedRate = rate; len(packCounts) > 0 {
 		run.AddRange("live packs", packCounts)
 		run.AddMetric("live packs after the last window", float64(packCounts[len(packCounts)-1]), "")

@@ -14,14 +14,15 @@ import (
 // storeUsage is what one operation needed from the store.
 type storeUsage struct {
 	requestCount int
+	bytesRead    int64
 	// roundTripCount is the length of the longest sequence of requests that do not overlap in time.
 	roundTripCount int
 	// packCount is the number of distinct packs and uploads that were read.
 	packCount int
 }
 
-// traceOperation runs operation, which must be the only one on the repository, and returns its use of the store.
-func (h *Harness) traceOperation(ctx context.Context, repositoryName string, operation func()) (storeUsage, error) {
+// traceOperation runs operation, which must be the only one on the repository or namespace name, and returns its use of the store.
+func (h *Harness) traceOperation(ctx context.Context, name string, operation func()) (storeUsage, error) {
 	startedAt := time.Now()
 	var endedAt time.Time
 	trace, err := h.cluster.TraceStore(ctx, func() error {
@@ -30,7 +31,7 @@ func (h *Harness) traceOperation(ctx context.Context, repositoryName string, ope
 		return nil
 	})
 	return summarizeTrace(slices.DeleteFunc(trace, func(entry faultproxy.TraceEntry) bool {
-		return !strings.Contains(entry.Key, "/"+repositoryName+"/") || entry.Start.Before(startedAt) || entry.End.After(endedAt)
+		return !strings.Contains(entry.Key, "/"+name+"/") || entry.Start.Before(startedAt) || entry.End.After(endedAt)
 	})), err
 }
 
@@ -40,6 +41,7 @@ func summarizeTrace(trace []faultproxy.TraceEntry) storeUsage {
 	packKeys := map[string]bool{}
 	var sequenceEnd time.Time
 	for _, entry := range trace {
+		usage.bytesRead += entry.BytesRead
 		if !entry.Start.Before(sequenceEnd) {
 			usage.roundTripCount++
 			sequenceEnd = entry.End

@@ -97,7 +97,7 @@ func (c *agedCluster) requireCompleteSnapshot() {
 	cache, err := odb.NewCache(c.memory, odb.CacheOptions{})
 	require.NoError(c.t, err)
 	defer cache.Close()
-	objects := cache.OpenSnapshot(&state, nil)
+	objects := cache.OpenView(&state, nil)
 	var visitObject object.ReferenceVisitor
 	visitObject = func(id object.ID, expectedType object.Type) error {
 		if expectedType == object.TypeCommit {

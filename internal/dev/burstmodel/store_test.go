@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/dev/bench"
+	"github.com/veltrane/packlog/internal/dev/bench/timetable"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
@@ -64,7 +64,7 @@ func (s *meteredStore) newRequestRandom(nodeIndex int, request objstore.Request)
 func (s *meteredStore) countRequest(request objstore.Request, response objstore.Response, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	name := fmt.Sprint(request.Kind, " ", bench.GetKeyKind(request.Key))
+	name := fmt.Sprint(request.Kind, " ", timetable.GetKeyKind(request.Key))
 	counted := s.traffic[name]
 	counted.requestCount, counted.bytesRead = counted.requestCount+1, counted.bytesRead+len(response.Data)
 	if errors.Is(err, objstore.ErrNotFound) {

@@ -132,7 +132,7 @@ func (c *client) prepareLFSUpload(model *repositoryModel) change {
 		send: func(ctx context.Context, url string) error {
 			return c.git.WithURL(url).SendHTTP(ctx, http.MethodPut, formatLFSPath(name, content), nil, bytes.NewReader(content), io.Discard)
 		},
-		updateModel: func() { model.largeObjects = append(slices.Clip(model.largeObjects), content) },
+		updateModel: func() { model.lfsObjects = append(slices.Clip(model.lfsObjects), content) },
 	}
 }
 

@@ -63,7 +63,7 @@ func (w *faultWorker) injectInstanceFault(ctx context.Context, instance *devclus
 }
 
 // pauseRepeatedly has many chances to stop a writer between an upload and its
-// announcement, for long enough that a collector fences the upload.
+// upload, for long enough that a collector fences the upload.
 func (w *faultWorker) pauseRepeatedly(ctx context.Context, instance *devcluster.Instance) {
 	for range 8 {
 		w.countFault("instance paused briefly")

@@ -37,7 +37,7 @@ type repositoryModel struct {
 
 type contents struct {
 	tip              *commit
-	largeObjects     [][]byte
+	lfsObjects       [][]byte
 	areTagsProtected bool
 	isSHA256         bool
 }
@@ -63,8 +63,8 @@ func (c *client) verifyModel(ctx context.Context, model *repositoryModel) bool {
 		compare(func(ctx context.Context, url string) error { return c.compareSettings(ctx, url, model) })
 	}
 	compare(func(ctx context.Context, url string) error { return c.compareRefs(ctx, url, model) })
-	for _, content := range model.largeObjects {
-		compare(func(ctx context.Context, url string) error { return c.compareLargeObject(ctx, url, model, content) })
+	for _, content := range model.lfsObjects {
+		compare(func(ctx context.Context, url string) error { return c.compareLFSObject(ctx, url, model, content) })
 	}
 	if model.formerName != "" {
 		compare(func(ctx context.Context, url string) error { return c.compareRedirect(ctx, url, model) })
@@ -150,7 +150,7 @@ func (c *client) compareCommits(ctx context.Context, url string, model *reposito
 	return verifyPack(data.Bytes(), []*commit{model.tip})
 }
 
-func (c *client) compareLargeObject(ctx context.Context, url string, model *repositoryModel, expected []byte) error {
+func (c *client) compareLFSObject(ctx context.Context, url string, model *repositoryModel, expected []byte) error {
 	var output bytes.Buffer
 	err := c.git.WithURL(url).SendHTTP(ctx, http.MethodGet, formatLFSPath(model.name, expected), nil, nil, &output)
 	actual := output.Bytes()

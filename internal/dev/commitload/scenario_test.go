@@ -29,7 +29,8 @@ import (
 )
 
 const (
-	repositoryName reponame.Name = "acme/app"
+	// zipfExponent is that of the workload busy of packlog-bench.
+	zipfExponent = 1.1
 	// initialSlotCount is the length of the log before a scenario.
 	initialSlotCount = 20
 	// usualSummarySize is that of a pack of 18 objects, and largeSummarySize of 250, which no key can hold.
@@ -38,7 +39,7 @@ const (
 	retryDelay                         = time.Second
 )
 
-// scenario is an open-loop load on one repository. Each push syncs on one random
+// scenario is an open-loop load. Each push syncs on one random
 // instance, for its advertisement, then validates and commits on another.
 type scenario struct {
 	store         storeModel
@@ -46,6 +47,10 @@ type scenario struct {
 	instanceCount int
 	pushCount     int
 	spread        time.Duration
+	// otherRepositoryCount more repositories share the pushes with the first one, by Zipf popularity.
+	otherRepositoryCount int
+	// awaitsAdmission makes each advertisement wait for objstore.Limiter.AwaitCapacity, as in the server.
+	awaitsAdmission bool
 	// tailPushCount more pushes arrive evenly in tail, and have their own latencies.
 	tailPushCount int
 	tail          interval
@@ -73,9 +78,11 @@ type scenario struct {
 }
 
 type instance struct {
-	client     *repolog.Client
-	log        *repolog.Log
+	client *repolog.Client
+	// logs holds the Log of each repository.
+	logs       []*repolog.Log
 	store      objstore.Store
+	limiter    *objstore.Limiter
 	hasCrashed atomic.Bool
 }
 
@@ -116,7 +123,9 @@ func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 		if s.measuresRecovery {
 			e.runRecoveryClients()
 		}
-		e.checkLog()
+		for _, log := range e.newInstance(-2, e.store.memory).logs {
+			e.checkLog(log)
+		}
 		outcome = e.result
 	})
 	return outcome
@@ -125,28 +134,35 @@ func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 func (e *execution) newInstance(index int, store objstore.Store) *instance {
 	options, seed := e.options, sha256.Sum256(fmt.Append(nil, e.store.seed, index))
 	options.Logger, options.RandomSeed = slog.New(slog.DiscardHandler), &seed
-	options.OnSlotWon = func(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
+	options.OnSlotWon = func(_ reponame.Name, record *repostate.SlotRecord, _ *repostate.State) {
 		e.handleSlotWon(index, record)
 	}
 	client := repolog.NewClient(store, options)
 	e.t.Cleanup(client.Close)
-	return &instance{client: client, log: client.Open(repositoryName), store: store}
+	created := &instance{client: client, logs: []*repolog.Log{client.Open("acme/app")}, store: store}
+	for index := range e.otherRepositoryCount {
+		created.logs = append(created.logs, client.Open(reponame.Name(fmt.Sprint("acme/other-", index))))
+	}
+	return created
 }
 
-// startInstances creates the repository. Unless isCold, every instance then learns the state and the read latency.
+// startInstances creates the repositories. Unless isCold, every instance then learns the state of the first one and the read latency.
 func (e *execution) startInstances() {
-	creator := e.newInstance(-1, e.store.memory)
-	for branch := range initialSlotCount {
-		require.NoError(e.t, e.submitPush(e.t.Context(), creator, -1-branch, creator.log.NewCursor().State))
+	for _, log := range e.newInstance(-1, e.store.memory).logs {
+		for branch := range initialSlotCount {
+			require.NoError(e.t, e.submitPush(e.t.Context(), log, -1-branch, log.NewCursor().State))
+		}
+		require.NoError(e.t, log.Settle(e.t.Context()))
 	}
-	require.NoError(e.t, creator.log.Settle(e.t.Context()))
 	var group sync.WaitGroup
 	for index := range e.instanceCount {
-		started := e.newInstance(index, e.store.connect(index))
+		limiter := objstore.NewLimiter()
+		started := e.newInstance(index, e.store.connect(index, limiter))
+		started.limiter = limiter
 		e.instances = append(e.instances, started)
 		group.Go(func() {
 			for count := 0; !e.isCold && count < 30; count++ {
-				_, err := started.log.ReadState(e.t.Context(), repolog.Fresh)
+				_, err := started.logs[0].ReadState(e.t.Context(), repolog.Fresh)
 				assert.NoError(e.t, err)
 			}
 		})
@@ -155,7 +171,7 @@ func (e *execution) startInstances() {
 	time.Sleep(time.Minute)
 }
 
-func (e *execution) handleSlotWon(instanceIndex int, record *repostate.Record) {
+func (e *execution) handleSlotWon(instanceIndex int, record *repostate.SlotRecord) {
 	e.newestWriter.Store(int64(instanceIndex))
 	if record.IsTakeover && e.takeoverCount.Add(1) <= e.crashedSuccessorCount {
 		go e.injectFault()
@@ -198,9 +214,9 @@ func (e *execution) runClients() {
 // Sync rounds are shared, and have priority High whatever the priority of ctx.
 func (e *execution) runClone(_ int, random *rand.Rand) {
 	ctx := admission.WithPriority(e.t.Context(), admission.Low)
-	_, _ = e.instances[random.IntN(e.instanceCount)].log.ReadState(ctx, repolog.Bounded)
+	_, _ = e.instances[random.IntN(e.instanceCount)].logs[0].ReadState(ctx, repolog.Bounded)
 	server := e.instances[random.IntN(e.instanceCount)]
-	state, _ := server.log.ReadState(ctx, repolog.Fresh)
+	state, _ := server.logs[0].ReadState(ctx, repolog.Fresh)
 	var group sync.WaitGroup
 	for _, pack := range state.Packs[max(0, len(state.Packs)-e.cloneReadCount):] {
 		group.Go(func() { _, _ = server.store.Get(ctx, pack.Key, objstore.Range{}) })
@@ -209,10 +225,13 @@ func (e *execution) runClone(_ int, random *rand.Rand) {
 }
 
 func (e *execution) runPusher(branch int, random *rand.Rand) {
-	startAt := time.Now()
+	startAt, repositoryIndex := time.Now(), 0
+	if e.otherRepositoryCount > 0 {
+		repositoryIndex = int(rand.NewZipf(random, zipfExponent, 1, uint64(e.otherRepositoryCount)).Uint64())
+	}
 	for range 1 + e.retryCount {
 		readerIndex, writerIndex := random.IntN(e.instanceCount), random.IntN(e.instanceCount)
-		submittedAt, err := e.attemptPush(branch, e.instances[readerIndex], e.instances[writerIndex])
+		submittedAt, err := e.attemptPush(repositoryIndex, branch, e.instances[readerIndex], e.instances[writerIndex])
 		isFaulty := e.isFaulty(readerIndex) || e.isFaulty(writerIndex)
 		if err == nil && branch < e.pushCount {
 			e.recordGoodput(isFaulty)
@@ -241,20 +260,27 @@ func (e *execution) isFaulty(index int) (isSlow bool) {
 // errAppliedEarlier reports that an earlier attempt of the push created its branch.
 var errAppliedEarlier = errors.New("branch exists")
 
-func (e *execution) attemptPush(branch int, reader, writer *instance) (submittedAt time.Time, err error) {
+func (e *execution) attemptPush(repositoryIndex, branch int, reader, writer *instance) (submittedAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(e.t.Context(), cmp.Or(e.timeout, defaultTimeout))
 	defer cancel()
-	reader.log.Activity.ExpectPush()
-	state, err := reader.log.ReadState(ctx, repolog.Fresh)
+	readerLog, writerLog := reader.logs[repositoryIndex], writer.logs[repositoryIndex]
+	if e.awaitsAdmission {
+		if err := reader.limiter.AwaitCapacity(ctx, string(readerLog.Store.Name)); err != nil {
+			return time.Now(), err
+		}
+	}
+	readerLog.Activity.ExpectPush()
+	state, err := readerLog.ReadState(ctx, repolog.Fresh)
 	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {
 		return time.Now(), err
 	}
-	writer.log.Activity.ExpectPush()
-	if state, err = writer.log.ReadState(ctx, repolog.Recent); err != nil {
+	writerLog.Writer.ExpectUpload()
+	writerLog.Activity.ExpectPush()
+	if state, err = writerLog.ReadState(ctx, repolog.Recent); err != nil {
 		return time.Now(), err
 	}
 	submittedAt = time.Now()
-	err = e.submitPush(ctx, writer, branch, state)
+	err = e.submitPush(ctx, writerLog, branch, state)
 	if errors.Is(err, errAppliedEarlier) && e.retryCount > 0 {
 		err = nil
 	}
@@ -263,12 +289,12 @@ func (e *execution) attemptPush(branch int, reader, writer *instance) (submitted
 
 func formatBranch(branch int) string { return fmt.Sprint("refs/heads/agent/", branch) }
 
-func (e *execution) submitPush(ctx context.Context, writer *instance, branch int, state *repostate.State) error {
+func (e *execution) submitPush(ctx context.Context, log *repolog.Log, branch int, state *repostate.State) error {
 	hash, summarySize := sha256.Sum256([]byte(formatBranch(branch))), usualSummarySize
 	if e.hasLargeManifests {
 		summarySize = largeSummarySize
 	}
-	submitted, err := writer.log.Submit(ctx, repostate.Operation{
+	submitted, err := log.Submit(ctx, repostate.Operation{
 		Actor: "agent", ValidatedAt: state.Slot,
 		Pack: &repostate.Pack{Size: int64(len(hash)), Summary: make([]byte, summarySize)},
 		Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: formatBranch(branch), New: object.NewID(hash[:object.SHA1.Size()])}}},
@@ -295,8 +321,7 @@ func (e *execution) recordPush(branch int, startAt, submittedAt time.Time) {
 }
 
 // checkLog counts the slots, and requires that no push was accepted twice or, unless clients retry, decided twice.
-func (e *execution) checkLog() {
-	log := e.newInstance(-2, e.store.memory).log
+func (e *execution) checkLog(log *repolog.Log) {
 	state, err := log.ReadState(e.t.Context(), repolog.Fresh)
 	require.NoError(e.t, err)
 	isDecided := map[string]bool{}

@@ -42,7 +42,7 @@ func newUniformLatency(read, write, list time.Duration) latencyModel {
 	}
 }
 
-// drawS3Latency is the model of --store-latency s3.
+// drawS3Latency is log-normal, with slower writes and listings than --store-latency s3 has.
 func drawS3Latency(random *rand.Rand, kind objstore.Kind) time.Duration {
 	return time.Duration(selectByKind(kind, 20, 70, 50) * float64(time.Millisecond) * math.Exp(0.4*random.NormFloat64()))
 }
@@ -59,6 +59,8 @@ type storeModel struct {
 	readQuota, writeQuota int
 	// logReadQuota limits the reads per second under the prefix of the log.
 	logReadQuota int
+	// bucketReadQuota limits the reads per second of all keys together, and replaces the other quotas of reads.
+	bucketReadQuota int
 	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
 	listingServiceTime time.Duration
 	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
@@ -142,7 +144,7 @@ func (s *simulatedStore) newRandom(label string) *rand.Rand {
 }
 
 // connect returns the store of one instance, with the wrappers that s3store.Open adds.
-func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
+func (s *simulatedStore) connect(instanceIndex int, limiter *objstore.Limiter) objstore.Store {
 	store := objstore.Intercept(objstore.WithProfile(s.memory, cmp.Or(s.profile, objstore.GenericProfile)), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		latency := s.drawLatency(instanceIndex, request)
 		if err := s.admitRequest(request); err != nil {
@@ -158,7 +160,7 @@ func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
 	retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
 		return time.Duration(s.newRandom(strconv.Itoa(instanceIndex)).Int64N(int64(limit)))
 	}}
-	return s.separateRequests(instanceIndex, retrier.Wrap(objstore.NewLimiter().Wrap(objstore.WithHedging(store))))
+	return s.separateRequests(instanceIndex, retrier.Wrap(limiter.Wrap(objstore.WithHedging(store))))
 }
 
 // separateRequests delays each request by up to 50 µs, so that simultaneous ones set no equal timers, and reach the quotas in a fixed order.
@@ -209,10 +211,18 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 	if isLogRead {
 		quota = s.logReadQuota
 	}
-	if quota == 0 || !isLogRead && !strings.HasPrefix(request.Key, keys.UploadsRoot) {
+	switch {
+	case s.bucketReadQuota > 0 && !isWrite:
+		return s.chargeQuotaLocked("bucket", s.bucketReadQuota)
+	case quota == 0 || !isLogRead && !strings.HasPrefix(request.Key, keys.UploadsRoot):
 		return nil
+	default:
+		return s.chargeQuotaLocked(fmt.Sprint(strings.Split(request.Key, "/")[2], isWrite, isLogRead), quota)
 	}
-	quotaName := fmt.Sprint(strings.Split(request.Key, "/")[2], isWrite, isLogRead)
+}
+
+// chargeQuotaLocked admits quota requests a second under quotaName, and those of one second at once.
+func (s *simulatedStore) chargeQuotaLocked(quotaName string, quota int) error {
 	debt := max(0, time.Until(s.quotaPaidAt[quotaName])) + time.Second/time.Duration(quota)
 	if debt > time.Second {
 		return objstore.ErrThrottled

@@ -34,7 +34,7 @@ func TestReadingCommandsWriteNothing(t *testing.T) {
 		require.NoError(t, err)
 		predecessor, err := repostate.DecodeRecord(frame, slot-1)
 		require.NoError(t, err)
-		record := &repostate.Record{Slot: slot, PredecessorHash: predecessor.GetPosition().Hash}
+		record := &repostate.SlotRecord{Slot: slot, PredecessorHash: predecessor.GetPosition().Hash}
 		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(reponame.Name(name), slot), record.Encode()))
 	}
 	require.NoError(t, store.Put(t.Context(), keys.GetLatestKey(reponame.Name(name)), objstore.NewBody([]byte("damaged"))))

@@ -19,10 +19,8 @@ import (
 const (
 	// MinIOVariable names a MinIO executable.
 	MinIOVariable = "TEST_MINIO_BINARY"
-	// PreviousReleaseVariable names the executable of release 0.3.0.
-	PreviousReleaseVariable = "TEST_LAST_RELEASE_BINARY"
-	// SameFormatReleaseVariable names the executable of release 0.4.0, which writes the same storage format as this build.
-	SameFormatReleaseVariable = "TEST_SAME_FORMAT_RELEASE_BINARY"
+	// ReleasesVariable names a directory with the executable of each earlier release, as VERSION/packlog.
+	ReleasesVariable = "TEST_RELEASES_DIRECTORY"
 	// LongVariable, if set, enables the tests that take more than a few seconds.
 	LongVariable = "TEST_LONG"
 	// RaceVariable, if set, builds the executable with the race detector.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"io/fs"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // A bucket fixture is a zip file of a bucket's objects and of what clients read
@@ -29,8 +31,8 @@ type bucketExpectation struct {
 	Refs, DeletedRefs map[string]map[string]string
 	// EventCounts holds the length of each log.
 	EventCounts map[string]int
-	// LargeObjects holds the content of Git LFS objects by URL path.
-	LargeObjects map[string]string
+	// LFSObjects holds the content of Git LFS objects by URL path.
+	LFSObjects map[string]string `json:"LargeObjects"`
 }
 
 // startFixtureCluster returns a cluster that collects nothing by itself, and its store.
@@ -51,7 +53,8 @@ func loadBucketFixture(t *testing.T, path string, store objstore.Store) bucketEx
 	return loadFixtureDirectory(t, path, fixtureBucketDirectory, store, "")
 }
 
-// loadFixtureDirectory stores the files of directory under keyPrefix.
+// loadFixtureDirectory stores the files of directory under keyPrefix. It omits the keys that depend
+// on a modification time, with which the bucket would be a copy that needs a recovery.
 func loadFixtureDirectory(t *testing.T, path, directory string, store objstore.Store, keyPrefix string) (expected bucketExpectation) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
@@ -62,10 +65,12 @@ func loadFixtureDirectory(t *testing.T, path, directory string, store objstore.S
 		}
 		content, err := fs.ReadFile(archive, file.Name)
 		require.NoError(t, err)
-		if key, isObject := strings.CutPrefix(file.Name, directory+"/"); isObject {
+		if key, isObject := strings.CutPrefix(file.Name, directory+"/"); isObject && !strings.HasPrefix(key, keys.OriginKey) {
 			require.NoError(t, store.Put(t.Context(), keyPrefix+key, objstore.NewBody(content)))
 		} else if file.Name == fixtureExpectationFile {
-			require.NoError(t, json.Unmarshal(content, &expected))
+			decoder := json.NewDecoder(bytes.NewReader(content))
+			decoder.DisallowUnknownFields() // A renamed field would check nothing.
+			require.NoError(t, decoder.Decode(&expected))
 		}
 	}
 	return expected
@@ -101,7 +106,7 @@ func requireExpectedContent(t *testing.T, cluster *Cluster, expected bucketExpec
 		cluster.NewWorkspace(t).RunPacklog("verify", name)
 		require.Equal(t, refs, CloneRepository(t, cluster.GetRemote(name), "--mirror").ListRefs("."), name)
 	}
-	for path, content := range expected.LargeObjects {
+	for path, content := range expected.LFSObjects {
 		require.Equal(t, content, sendHTTPRequest(t, "GET", cluster.URL+path, cluster.Token, "").body, path)
 	}
 }

@@ -24,7 +24,7 @@ func (w *fixtureWriter) pushNewRepository(name string, lfsReaders ...string) *Wo
 	lfsPath := fmt.Sprintf(".git/info/lfs/objects/%x", sha256.Sum256([]byte(content)))
 	require.Equal(w.t, 200, sendHTTPRequest(w.t, "PUT", w.cluster.URL+"/"+name+lfsPath, w.cluster.Token, content).status)
 	for _, reader := range lfsReaders {
-		w.expected.LargeObjects["/"+reader+lfsPath] = content
+		w.expected.LFSObjects["/"+reader+lfsPath] = content
 	}
 	return source
 }

@@ -39,13 +39,14 @@ func TestWriteBucketFixture(t *testing.T) {
 	cluster, store := startFixtureCluster(t, "PACKLOG_RETENTION=15d", "PACKLOG_PACKFILE_URI_MIN_SIZE=1")
 	writer := &fixtureWriter{t: t, cluster: cluster, operator: cluster.NewWorkspace(t), expected: bucketExpectation{
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
-		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
+		EventCounts: map[string]int{}, LFSObjects: map[string]string{},
 	}}
 	writer.writeRecoveredFork(store)
 	writer.writeRepairedSlot(store)
 	writer.writeReusedNames()
 	writer.writeReservation(store)
 	writer.writeErasedLog()
+	writer.writeErasedSourceOfAFork()
 	writer.writeTreeSnapshot(store)
 	writer.writeWebhookReceipt(store)
 	writer.writeUnfinishedPurge()
@@ -63,6 +64,8 @@ func TestWriteBucketFixture(t *testing.T) {
 	writer.operator.RunPacklog("token", "revoke", "--namespace", "revoked")
 	writer.writeSweepClaim(store)
 	writer.writeClonePack(store)
+	writer.writeLimitedWrites()
+	writer.writeKeyedMerges()
 	writer.writeDerivedMarkers(store)
 	writer.writeFrozenRenames(store)
 	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
@@ -115,7 +118,7 @@ func (w *fixtureWriter) writeSourceAndForks() {
 	const content = "a Git LFS object"
 	lfsPath := fmt.Sprintf(".git/info/lfs/objects/%x", sha256.Sum256([]byte(content)))
 	require.Equal(w.t, 200, sendHTTPRequest(w.t, "PUT", w.cluster.URL+"/"+name+lfsPath, w.cluster.Token, content).status)
-	w.expected.LargeObjects["/"+name+lfsPath], w.expected.LargeObjects["/"+fork+lfsPath] = content, content
+	w.expected.LFSObjects["/"+name+lfsPath], w.expected.LFSObjects["/"+fork+lfsPath] = content, content
 	w.operator.RunPacklog("repo", "protect", name, "main")
 	newAPIClient(w.t, w.cluster).call(200, "PATCH /"+name, jsonObject{"ref_rules": []jsonObject{
 		{"pattern": "release/*", "required_checks": []string{"ci"}}, {"pattern": "refs/checks/*", "expire_after_seconds": 2592000},
@@ -380,6 +383,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
 		`^links/`, `/unpinned/`, `/lfs-write/`, `^heads/`, `^location/`, `^subscriptions/`, `^webhooks/`,
+		`^erasures/`, `^rates/`, `/first-merge/claims/`, `/first-merge/deletions/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,7 +22,7 @@ func TestShallowCloneSendsOnlyNewObjectsAfterTheDefaultBranchHasMoved(t *testing
 		require.Zero(t, result.ExitCode, result.Stderr)
 		return result.Stderr
 	}
-	first, second := CloneRepository(t, remote, "--depth=1"), CloneRepository(t, remote, "--depth=1")
+	first, second, third := CloneRepository(t, remote, "--depth=1"), CloneRepository(t, remote, "--depth=1"), CloneRepository(t, remote, "--depth=1")
 	for index := range 3 {
 		source.CommitFile("file-0", fmt.Sprint("version ", index))
 		source.RunGit("push", remote, "main")
@@ -29,6 +30,37 @@ func TestShallowCloneSendsOnlyNewObjectsAfterTheDefaultBranchHasMoved(t *testing
 	assert.Contains(t, pushFromClone(first, "first"), "Total 3 ")
 
 	source.RunGit("push", "--force", remote, "main~1:refs/heads/main")
-	assert.Regexp(t, `Total 2\d `, pushFromClone(second, "second"), "a forced update ends the list of former values")
+	assert.Contains(t, pushFromClone(second, "second"), "Total 3 ", "the rewind keeps the base")
+
+	source.RunGit("push", "--force", remote, "main~10:refs/heads/main")
+	assert.Regexp(t, `Total 2\d `, pushFromClone(third, "third"), "this one discards it")
 	CloneRepository(t, remote, "--mirror")
+}
+
+func TestLimitedTokenSendsOnlyNewObjectsFromAReleaseBranch(t *testing.T) {
+	agent := newLimitedAgent(t, "--ref", "backport/*")
+	agent.CommitFile("version", "2026.10")
+	agent.RunGit("push", agent.ownerRemote, "HEAD:refs/heads/release/2026.10")
+	arguments := []string{"push", agent.ownerRemote}
+	for index := range 100 {
+		arguments = append(arguments, fmt.Sprint("HEAD~1:refs/heads/agent/", index))
+	}
+	agent.RunGit(arguments...)
+	clone := CloneRepository(t, agent.remote, "--depth=1", "--branch=release/2026.10")
+	clone.CommitFile("fix", "fix")
+	assert.Contains(t, clone.TryGit("push", "--progress", "origin", "HEAD:refs/heads/backport/fix").Stderr, "Total 3 ")
+}
+
+func TestNegotiationFindsTheUnadvertisedBaseOfAShallowClone(t *testing.T) {
+	agent := newLimitedAgent(t, "--ref", "agent/*")
+	agent.CommitFile("base", "base")
+	agent.RunGit("push", agent.ownerRemote, "HEAD:refs/heads/topic")
+	clone := CloneRepository(t, agent.remote, "--depth=1", "--branch=topic", "--config=push.negotiate=true")
+	// The newest git negotiates in a subprocess that does not get the credentials of the URL, so a helper must supply them.
+	clone.RunGit("config", "credential.helper", "store --file="+filepath.Join(clone.Directory, ".git", "credentials"))
+	clone.WriteFile(".git/credentials", agent.remote+"\n")
+	agent.CommitFile("later", "later")
+	agent.RunGit("push", agent.ownerRemote, "HEAD:refs/heads/topic")
+	clone.CommitFile("fix", "fix")
+	assert.Contains(t, clone.TryGit("push", "--progress", "origin", "HEAD:refs/heads/agent/fix").Stderr, "Total 3 ")
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -66,12 +67,10 @@ func TestRecoveryStepsMakeAReplicaWhole(t *testing.T) {
 	source := pushInitialCommit(t, cluster.GetRemote(name))
 	expectedRefs, lostID := source.ListRefs("."), source.CommitFile("file", "lost")
 	source.RunGit("push", cluster.GetRemote(name), "main")
-	for _, key := range maintenancetest.ListKeys(t, store, "") {
-		if upload, isUpload := keys.ParseUploadKey(key); (!isUpload || upload.Base == 0) && !strings.HasPrefix(key, "probe/") {
-			content, err := store.Get(t.Context(), key, objstore.Range{})
-			require.NoError(t, errors.Join(err, store.Create(t.Context(), "replica/"+key, content)))
-		}
-	}
+	copyKeys(t, store, "replica/", func(key string) bool {
+		upload, isUpload := keys.ParseUploadKey(key)
+		return (!isUpload || upload.Base == 0) && !strings.HasPrefix(key, "probe/")
+	})
 	operator := cluster.NewWorkspace(t).WithEnv("PACKLOG_STORE=" + replicaURL)
 	requireFailure(t, operator.TryPacklog("gc"), "packlog recover")
 	assert.Equal(t, exitcode.CheckFailed, operator.TryPacklog("verify", name, "--quick").ExitCode)
@@ -84,6 +83,44 @@ func TestRecoveryStepsMakeAReplicaWhole(t *testing.T) {
 	assert.Equal(t, expectedRefs, CloneRepository(t, remote, "--mirror").ListRefs("."))
 	source.RunGit("push", remote, "main")
 	runRecoverySteps(t, operator, "Find the damage")
+}
+
+func TestRecoveryStepsTakeBackADroppedPush(t *testing.T) {
+	SkipUnlessInstalled(t, "rclone")
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name, replicaURL := NewRepositoryName(), cluster.Env["PACKLOG_STORE"]+"/replica"
+	source := pushInitialCommit(t, cluster.GetRemote(name))
+	content := make([]byte, 20<<20) // Its copy needs several reads and a multipart upload.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	droppedID := source.CommitFile("file", string(content))
+	source.RunGit("push", cluster.GetRemote(name), "main")
+	operator := newRcloneWorkspace(t, cluster).WithEnv("NAME="+name, "PACKLOG_STORE="+replicaURL, "STORE_PATH=store:"+strings.TrimPrefix(replicaURL, "s3://"))
+	copyKeys(t, store, "replica/", func(key string) bool {
+		slot, isSlot := keys.ParseSlotKey(key)
+		return isSlot && slot == 1 || strings.HasPrefix(key, keys.UploadsRoot)
+	})
+	runRecoverySteps(t, operator, "Use a copy of the bucket")
+	require.Contains(t, operator.ReadFile("lost.json"), droppedID)
+	remote := FormatRemote(cluster.StartServer(t, "--store="+replicaURL).URL, cluster.Token, name)
+	operator.RunGit("init")
+	operator.RunGit("fetch", remote, "main")
+
+	runRecoverySteps(t, operator, "Take back dropped commits")
+
+	operator.RunGit("push", remote, droppedID+":refs/heads/main")
+	assert.Equal(t, source.ListRefs("."), CloneRepository(t, remote, "--mirror").ListRefs("."))
+}
+
+// copyKeys copies the keys of store that isCopied selects to prefix.
+func copyKeys(t *testing.T, store objstore.Store, prefix string, isCopied func(key string) bool) {
+	t.Helper()
+	for _, key := range maintenancetest.ListKeys(t, store, "") {
+		if isCopied(key) {
+			content, err := store.Get(t.Context(), key, objstore.Range{})
+			require.NoError(t, errors.Join(err, store.Put(t.Context(), prefix+key, objstore.NewBody(content))))
+		}
+	}
 }
 
 func TestReadOnlyServerSendsNoWriteAndRefusesEveryTransport(t *testing.T) {
@@ -102,7 +139,7 @@ func TestReadOnlyServerSendsNoWriteAndRefusesEveryTransport(t *testing.T) {
 	for name, refs := range expected.Refs {
 		assert.Equal(t, refs, CloneRepository(t, FormatRemote(server.URL, cluster.Token, name), "--mirror").ListRefs("."), name)
 	}
-	for path, content := range expected.LargeObjects {
+	for path, content := range expected.LFSObjects {
 		assert.Equal(t, content, sendHTTPRequest(t, "GET", server.URL+path, cluster.Token, "").body)
 		assert.Contains(t, sendHTTPRequest(t, "PUT", server.URL+path, cluster.Token, content).body, "this server is read-only")
 	}

@@ -66,7 +66,7 @@ func listSlotsWithUploads(t *testing.T, store objstore.Store, name reponame.Name
 func requireSlotIsRebuilt(t *testing.T, store objstore.Store, name reponame.Name, slot uint64) {
 	describeState := func() map[string]string {
 		state := maintenancetest.StartInstance(t, store).Sync(name)
-		values := map[string]string{"settings": fmt.Sprint(state.Status, state.Settings, state.LargeObjects.Len(), len(state.Pins))}
+		values := map[string]string{"settings": fmt.Sprint(state.Status, state.Settings, state.LFSObjects.Len(), len(state.Pins))}
 		for ref := range state.MustViewRefs().All() {
 			values[ref.Name] = ref.ID.String()
 		}

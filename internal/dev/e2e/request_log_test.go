@@ -40,6 +40,22 @@ func TestLogLineHasPhasesStoreRequestsAndTheReasonOfARefusal(t *testing.T) {
 	assert.Contains(t, push["reason"], ".gitmodules")
 }
 
+func TestPushIsAttributedToItsSlotAndItsCause(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, workspace := pushNewRepository(t, cluster)
+	server := cluster.StartServer(t)
+	workspace.CommitFile("added", "content")
+	require.Zero(t, workspace.TryGit("push", FormatRemote(server.URL, cluster.Token, name), "main:topic").ExitCode)
+
+	push := parseLogLine(t, server.WaitForLogLine(`"operation":"push"`))
+	assert.Greater(t, push["slot"], 1.0)
+	assert.Regexp(t, "^[0-9a-f]{16}$", push["upload"])
+	metrics := sendHTTPRequest(t, "GET", server.URL+"/metrics", "", "").body
+	assert.Regexp(t, `packlog_store_bytes_by_cause_total\{cause="push",kind="put"\} [1-9]`, metrics)
+	assert.Regexp(t, `packlog_store_requests_by_cause_total\{cause="log",kind="create"\} [1-9]`, metrics)
+}
+
 func TestLogLineCountsTheBytesOfASignedURL(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

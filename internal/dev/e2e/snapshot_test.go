@@ -99,7 +99,7 @@ func TestBucketsOfReleasedFormatsAreBackedUpAndRestored(t *testing.T) {
 			serving, _ := startFixtureCluster(t)
 			operator := serving.NewWorkspace(t).WithEnv(backupEnv...)
 			operator.RunPacklog("backup", "verify")
-			existing := bucketExpectation{Refs: maps.Clone(expected.Refs), LargeObjects: expected.LargeObjects}
+			existing := bucketExpectation{Refs: maps.Clone(expected.Refs), LFSObjects: expected.LFSObjects}
 			for name := range expected.Refs {
 				if result := operator.TryPacklog("backup", "restore", name); strings.Contains(result.Stderr, "is renamed to") {
 					delete(existing.Refs, name)
@@ -116,8 +116,15 @@ func TestBucketsOfReleasedFormatsAreBackedUpAndRestored(t *testing.T) {
 
 func TestBackupOfTheReleasedFormatIsRestoredWhole(t *testing.T) {
 	t.Parallel()
+	for _, file := range []string{"bucket-format-3.zip", "bucket-format-3b.zip"} {
+		t.Run(file, func(t *testing.T) { requireBackupOfFixtureIsWhole(t, filepath.Join("testdata", file)) })
+	}
+}
+
+func requireBackupOfFixtureIsWhole(t *testing.T, path string) {
+	t.Parallel()
 	cluster, store := startFixtureCluster(t)
-	expected := loadFixtureDirectory(t, "testdata/bucket-format-3.zip", fixtureBackupDirectory, store, fixtureBackupDirectory+"/")
+	expected := loadFixtureDirectory(t, path, fixtureBackupDirectory, store, fixtureBackupDirectory+"/")
 	for _, snapshot := range []string{"1", "2"} {
 		cluster.NewWorkspace(t).WithEnv(getBackupVariables(cluster)...).RunPacklog("backup", "verify", "--snapshot", snapshot)
 	}

@@ -71,7 +71,7 @@ func TestTokenLimitsThePackSize(t *testing.T) {
 	agent.CommitFile("small", generateRandomBytes(9000))
 	agent.RunGit("push", agent.remote, "main")
 	agent.CommitFile("large", generateRandomBytes(20000)[10000:])
-	requireFailure(t, agent.TryGit("push", agent.remote, "main"), "max-push-size: the pack has more than 10000 bytes")
+	requireFailure(t, agent.TryGit("push", agent.remote, "main"), "max-push-size: the pack of the new objects has 10")
 }
 
 func TestTokenLimitsTheCountOfItsRefs(t *testing.T) {
@@ -261,7 +261,7 @@ func TestSSHKeyHasLimits(t *testing.T) {
 }
 
 func TestPreviousReleaseRefusesATokenWithLimits(t *testing.T) {
-	f := startMixedFleet(t)
+	f := startMixedFleet(t, "0.3.0")
 	for flag, claim := range map[string]string{"--deny-create": "limits", "--merge-ref=main": "merge_refs"} {
 		token := f.cluster.CreateToken(t, "--repository", "*", "--scope", "write", flag)
 		requireFailure(t, f.TryGit("push", FormatRemote(f.oldServer.URL, token, f.name), "main:other"), `unsupported claim "`+claim)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// mixedFleet is a cluster of this release, and a repository that a server of the previous one created.
+// mixedFleet is a cluster of this release, and a repository that a server of an earlier one created.
 type mixedFleet struct {
 	*maintainedRepository
 	store                objstore.Store
@@ -25,13 +26,16 @@ type mixedFleet struct {
 	oldServer            *Server
 }
 
-func startMixedFleet(t *testing.T) *mixedFleet {
-	return startMixedFleetOf(t, PreviousReleaseVariable)
+// runWithEarlierReleases runs test once for each release from which docs/upgrade.md leads.
+func runWithEarlierReleases(t *testing.T, test func(t *testing.T, f *mixedFleet)) {
+	t.Parallel()
+	for _, version := range []string{"0.3.0", "0.4.0", "0.5.0"} {
+		t.Run(version, func(t *testing.T) { test(t, startMixedFleet(t, version)) })
+	}
 }
 
-// startMixedFleetOf is startMixedFleet for the release that the environment variable binaryVariable names.
-func startMixedFleetOf(t *testing.T, binaryVariable string) *mixedFleet {
-	oldBinary := GetVariableOrSkip(t, binaryVariable)
+func startMixedFleet(t *testing.T, version string) *mixedFleet {
+	oldBinary := filepath.Join(GetVariableOrSkip(t, ReleasesVariable), version, "packlog")
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)
 	name := NewRepositoryName()
@@ -49,70 +53,75 @@ func (f *mixedFleet) startOldServer(flags ...string) {
 }
 
 func TestPreviousReleaseRefusesAnUpgradedRepository(t *testing.T) {
-	f := startMixedFleet(t)
-	branches := f.CreateBranches("agent-", 40)
-	results := make([]Result, len(branches))
-	pushBranches := func(start, end int, remotes ...string) {
-		var pushes sync.WaitGroup
-		for index := start; index < end; index++ {
-			pushes.Go(func() {
-				remote := remotes[index%len(remotes)]
-				results[index] = f.TryGit("push", remote, branches[index])
-				assert.NotContains(t, results[index].Stderr, "rejected")
-				assert.True(t, results[index].ExitCode == 0 || len(remotes) > 1 && remote == f.oldRemote, results[index].Stderr)
-			})
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		branches := f.CreateBranches("agent-", 40)
+		results := make([]Result, len(branches))
+		pushBranches := func(start, end int, remotes ...string) {
+			var pushes sync.WaitGroup
+			for index := start; index < end; index++ {
+				pushes.Go(func() {
+					remote := remotes[index%len(remotes)]
+					results[index] = f.TryGit("push", remote, branches[index])
+					assert.NotContains(t, results[index].Stderr, "rejected")
+					assert.True(t, results[index].ExitCode == 0 || len(remotes) > 1 && remote == f.oldRemote, results[index].Stderr)
+				})
+			}
+			pushes.Wait()
 		}
-		pushes.Wait()
-	}
-	pushBranches(0, 15, f.oldRemote)
-	assert.Equal(t, f.ListRefs(f.oldRemote), f.requireIntact().ListRefs("."))
-	pushBranches(15, 35, f.oldRemote, f.remote)
-	pushBranches(35, 40, f.remote)
+		pushBranches(0, 15, f.oldRemote)
+		assert.Equal(t, f.ListRefs(f.oldRemote), f.requireIntact().ListRefs("."))
+		pushBranches(15, 35, f.oldRemote, f.remote)
+		pushBranches(35, 40, f.remote)
 
-	for range 2 { // With warm caches, and with cold ones.
-		assert.NotZero(t, f.TryGit("ls-remote", f.oldRemote).ExitCode, "the old release must not serve old refs")
-		assert.NotZero(t, f.TryGit("push", f.oldRemote, "main:refused").ExitCode)
-		f.startOldServer()
-	}
-	expected := f.ListRefs(".")
-	for index, result := range results {
-		if result.ExitCode != 0 {
-			delete(expected, "refs/heads/"+branches[index])
+		for range 2 { // With warm caches, and with cold ones.
+			assert.NotZero(t, f.TryGit("ls-remote", f.oldRemote).ExitCode, "the old release must not serve old refs")
+			assert.NotZero(t, f.TryGit("push", f.oldRemote, "main:refused").ExitCode)
+			f.startOldServer()
 		}
-	}
-	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+		expected := f.ListRefs(".")
+		for index, result := range results {
+			if result.ExitCode != 0 {
+				delete(expected, "refs/heads/"+branches[index])
+			}
+		}
+		assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+	})
 }
 
 func TestCommandsOfThePreviousReleaseDeleteNothingOfAnUpgradedRepository(t *testing.T) {
-	f := startMixedFleet(t)
-	f.CommitFile("file", "new release")
-	f.RunGit("push", f.remote, "main")
-	f.runGC()
-	// Every release expires the tail, a copy of slots, without reading the log.
-	isTail := func(path string) bool { return strings.HasSuffix(path, keys.GetTailKey(reponame.Name(f.name))) }
-	storedPaths := slices.DeleteFunc(f.listFiles(""), isTail)
-	for _, arguments := range [][]string{{"gc", f.name, "--grace=0s", "--retention=0s"}, {"gc", "--grace=0s"}, {"verify", f.name}, {"repo", "delete", "--yes", f.name}} {
-		result := f.operator.TryRun("", f.oldBinary, arguments...)
-		assert.NotZero(t, result.ExitCode, arguments)
-		assert.Contains(t, result.Stdout+result.Stderr, "unknown format version", arguments)
-	}
-	assert.Equal(t, storedPaths, slices.DeleteFunc(f.listFiles(""), isTail))
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		f.CommitFile("file", "new release")
+		f.RunGit("push", f.remote, "main")
+		f.runGC()
+		// Every release expires the tail, a copy of slots, without reading the log.
+		isTail := func(path string) bool { return strings.HasSuffix(path, keys.GetTailKey(reponame.Name(f.name))) }
+		storedPaths := slices.DeleteFunc(f.listFiles(""), isTail)
+		for _, arguments := range [][]string{{"gc", f.name, "--grace=0s", "--retention=0s"}, {"gc", "--grace=0s"}, {"verify", f.name}, {"repo", "delete", "--yes", f.name}} {
+			result := f.operator.TryRun("", f.oldBinary, arguments...)
+			assert.NotZero(t, result.ExitCode, arguments)
+			assert.Contains(t, result.Stdout+result.Stderr, "unknown format version", arguments)
+		}
+		assert.Equal(t, storedPaths, slices.DeleteFunc(f.listFiles(""), isTail))
+	})
 }
 
 func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T) {
-	f, forkName := startMixedFleet(t), NewRepositoryName()
-	f.operator.Run("", f.oldBinary, "repo", "fork", f.name, forkName)
-	f.RunGit("push", f.cluster.GetRemote(forkName), "main:topic")
-	f.operator.Run("", f.oldBinary, "repo", "delete", "--yes", f.name)
-	f.operator.TryRun("", f.oldBinary, "gc", f.name, "--grace=0s", "--retention=0s")
-	f.operator.RunPacklog("verify", forkName)
+	runWithEarlierReleases(t, func(_ *testing.T, f *mixedFleet) {
+		forkName := NewRepositoryName()
+		f.operator.Run("", f.oldBinary, "repo", "fork", f.name, forkName)
+		f.RunGit("push", f.cluster.GetRemote(forkName), "main:topic")
+		f.operator.Run("", f.oldBinary, "repo", "delete", "--yes", f.name)
+		f.operator.TryRun("", f.oldBinary, "gc", f.name, "--grace=0s", "--retention=0s")
+		f.operator.RunPacklog("verify", forkName)
+	})
 }
 
 func TestAbandonedPushOfThePreviousReleaseUndoesNoRollback(t *testing.T) {
-	f := startMixedFleet(t)
-	expected := f.combineAfterAbandonedPush(t)
-	f.operator.RunPacklog("gc", f.name, "--grace=0s") // It closes the window of the abandoned push.
-	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		expected := f.combineAfterAbandonedPush(t)
+		f.operator.RunPacklog("gc", f.name, "--grace=0s") // It closes the window of the abandoned push.
+		assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+	})
 }
 
 // combineAfterAbandonedPush repeats and rolls back a push whose old instance crashed, and returns the refs after the rollback.
@@ -142,38 +151,42 @@ func (f *mixedFleet) combineAfterAbandonedPush(t *testing.T) map[string]string {
 }
 
 func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
-	f := startMixedFleet(t)
-	f.operator.Run("", f.oldBinary, "gc", f.name) // Its operation names no slot, which the current rules reject.
-	f.CommitFile("file", "later")
-	f.RunGit("push", f.oldRemote, "main")
-	require.NoError(t, f.store.Delete(t.Context(), keys.GetSlotKey(reponame.Name(f.name), 1), keys.GetSlotKey(reponame.Name(f.name), 2)))
-	f.operator.RunPacklog("repair", f.name)
-	assert.Equal(t, "accepted", f.readEvents("--all")[1].Verdict)
-	assert.Equal(t, f.ListRefs("."), f.requireIntact().ListRefs("."))
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		f.operator.Run("", f.oldBinary, "gc", f.name) // Its operation names no slot, which the current rules reject.
+		f.CommitFile("file", "later")
+		f.RunGit("push", f.oldRemote, "main")
+		require.NoError(t, f.store.Delete(t.Context(), keys.GetSlotKey(reponame.Name(f.name), 1), keys.GetSlotKey(reponame.Name(f.name), 2)))
+		f.operator.RunPacklog("repair", f.name)
+		assert.Equal(t, "accepted", f.readEvents("--all")[1].Verdict)
+		assert.Equal(t, f.ListRefs("."), f.requireIntact().ListRefs("."))
+	})
 }
 
 func TestCollectorOfThePreviousReleaseKeepsTheSourceOfANewFork(t *testing.T) {
-	f, forkName := startMixedFleet(t), NewRepositoryName()
-	f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a checkpoint, and a retired pack.
-	dueKey := keys.GetDueKey(time.Now().Add(-time.Hour), reponame.Name(f.name), [8]byte{})
-	require.NoError(t, f.store.Create(t.Context(), dueKey, nil))
-	f.operator.RunPacklog("repo", "fork", f.name, forkName)
-	for _, arguments := range [][]string{{"repo", "delete", "--yes", f.name}, {"gc", "--grace=0s", "--retention=0s"}} {
-		assert.NotZero(t, f.operator.TryRun("", f.oldBinary, arguments...).ExitCode, arguments)
-	}
-	assert.Contains(t, maintenancetest.ListKeys(t, f.store, keys.DueRoot), dueKey)
-	f.operator.RunPacklog("verify", "--prefix", "")
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		forkName := NewRepositoryName()
+		f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a checkpoint, and a retired pack.
+		dueKey := keys.GetDueKey(time.Now().Add(-time.Hour), reponame.Name(f.name), [8]byte{})
+		require.NoError(t, f.store.Create(t.Context(), dueKey, nil))
+		f.operator.RunPacklog("repo", "fork", f.name, forkName)
+		for _, arguments := range [][]string{{"repo", "delete", "--yes", f.name}, {"gc", "--grace=0s", "--retention=0s"}} {
+			assert.NotZero(t, f.operator.TryRun("", f.oldBinary, arguments...).ExitCode, arguments)
+		}
+		assert.Contains(t, maintenancetest.ListKeys(t, f.store, keys.DueRoot), dueKey)
+		f.operator.RunPacklog("verify", "--prefix", "")
+	})
 }
 
 func TestPreviousReleaseDoesNotUndoARenameThatThisOneHalfFinished(t *testing.T) {
-	f := startMixedFleet(t)
-	const source, target = "fixture/frozen-late", "fixture/frozen-late-target"
-	expected := loadBucketFixture(t, "testdata/bucket-format-2b.zip", f.store).Refs[target]
-	f.RunGit("push", f.cluster.GetRemote(target), "main:later")
-	expected["refs/heads/later"] = f.RunGit("rev-parse", "main")
-	assert.NotZero(t, f.TryGit("push", FormatRemote(f.oldServer.URL, f.cluster.Token, source), "main:refused").ExitCode)
-	f.operator.TryRun("", f.oldBinary, "gc", source, "--grace=0s")
-	f.operator.RunPacklog("gc", source, "--grace=0s")
-	assert.Equal(t, expected, CloneRepository(t, f.cluster.GetRemote(source), "--mirror").ListRefs("."))
-	f.operator.RunPacklog("verify", "--prefix", source)
+	runWithEarlierReleases(t, func(t *testing.T, f *mixedFleet) {
+		const source, target = "fixture/frozen-late", "fixture/frozen-late-target"
+		expected := loadBucketFixture(t, "testdata/bucket-format-2b.zip", f.store).Refs[target]
+		f.RunGit("push", f.cluster.GetRemote(target), "main:later")
+		expected["refs/heads/later"] = f.RunGit("rev-parse", "main")
+		assert.NotZero(t, f.TryGit("push", FormatRemote(f.oldServer.URL, f.cluster.Token, source), "main:refused").ExitCode)
+		f.operator.TryRun("", f.oldBinary, "gc", source, "--grace=0s")
+		f.operator.RunPacklog("gc", source, "--grace=0s")
+		assert.Equal(t, expected, CloneRepository(t, f.cluster.GetRemote(source), "--mirror").ListRefs("."))
+		f.operator.RunPacklog("verify", "--prefix", source)
+	})
 }

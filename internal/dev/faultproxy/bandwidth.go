@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// getTransferTime returns the time that byteCount bytes take on one connection.
-func (f *Faults) getTransferTime(byteCount int64) time.Duration {
-	if f.ConnectionBandwidth == 0 {
+// getTransferTime returns 0 if bytesPerSecond is 0, which means no limit.
+func getTransferTime(byteCount, bytesPerSecond int64) time.Duration {
+	if bytesPerSecond == 0 {
 		return 0
 	}
-	return time.Duration(float64(byteCount) / float64(f.ConnectionBandwidth) * float64(time.Second))
+	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
 }
 
 // pacedWriter delays each write until its last byte is due at Faults.ConnectionBandwidth.
@@ -25,7 +25,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	// A shorter sleep would take a whole timer tick, and add to the latency of small responses.
 	const minDelay = time.Millisecond
 	w.byteCount += int64(len(data))
-	if delay := w.faults.getTransferTime(w.byteCount) - time.Since(w.startedAt); delay >= minDelay {
+	if delay := getTransferTime(w.byteCount, w.faults.ConnectionBandwidth) - time.Since(w.startedAt); delay >= minDelay {
 		time.Sleep(delay)
 	}
 	return w.output.Write(data)

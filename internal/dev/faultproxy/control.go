@@ -8,12 +8,14 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 )
 
 // StatsPath is the path of the control endpoint's Stats.
 const StatsPath = "/stats"
 
 const (
+	clockPath      = "/clock"
 	faultsPath     = "/faults"
 	startTracePath = "/trace/start"
 	stopTracePath  = "/trace/stop"
@@ -29,6 +31,7 @@ func (p *Proxy) NewControlHandler() http.Handler {
 		})
 	}
 	handleJSON("GET "+StatsPath, func() any { return p.recorder.getStats() })
+	handleJSON("GET "+clockPath, func() any { return time.Now() })
 	handleJSON("GET "+faultsPath, func() any { return p.faults.Load() })
 	handleJSON("POST "+startTracePath, func() any { return p.recorder.resetTrace(true) })
 	handleJSON("POST "+stopTracePath, func() any { return p.recorder.resetTrace(false) })
@@ -65,6 +68,12 @@ func NewClient(url string) *Client {
 func (c *Client) GetStats(ctx context.Context) (stats Stats, err error) {
 	err = c.sendRequest(ctx, http.MethodGet, StatsPath, nil, &stats)
 	return stats, err
+}
+
+// ReadClock returns the time on the proxy's machine.
+func (c *Client) ReadClock(ctx context.Context) (now time.Time, err error) {
+	err = c.sendRequest(ctx, http.MethodGet, clockPath, nil, &now)
+	return now, err
 }
 
 // GetFaults returns the current faults.

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const slowClientFactor = 10
+
 // Faults selects what the proxy injects. The zero value injects nothing. A rate
 // is a probability per request, from 0 to 1.
 type Faults struct {
@@ -17,6 +19,10 @@ type Faults struct {
 	LateVisibility bool `json:"late_visibility,omitzero"`
 	// ConnectionBandwidth, unless zero, limits each connection to that many bytes per second.
 	ConnectionBandwidth int64 `json:"connection_bandwidth,omitzero"`
+	// ClientBandwidth, unless zero, gives each client one link of that many bytes per second in each direction, which its connections share.
+	ClientBandwidth int64 `json:"client_bandwidth,omitzero"`
+	// SlowClients have slowClientFactor times the latency.
+	SlowClients []string `json:"slow_clients,omitzero"`
 	// SlowRate of the requests take SlowLatency instead of Latency.
 	SlowRate    float64       `json:"slow_rate"`
 	SlowLatency DurationRange `json:"slow_latency"`
@@ -32,7 +38,7 @@ type Faults struct {
 	// after their client has closed the connection.
 	DelayedEffectRate float64       `json:"delayed_effect_rate"`
 	EffectDelay       DurationRange `json:"effect_delay"`
-	// Throttle answers 503 SlowDown above S3's request rates for one prefix.
+	// Throttle answers 503 SlowDown above S3's request rates for one prefix. Each key of a batch deletion is a write.
 	Throttle bool `json:"throttle"`
 	// ThrottleBucket applies those rates to the whole bucket, as S3 does until sustained load has split it.
 	ThrottleBucket bool `json:"throttle_bucket,omitzero"`
@@ -64,14 +70,15 @@ const (
 	FaultLostReply     Fault = "lost_reply"
 	FaultDelayedEffect Fault = "delayed_effect"
 	FaultThrottle      Fault = "throttle"
+	FaultKeyThrottle   Fault = "key_throttle"
 	FaultKeyRate       Fault = "key_rate"
 	FaultOutage        Fault = "outage"
 	FaultCutOff        Fault = "cut_off"
 )
 
 func (f *Faults) validate() error {
-	if f.ConnectionBandwidth < 0 {
-		return fmt.Errorf("connection_bandwidth %d is negative", f.ConnectionBandwidth)
+	if f.ConnectionBandwidth < 0 || f.ClientBandwidth < 0 {
+		return fmt.Errorf("connection_bandwidth %d or client_bandwidth %d is negative", f.ConnectionBandwidth, f.ClientBandwidth)
 	}
 	for _, rate := range []float64{f.SlowRate, f.UnavailableRate, f.ConflictRate, f.ResetRate, f.LostReplyRate, f.DelayedEffectRate} {
 		if rate < 0 || rate > 1 {
@@ -91,11 +98,15 @@ func (f *Faults) GetMeanLatency(requestCounts map[string]int64) time.Duration {
 	return time.Duration((1-f.SlowRate)*totalLatency/max(totalCount, 1) + f.SlowRate*float64(f.SlowLatency.getMean()))
 }
 
-func (f *Faults) drawLatency(kind string) time.Duration {
-	if isDrawn(f.SlowRate) {
+func (f *Faults) drawLatency(request *storeRequest) time.Duration {
+	switch {
+	case isDrawn(f.SlowRate):
 		return f.SlowLatency.Draw()
+	case slices.Contains(f.SlowClients, request.client):
+		return slowClientFactor * f.Latency.DrawDelay(request.kind)
+	default:
+		return f.Latency.DrawDelay(request.kind)
 	}
-	return f.Latency.drawDelay(kind)
 }
 
 // splitLatency returns the delays before and after request takes effect. The first includes the transfer of its body.
@@ -104,7 +115,7 @@ func (f *Faults) splitLatency(request *storeRequest, latency time.Duration) (bef
 	if f.LateVisibility && request.isWrite() {
 		after = latency / 20
 	}
-	return latency - after + f.getTransferTime(int64(len(request.body))), after
+	return latency - after + getTransferTime(int64(len(request.body)), f.ConnectionBandwidth), after
 }
 
 func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter, keyLimiter *keyLimiter) Fault {
@@ -113,8 +124,12 @@ func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter, keyLim
 		return FaultOutage
 	case slices.Contains(f.CutOffClients, request.client):
 		return FaultCutOff
-	case (f.Throttle || f.ThrottleBucket) && !limiter.allowRequest(getQuota(request, f.ThrottleBucket)):
-		return FaultThrottle
+	case f.Throttle || f.ThrottleBucket:
+		if fault := limiter.chargeRequest(request, f.ThrottleBucket); fault != FaultNone {
+			return fault
+		}
+	}
+	switch {
 	case f.MinKeyWriteInterval > 0 && request.isObjectPut() && !keyLimiter.allowWrite(request.key, f.MinKeyWriteInterval):
 		return FaultKeyRate
 	case isDrawn(f.UnavailableRate):

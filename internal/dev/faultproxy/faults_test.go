@@ -1,7 +1,6 @@
 package faultproxy
 
 import (
-	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -27,18 +26,24 @@ func TestParseDurationRange(t *testing.T) {
 	}
 }
 
-func TestS3LatencyHasAMedianPerKindOfRequest(t *testing.T) {
+func TestS3LatencyHasTheMeasuredMediansAndTails(t *testing.T) {
 	var latency Latency
 	require.NoError(t, latency.UnmarshalText([]byte("S3")))
 	assert.Equal(t, "s3", latency.String())
-	for kind, expectedMilliseconds := range map[string]float64{http.MethodGet: 20, kindList: 50, http.MethodPut: 70} {
-		samples := make([]float64, 20_000)
+	for _, test := range []struct {
+		kind                                 string
+		tailPercentile                       int
+		medianMilliseconds, tailMilliseconds float64
+	}{{http.MethodGet, 95, 27, 75}, {kindList, 99, 24, 46}, {http.MethodPut, 99, 40, 117}} {
+		samples, total := make([]float64, 100_000), 0.0
 		for index := range samples {
-			samples[index] = latency.drawDelay(kind).Seconds() * 1000
+			samples[index] = latency.DrawDelay(test.kind).Seconds() * 1000
+			total += samples[index]
 		}
 		slices.Sort(samples)
-		assert.InEpsilon(t, expectedMilliseconds, samples[len(samples)/2], 0.05, kind)
-		assert.InEpsilon(t, expectedMilliseconds*math.Exp(0.4), samples[len(samples)*84/100], 0.05, kind)
+		assert.InEpsilon(t, test.medianMilliseconds, samples[len(samples)/2], 0.05, test.kind)
+		assert.InEpsilon(t, test.tailMilliseconds, samples[len(samples)*test.tailPercentile/100], 0.05, test.kind)
+		assert.InEpsilon(t, total/float64(len(samples)), latency.getMean(test.kind).Seconds()*1000, 0.05, test.kind)
 	}
 }
 
@@ -58,7 +63,7 @@ func TestThrottleHasAQuotaPerPrefixAndDirection(t *testing.T) {
 		limiter := newPrefixLimiter()
 		isBucketWide := false
 		countAllowed := func(method, key string) (count int) {
-			for limiter.allowRequest(getQuota(&storeRequest{head: &httprelay.Head{Method: method}, key: key}, isBucketWide)) {
+			for limiter.chargeRequest(&storeRequest{head: &httprelay.Head{Method: method}, key: key}, isBucketWide) == FaultNone {
 				count++
 			}
 			return count

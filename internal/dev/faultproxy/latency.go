@@ -9,14 +9,30 @@ import (
 	"time"
 )
 
-// The medians and the spread are assumptions about S3, not measurements.
-const (
-	s3LatencyName = "s3"
-	s3Sigma       = 0.4
-	s3GetMedian   = 20 * time.Millisecond
-	s3ListMedian  = 50 * time.Millisecond
-	s3WriteMedian = 70 * time.Millisecond
-)
+const s3LatencyName = "s3"
+
+// logNormal is a distribution whose logarithm has the standard deviation sigma.
+type logNormal struct {
+	median time.Duration
+	sigma  float64
+}
+
+// scaleMedian returns the median, multiplied by e to the power of exponent.
+func (d logNormal) scaleMedian(exponent float64) time.Duration {
+	return time.Duration(float64(d.median) * math.Exp(exponent))
+}
+
+// getS3Distribution returns a fit to published measurements of small requests within one region. See journal/s3-first-use.md.
+func getS3Distribution(kind string) logNormal {
+	switch kind {
+	case http.MethodGet, http.MethodHead:
+		return logNormal{median: 27 * time.Millisecond, sigma: 0.62}
+	case kindList:
+		return logNormal{median: 24 * time.Millisecond, sigma: 0.28}
+	default:
+		return logNormal{median: 40 * time.Millisecond, sigma: 0.46}
+	}
+}
 
 // Latency is the distribution of the delay of a store request. It is written as a
 // DurationRange, or as "s3" for a log-normal distribution per kind of request.
@@ -30,30 +46,21 @@ func NewUniformLatency(minimum, maximum time.Duration) Latency {
 	return Latency{uniform: DurationRange{Min: minimum, Max: maximum}}
 }
 
-func (l Latency) drawDelay(kind string) time.Duration {
+// DrawDelay returns a random delay for a request of kind, which is a key of Stats.Requests.
+func (l Latency) DrawDelay(kind string) time.Duration {
 	if l.isS3 {
-		return scaleS3Median(kind, s3Sigma*rand.NormFloat64())
+		distribution := getS3Distribution(kind)
+		return distribution.scaleMedian(distribution.sigma * rand.NormFloat64())
 	}
 	return l.uniform.Draw()
 }
 
 func (l Latency) getMean(kind string) time.Duration {
 	if l.isS3 {
-		return scaleS3Median(kind, s3Sigma*s3Sigma/2)
+		distribution := getS3Distribution(kind)
+		return distribution.scaleMedian(distribution.sigma * distribution.sigma / 2)
 	}
 	return l.uniform.getMean()
-}
-
-// scaleS3Median returns the median for kind, multiplied by e to the power of exponent.
-func scaleS3Median(kind string, exponent float64) time.Duration {
-	median := s3WriteMedian
-	switch kind {
-	case http.MethodGet, http.MethodHead:
-		median = s3GetMedian
-	case kindList:
-		median = s3ListMedian
-	}
-	return time.Duration(float64(median) * math.Exp(exponent))
 }
 
 func (l Latency) String() string {

@@ -7,6 +7,7 @@ import (
 	"html"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ type Proxy struct {
 	faults     atomic.Pointer[Faults]
 	limiter    *prefixLimiter
 	keyLimiter keyLimiter
+	links      clientLinks
 	recorder   *recorder
 	// stalls has a key for each *activeStall.
 	stalls sync.Map
@@ -54,9 +56,11 @@ func (p *Proxy) handleRequest(client *httprelay.Connection, head *httprelay.Head
 	entry := &TraceEntry{
 		Kind: request.kind, Key: request.key, Client: request.client, Start: start,
 		Fault: faults.drawFault(request, p.limiter, &p.keyLimiter), BytesWritten: int64(len(request.body)),
+		hasSlowClient: slices.Contains(faults.SlowClients, request.client),
 	}
 	p.recorder.recordArrival(entry)
 	defer p.recorder.recordCompletion(entry)
+	p.links.transferRequest(request, faults)
 	if entry.Fault == FaultNone {
 		return p.forwardRequest(client, request, faults, entry)
 	}
@@ -81,34 +85,40 @@ func receiveRequest(client *httprelay.Connection, head *httprelay.Head) (*storeR
 }
 
 func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeRequest, faults *Faults, entry *TraceEntry) bool {
-	beforeEffect, afterEffect := faults.splitLatency(request, faults.drawLatency(request.kind))
+	beforeEffect, afterEffect := faults.splitLatency(request, faults.drawLatency(request))
 	time.Sleep(beforeEffect)
 	var upstream *httprelay.Connection
 	var response *httprelay.Head
 	var err error
+	entry.ForwardedAt = time.Now()
 	p.runWithStall(request, func() { upstream, response, err = p.sendToStore(request) })
+	entry.AnsweredAt = time.Now()
 	time.Sleep(afterEffect)
 	for p.faults.Load().holdsReply(request, err == nil && response.Status < http.StatusMultipleChoices) {
 		time.Sleep(heldReplyPollInterval)
 	}
-	entry.End = time.Now()
 	if err != nil {
+		entry.End = time.Now()
 		return client.WriteResponse(http.StatusBadGateway, formatError("BadGateway", err.Error()), true) == nil
 	}
 	entry.Status = response.Status
-	client.WrapOutput(faults.limitBandwidth)
+	client.WrapOutput(p.links.startResponse(request, response.ContentLength, faults))
+	entry.End = time.Now()
 	entry.BytesRead, err = client.ForwardMessage(response, upstream)
+	entry.DeliveredAt = time.Now()
 	keepAlive := err == nil && response.KeepAlive
 	p.store.Release(upstream, keepAlive && request.head.KeepAlive)
 	return keepAlive
 }
 
 func (p *Proxy) injectFault(client *httprelay.Connection, request *storeRequest, faults *Faults, entry *TraceEntry) (keepAlive bool) {
-	latency := faults.drawLatency(request.kind)
+	latency := faults.drawLatency(request)
 	switch entry.Fault {
 	case FaultUnavailable, FaultThrottle:
 		time.Sleep(latency)
 		return client.WriteResponse(http.StatusServiceUnavailable, formatError("SlowDown", "injected by the fault proxy"), true) == nil
+	case FaultKeyThrottle:
+		return p.throttleKeys(client, request, latency, entry)
 	case FaultKeyRate:
 		time.Sleep(latency)
 		return client.WriteResponse(http.StatusTooManyRequests, formatError("TooManyRequests", "injected by the fault proxy"), true) == nil

@@ -23,6 +23,8 @@ type storeRequest struct {
 	// key is the object's key, or a listing's prefix.
 	key    string
 	client string
+	// throttledKeys exceed their quota.
+	throttledKeys []string
 }
 
 func parseStoreRequest(head *httprelay.Head) *storeRequest {

@@ -18,7 +18,7 @@ type Stats struct {
 	Faults       map[Fault]int64 `json:"faults"`
 	BytesRead    int64           `json:"bytes_read"`
 	BytesWritten int64           `json:"bytes_written"`
-	// RoundTripCount counts the requests that the store answered. Each adds the
+	// RoundTripCount counts the requests that the store answered, except those of Faults.SlowClients. Each adds the
 	// time from its arrival to the start of its response to RoundTripTotal.
 	RoundTripCount int64         `json:"round_trip_count"`
 	RoundTripTotal time.Duration `json:"round_trip_total_ns"`
@@ -66,11 +66,18 @@ type TraceEntry struct {
 	// Start is the request's arrival. End is the start of its response, or the end of its fault.
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
+	// ForwardedAt and AnsweredAt delimit the time in the store, without the injected latency. Both are zero after a Fault.
+	ForwardedAt time.Time `json:"forwarded_at,omitzero"`
+	AnsweredAt  time.Time `json:"answered_at,omitzero"`
+	// DeliveredAt is the end of the store's response.
+	DeliveredAt time.Time `json:"delivered_at,omitzero"`
 	// Status is the store's, or 0 if the request did not reach it.
 	Status       int   `json:"status"`
 	Fault        Fault `json:"fault,omitempty"`
 	BytesRead    int64 `json:"bytes_read"`
 	BytesWritten int64 `json:"bytes_written"`
+
+	hasSlowClient bool
 }
 
 // recorder accumulates Stats and, on request, a trace.
@@ -102,7 +109,7 @@ func (r *recorder) recordCompletion(entry *TraceEntry) {
 	defer r.mutex.Unlock()
 	r.stats.ActiveCount--
 	r.stats.BytesRead += entry.BytesRead
-	if entry.Fault == FaultNone && entry.Status != 0 {
+	if entry.Fault == FaultNone && entry.Status != 0 && !entry.hasSlowClient {
 		r.stats.RoundTripCount++
 		r.stats.RoundTripTotal += entry.End.Sub(entry.Start)
 	}

@@ -36,11 +36,29 @@ type quota struct {
 	IsWrite bool
 }
 
-func getQuota(request *storeRequest, isBucketWide bool) quota {
-	if isBucketWide {
-		return quota{IsWrite: request.isWrite()}
+// chargeRequest charges each key of request to its quota, and sets request.throttledKeys.
+func (l *prefixLimiter) chargeRequest(request *storeRequest, isBucketWide bool) Fault {
+	keys := []string{request.key}
+	if request.kind == kindDelete && request.key == "" {
+		keys = parseDeletedKeys(request.body)
 	}
-	return quota{Prefix: getPrefix(request.key), IsWrite: request.isWrite()}
+	for _, key := range keys {
+		charged := quota{IsWrite: request.isWrite()}
+		if !isBucketWide {
+			charged.Prefix = getPrefix(key)
+		}
+		if !l.allowRequest(charged) {
+			request.throttledKeys = append(request.throttledKeys, key)
+		}
+	}
+	switch len(request.throttledKeys) {
+	case 0:
+		return FaultNone
+	case len(keys):
+		return FaultThrottle
+	default:
+		return FaultKeyThrottle
+	}
 }
 
 func (l *prefixLimiter) allowRequest(key quota) bool {

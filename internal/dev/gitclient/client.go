@@ -91,6 +91,13 @@ func (c *Client) WithIdempotencyKey(key string) *Client {
 	return &client
 }
 
+type requestIDKey struct{}
+
+// WithRequestID returns a context whose git requests have id as their X-Request-Id, which packlog logs.
+func WithRequestID(ctx context.Context, id string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, id)
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
@@ -159,6 +166,9 @@ func (c *Client) buildRequest(ctx context.Context, request exchange) (*http.Requ
 	}
 	header := httpRequest.Header
 	maps.Copy(header, c.header)
+	if id, found := ctx.Value(requestIDKey{}).(string); found {
+		header.Set("X-Request-Id", id)
+	}
 	header.Set("User-Agent", userAgent)
 	header.Set("Accept-Encoding", "deflate, gzip")
 	if request.service == uploadPackService {

@@ -133,11 +133,11 @@ func (c *client) restoreRef(ctx context.Context) {
 	}
 }
 
-func (c *client) uploadLargeObject(ctx context.Context) {
-	c.sendLargeObject(ctx, fmt.Sprintf("large object %d", c.random.IntN(3)))
+func (c *client) uploadLFSObject(ctx context.Context) {
+	c.sendLFSObject(ctx, fmt.Sprintf("large object %d", c.random.IntN(3)))
 }
 
-func (c *client) sendLargeObject(ctx context.Context, content string) {
+func (c *client) sendLFSObject(ctx context.Context, content string) {
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	request := c.sendRequest(ctx, "upload "+content, func(ctx context.Context, server *instance) error {
 		return server.largeFiles.Serve(httptest.NewRecorder(), lfs.Request{
@@ -149,7 +149,7 @@ func (c *client) sendLargeObject(ctx context.Context, content string) {
 	})
 	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newLifecycleRule(maxWriteDelay), c.repository)
 	if request.err == nil {
-		if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.largeObjectKeys[oid] != "" }) {
+		if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.lfsObjectKeys[oid] != "" }) {
 			c.recorder.reportViolation(checkVerdictInLog, "%s succeeded, but the object is not registered", request.description)
 		}
 		return

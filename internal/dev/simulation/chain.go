@@ -50,7 +50,7 @@ func (m *chainModel) observeNewObject(key string, data []byte) {
 }
 
 // observeRecord requires that record accepts no upload that relies on a lost slot.
-func (m *chainModel) observeRecord(record *repostate.Record) {
+func (m *chainModel) observeRecord(record *repostate.SlotRecord) {
 	for _, decision := range record.Decisions {
 		m.addEvent("%s slot %d (%.4s after %.4s): %s of %s: %s %s", damagedName, record.Slot, record.GetPosition().Hash, record.PredecessorHash,
 			decision.Operation.GetKind(), decision.Operation.Actor, decision.Verdict.Code, decision.Verdict.Message)

@@ -39,7 +39,7 @@ var workload = []struct {
 	{1, 0, (*client).renameRepository},
 	{1, 0, (*client).changeProtection},
 	{1, 0, (*client).restoreRef},
-	{2, 0, (*client).uploadLargeObject},
+	{2, 0, (*client).uploadLFSObject},
 	{2, 0, (*client).pushAndRollBack},
 	{1, 0, (*client).deleteAndRestoreBranch},
 	{1, 0, (*client).uploadAndDeleteRepository},

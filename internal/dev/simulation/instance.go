@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -65,7 +66,7 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 		Objects:      odb.CacheOptions{IdleTimeout: idleTimeout},
 		Logs:         i.getLogOptions(random),
 		Repositories: repository.Options{IdleTimeout: idleTimeout + 1},
-		Maintenance:  maintenance.Options{ThreadCount: 1},
+		Maintenance:  maintenance.Options{ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount)},
 		UploadPack:   uploadpack.Options{KeepaliveInterval: 400 * day},
 	})
 	i.largeFiles = lfs.NewHandler(lfs.Options{Store: i.Store, MaxObjectSize: 1 << 20})

@@ -22,7 +22,7 @@ func (m *model) checkDecision(slot uint64, decision repostate.Decision) {
 	m.isDecided[decision.ID] = true
 	operation := decision.Operation
 	if operation.Push != nil && operation.Pack != nil && !upload.HasPack {
-		m.incrementCount("push announced again")
+		m.incrementCount("push uploaded again")
 	}
 	key := operationKey{operation.Actor, operation.GetKind()}
 	if decision.Verdict.IsAccepted() {
@@ -62,15 +62,32 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 	case operation.Replace != nil:
 		inputs := current.resolveInputs(operation.Replace)
 		m.checkInputsAreOwn(log, inputs)
-		for _, key := range inputs {
-			if current.packs[key] {
-				m.reportViolation(checkGarbage, "%s retains the objects of the condemned pack %s", operation.Pack.Key, key)
-			}
-			if !m.packs[operation.Pack.Key].objects.containsAll(m.packs[key].objects) {
-				m.reportViolation(checkSelfContained, "%s lacks objects of its input %s", operation.Pack.Key, key)
+		kept := m.getOutputObjects(operation)
+		for _, key := range operation.Replace.Holders {
+			if isCondemned, isLive := current.packs[key]; isLive && !isCondemned {
+				kept = kept.unite(m.packs[key].objects)
 			}
 		}
+		for _, key := range inputs {
+			if current.packs[key] {
+				m.reportViolation(checkGarbage, "a replacement retains the objects of the condemned pack %s", key)
+			}
+			if !kept.containsAll(m.packs[key].objects) {
+				m.reportViolation(checkSelfContained, "the replacement of %s lacks some of its objects", key)
+			}
+		}
+	case operation.Promote != nil:
+		if !m.getReachable(current.refs).containsAll(m.getOutputObjects(operation)) {
+			m.reportViolation(checkGarbage, "%s promotes objects that no ref reaches", operation.Pack.Key)
+		}
 	}
+}
+
+func (m *model) getOutputObjects(operation *repostate.Operation) objectSet {
+	if operation.Pack == nil {
+		return objectSet{}
+	}
+	return m.packs[operation.Pack.Key].objects
 }
 
 // listRejectionCodes returns every reason for which current must reject updates.
@@ -122,7 +139,7 @@ func (m *model) checkCreate(log *logModel, create *repostate.Create) {
 // checkVersion checks that the latest version is stored, closed and fetchable.
 func (m *model) checkVersion(log *logModel) {
 	current := log.getLatest()
-	for _, key := range slices.Concat(slices.Sorted(maps.Keys(current.packs)), slices.Sorted(maps.Values(current.largeObjectKeys))) {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(current.packs)), slices.Sorted(maps.Values(current.lfsObjectKeys))) {
 		if !m.isStored[key] {
 			m.reportViolation(checkLiveDataStored, "%s is live in %s, but not in the bucket", key, log.name)
 		}

@@ -66,7 +66,7 @@ func (m *model) checkLateWrite(log *logModel, operation *repostate.Operation) {
 
 // isFirstStep is false for the steps by which any request may finish a rename.
 func isFirstStep(operation *repostate.Operation) bool {
-	return operation.Push != nil || operation.Configure != nil || operation.AddLargeObjects != nil ||
+	return operation.Push != nil || operation.Configure != nil || operation.AddLFSObjects != nil ||
 		operation.Freeze != nil && operation.Freeze.Target != "" || operation.Delete != nil && operation.Delete.RedirectTo == ""
 }
 

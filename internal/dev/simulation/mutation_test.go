@@ -40,13 +40,13 @@ var mutations = []struct {
 			if stored, err := w.log.LoadAnchor(record.Slot); err == nil && stored == record.GetPosition() {
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
-				for _, announced := range w.listStoredLocked() {
-					w.resolveLocked(announced, Result{}, ErrExpired)
+				for _, pending := range w.listStoredLocked() {
+					w.resolveLocked(pending, Result{}, ErrExpired)
 				}
 			}
 		}()
 		`}}},
-	{"invariant 3 failed upload counts as no change", []patch{{"repository/logwriter/announcement.go",
+	{"invariant 3 failed upload counts as no change", []patch{{"repository/logwriter/pending_upload.go",
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
 	{"invariant 3 failed commit counts as no change", []patch{{"repository/logwriter/writer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, `fmt.Errorf("%w", cause)`}}},
@@ -54,11 +54,11 @@ var mutations = []struct {
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
-	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/logwriter/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/logwriter/pending_upload.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
 		{"repository/logwriter/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/logreader/freshness.go",
-		"r.rounds.joinRoundAfter(c.earlierRoundCount, r.activity.canDeferSync(current))", "r.rounds.joinAnyRound()"}}},
+		"r.rounds.joinRoundAfter(c.earlierRoundCount)", "r.rounds.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
@@ -135,7 +135,7 @@ var mutations = []struct {
 	{"late write refuses a new commit", []patch{{"repository/commit/displaced.go", "if lacksSharedObject {", "if lacksSharedObject && false {"}}},
 	{"lost slot: hashes are not compared", []patch{{"repository/repostate/position.go", "r.PredecessorHash == state.GetPosition().Hash", "true"}}},
 	{"lost slot: verdict is not confirmed", []patch{{"repository/logguard/verdicts.go", "u.epoch, u.window[1:]...", "u.epoch"},
-		{"repository/logwriter/announcement.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
+		{"repository/logwriter/pending_upload.go", "err = awaitConfirmation(ctx)", "_ = awaitConfirmation"}}},
 	{"lost slot: upload of another history is adopted", []patch{{"repository/logwriter/adoption.go", "actual != *expected", "actual.Slot != expected.Slot"},
 		{"repository/logwriter/adoption.go", "return isCached &&", "return false && isCached &&"}}},
 	{"lost slot: detached slots are not limited", []patch{{"repository/repolog/append.go", "return a.checks.LimitDetachedSlots(ctx)", "return nil"}}},
@@ -144,7 +144,7 @@ var mutations = []struct {
 	{"repair: slot is not reserved", []patch{{"maintenance/repair/execute.go", "reserveSlot(ctx, committer, record.Slot, 1<<lostCount)", "_ = committer"}}},
 	{"repair: reset keeps the state", []patch{{"repository/repostate/reset.go", "*state.State = *next.State", "if state.Sequence == 1 {\n*state.State = *next.State\n}"}}},
 	{"repair: reset ignores later slots", []patch{{"maintenance/repair/execute.go",
-		"p.state = p.state.Apply(record)\n\t}", "p.state = p.state.Apply(&repostate.Record{Slot: record.Slot})\n}"}}},
+		"p.state = p.state.Apply(record)\n\t}", "p.state = p.state.Apply(&repostate.SlotRecord{Slot: record.Slot})\n}"}}},
 	{"repair: reset has no substitutes", []patch{{"maintenance/repair/execute.go", "reset.State = ", "reset.Substitutes, reset.State = nil, "}}},
 	{"repair: lost upload is not reported", []patch{{"maintenance/repair/ambiguity.go", "!isEqual && !isChecked[slot]", "isEqual && false"}}},
 	{"repair: replacement is dropped", []patch{{"maintenance/repair/replaced_slot.go", "; mustKeep(decision) {", "; true {\nc.markExcluded()\n} else if false {"}}},
@@ -162,9 +162,9 @@ var mutations = []struct {
 	{"revalidate without copying", []patch{{"service/ingest/upload.go", "len(condemned) > 0", "false"}}},
 	{"rescue from packs", []patch{{"maintenance/pruning/retire.go", "AddClosures(ctx, rootPacks)", "AddClosures(ctx, rootPacks[:0])"}}},
 	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "reachable.AddHistory(ctx, roots)", "reachable.AddHistory(ctx, nil)"}}},
-	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "isInput(pack) && !pack.Condemned", "isInput(pack)"}}},
-	{"retention", []patch{{"maintenance/pruning/roots.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
-	{"reader does not follow a replaced pack", []patch{{"repository/odb/snapshot.go", "s.refresh == nil ||", "true ||"}}},
+	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "slices.DeleteFunc(state.findInputs(operation), isCondemned)", "slices.Clone(state.findInputs(operation))"}}},
+	{"retention", []patch{{"maintenance/pruning/discard_scan.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
+	{"reader does not follow a replaced pack", []patch{{"repository/odb/view.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }

@@ -41,7 +41,7 @@ func (c *client) deleteAndRestoreBranch(ctx context.Context) {
 
 func (c *client) uploadAndDeleteRepository(ctx context.Context) {
 	content := "large object of " + c.actor
-	c.stallAndUndo(ctx, func(c *client, ctx context.Context) { c.sendLargeObject(ctx, content) }, (*client).deleteRepository)
+	c.stallAndUndo(ctx, func(c *client, ctx context.Context) { c.sendLFSObject(ctx, content) }, (*client).deleteRepository)
 }
 
 func (c *client) planPushAndRollback() (push, rollBack func(*client, context.Context)) {

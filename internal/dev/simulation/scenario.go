@@ -43,6 +43,8 @@ type scenario struct {
 	branchCount      int
 	// hasManyRefs leads to delta checkpoints, and hasLargeBlobs to ranged reads and full repacks.
 	hasManyRefs, hasLargeBlobs bool
+	// segmentObjectCount is the object limit of a segment, or 0 for the default.
+	segmentObjectCount int64
 }
 
 func newScenario(random *rand.Rand) scenario {

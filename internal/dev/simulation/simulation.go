@@ -39,6 +39,8 @@ type Options struct {
 	Profile objstore.Profile
 	// HasStoreClockStep adds one step of the store's clock to the workload.
 	HasStoreClockStep bool
+	// HasSmallSegments limits a segment to a few pushes, which leads to backlogs, promotions and splits.
+	HasSmallSegments bool
 }
 
 // simulation is the run of one seed.
@@ -75,6 +77,9 @@ func Run(t *testing.T, seed uint64, options Options) (result Result) {
 			defer cancel()
 			s := &simulation{seed: seed, profile: options.Profile, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
 			s.scenario = newScenario(s.newRandom("scenario"))
+			if options.HasSmallSegments {
+				s.scenario.segmentObjectCount = drawElement[int64](s.newRandom("segments"), 12, 20, 40)
+			}
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
 			if options.HasStoreClockStep {

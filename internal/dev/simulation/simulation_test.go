@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultSeedCount = 200
-	// otherProfileSeedCount further seeds run with each of otherProfiles, and with a step of the store's clock.
+	// otherProfileSeedCount further seeds run with each of otherProfiles, with a step of the store's clock, and with small segments.
 	otherProfileSeedCount = 40
 	seedsPerProcess       = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
@@ -67,7 +67,9 @@ func TestSeeds(t *testing.T) {
 	if os.Getenv("SIMULATION_SEEDS") != "" {
 		profile, err := objstore.FindProfile(cmp.Or(os.Getenv("SIMULATION_PROFILE"), objstore.GenericProfile.Name))
 		require.NoError(t, err)
-		checkSeeds(t, firstSeed, lastSeed, simulation.Options{Profile: profile, HasStoreClockStep: os.Getenv("SIMULATION_STORE_CLOCK_STEP") == "true"})
+		checkSeeds(t, firstSeed, lastSeed, simulation.Options{
+			Profile: profile, HasStoreClockStep: os.Getenv("SIMULATION_STORE_CLOCK_STEP") == "true", HasSmallSegments: os.Getenv("SIMULATION_SMALL_SEGMENTS") == "true",
+		})
 		return
 	}
 	checkSeedsInProcesses(t, firstSeed, lastSeed, simulation.Options{Profile: objstore.GenericProfile})
@@ -75,12 +77,16 @@ func TestSeeds(t *testing.T) {
 		checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: profile})
 	}
 	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasStoreClockStep: true})
+	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasSmallSegments: true})
 }
 
 func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, options simulation.Options) {
 	name := options.Profile.Name
 	if options.HasStoreClockStep {
 		name += "_with_clock_step"
+	}
+	if options.HasSmallSegments {
+		name += "_with_small_segments"
 	}
 	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
 		t.Run(fmt.Sprint(name, "_from_", seed), func(t *testing.T) {
@@ -97,8 +103,8 @@ func checkSeeds(t *testing.T, firstSeed, lastSeed uint64, options simulation.Opt
 			t.Log("\n" + strings.Join(result.Trace, "\n"))
 		}
 		if result.Violation != nil {
-			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_STORE_CLOCK_STEP=%t SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds",
-				seed, result.Violation, options.Profile.Name, options.HasStoreClockStep, seed)
+			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_STORE_CLOCK_STEP=%t SIMULATION_SMALL_SEGMENTS=%t SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds",
+				seed, result.Violation, options.Profile.Name, options.HasStoreClockStep, options.HasSmallSegments, seed)
 			if os.Getenv("SIMULATION_KEEP_GOING") == "" {
 				return
 			}

@@ -42,7 +42,7 @@ func (b *bucket) damageSlot(slot uint64) {
 	_ = b.Put(context.Background(), keys.GetSlotKey(damagedName, slot), objstore.NewBody([]byte("damaged"))) // It cannot fail.
 }
 
-// loseMerges deletes each slot from firstSlot on that merged packs, and the upload that announced the merge.
+// loseMerges deletes each slot from firstSlot on that merged packs, and the upload of the merge.
 func (b *bucket) loseMerges(firstSlot uint64) (isLost bool) {
 	for slot, head := firstSlot, b.findHead(); slot < head; slot++ {
 		for _, decision := range b.readDecisions(slot) {

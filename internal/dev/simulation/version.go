@@ -28,8 +28,8 @@ type version struct {
 	packs map[string]bool
 	// inheritedPacks holds the packs with which a fork or a renamed repository began.
 	inheritedPacks map[string]bool
-	// largeObjectKeys holds the key of each Git LFS object.
-	largeObjectKeys map[string]string
+	// lfsObjectKeys holds the key of each Git LFS object.
+	lfsObjectKeys map[string]string
 	// live holds the objects in packs, and retained all that a ref has reached since the creation.
 	live, retained objectSet
 	formerValues   []formerValue
@@ -45,11 +45,11 @@ func (v *version) exists() bool { return v.status == repostate.Active || v.statu
 
 func (v *version) usesKey(key string) bool {
 	_, isLivePack := v.packs[key]
-	return isLivePack || slices.Contains(slices.Collect(maps.Values(v.largeObjectKeys)), key)
+	return isLivePack || slices.Contains(slices.Collect(maps.Values(v.lfsObjectKeys)), key)
 }
 
 // applyOperation returns the version after an accepted operation.
-func (m *model) applyOperation(log *logModel, record *repostate.Record, operation *repostate.Operation) *version {
+func (m *model) applyOperation(log *logModel, record *repostate.SlotRecord, operation *repostate.Operation) *version {
 	previous := log.getLatest()
 	next := new(*previous)
 	next.sequence++
@@ -77,8 +77,8 @@ func (m *model) applyOperation(log *logModel, record *repostate.Record, operatio
 		next.protected = slices.DeleteFunc(slices.Concat(previous.protected, operation.Configure.Protect), func(name string) bool {
 			return slices.Contains(operation.Configure.Unprotect, name)
 		})
-	case operation.AddLargeObjects != nil:
-		next.addLargeObjects(operation.AddLargeObjects.Objects)
+	case operation.AddLFSObjects != nil:
+		next.addLFSObjects(operation.AddLFSObjects.Objects)
 	case operation.AddPin != nil:
 		log.pins[next.sequence] = previous
 	case operation.Unpin != nil:
@@ -112,7 +112,7 @@ func (m *model) applyCreate(log *logModel, create *repostate.Create) *version {
 	for _, ref := range create.Refs {
 		m.setRef(next, ref.Name, ref.ID)
 	}
-	next.addLargeObjects(create.LargeObjects)
+	next.addLFSObjects(create.LFSObjects)
 	if origin := m.findOrigin(log, create); origin != nil {
 		for key := range origin.packs {
 			next.packs[key] = false
@@ -178,10 +178,10 @@ func (v *version) applyMaintenance(operation *repostate.Operation) {
 	}
 }
 
-func (v *version) addLargeObjects(added []repostate.LargeObject) {
-	v.largeObjectKeys = copyMap(v.largeObjectKeys)
-	for _, largeObject := range added {
-		v.largeObjectKeys[largeObject.OID] = largeObject.LFSPrefix + largeObject.OID
+func (v *version) addLFSObjects(added []repostate.LFSObject) {
+	v.lfsObjectKeys = copyMap(v.lfsObjectKeys)
+	for _, lfsObject := range added {
+		v.lfsObjectKeys[lfsObject.OID] = lfsObject.LFSPrefix + lfsObject.OID
 	}
 }
 
@@ -203,7 +203,7 @@ func (v *version) findDifference(state *repostate.State) string {
 		return "ref count"
 	case len(state.Packs) != len(v.packs) || !maps.Equal(packs, v.packs):
 		return "packs"
-	case state.LargeObjects.Len() != len(v.largeObjectKeys):
+	case state.LFSObjects.Len() != len(v.lfsObjectKeys):
 		return "Git LFS object count"
 	}
 	return ""

@@ -9,8 +9,12 @@ import (
 	"strings"
 )
 
-// MaxSize is the limit of the Git LFS specification.
-const MaxSize = 1024
+const (
+	// MinSize is below the size of the shortest pointer.
+	MinSize = 100
+	// MaxSize is the limit of the Git LFS specification.
+	MaxSize = 1024
+)
 
 var pointerSyntax = regexp.MustCompile(`\A\s*version https?://(?:git-lfs\.github\.com/spec/v1|hawser\.github\.com/spec/v1|git-media\.io/v/2)[\r\n]+` +
 	`(?:ext-\d-.+[\r\n]+)*oid sha256:([0-9a-f]{64})[\r\n]+(?:ext-\d-.+[\r\n]+)*size 0*[1-9]\d*\s*\z`)
@@ -44,8 +48,8 @@ func ListSpellings(oid string, size int64) []string {
 	return []string{canonical, withCRLF, strings.TrimSpace(canonical), strings.TrimSpace(withCRLF)}
 }
 
-// ParseUnusualOID is ParseOID, but returns "" for a result of ListSpellings.
-func ParseUnusualOID(content []byte) string {
+// ParseNoncanonicalOID is ParseOID, but returns "" for a result of ListSpellings.
+func ParseNoncanonicalOID(content []byte) string {
 	oid := ParseOID(content)
 	if oid == "" {
 		return ""

@@ -49,7 +49,7 @@ func (s *scanner) skipEntry(ctx context.Context) error {
 	if err := s.addEntrySize(&header); err != nil {
 		return err
 	}
-	if s.inflatedSize.Load() > largeObjectSize && s.stream.ctx == ctx {
+	if s.inflatedSize.Load() > lfsObjectSize && s.stream.ctx == ctx {
 		s.stream.ctx = admission.Demote(ctx)
 	}
 	return s.stream.decodeChunks(header.Size, func([]byte) {})

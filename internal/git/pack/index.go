@@ -195,7 +195,7 @@ func (ix *indexer) checkParsedObjectSize(objectType object.Type, size int64) err
 }
 
 func (ix *indexer) checkDeltaBaseSize(size int64) error {
-	return checkLimit(LimitDeltaBaseSize, size, max(ix.Limits.MaxDeltaBaseSize, largeObjectSize))
+	return checkLimit(LimitDeltaBaseSize, size, max(ix.Limits.MaxDeltaBaseSize, lfsObjectSize))
 }
 
 func (ix *indexer) newSpool(ctx context.Context) *Spool {
@@ -208,6 +208,6 @@ func (ix *indexer) newSpool(ctx context.Context) *Spool {
 
 func (ix *indexer) appendEntry(entry Entry, payload []byte, header *EntryHeader) int32 {
 	ix.entries = append(ix.entries, entry)
-	ix.records = append(ix.records, record{payload: payload, firstChild: noEntry, nextSibling: noEntry, isDelta: header.IsDelta(), hasLargePayload: header.Size > largeObjectSize})
+	ix.records = append(ix.records, record{payload: payload, firstChild: noEntry, nextSibling: noEntry, isDelta: header.IsDelta(), hasLargePayload: header.Size > lfsObjectSize})
 	return int32(len(ix.entries) - 1)
 }

@@ -13,7 +13,7 @@ import (
 
 // IsLargeBlob reports whether an object is processed as a stream, and kept in a temporary file while it is a delta base.
 func IsLargeBlob(objectType object.Type, size int64) bool {
-	return objectType == object.TypeBlob && size > largeObjectSize
+	return objectType == object.TypeBlob && size > lfsObjectSize
 }
 
 // isStreamed reports whether chain[depth], its delta or its base is too large for memory.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// largeObjectSize is the size above which a blob or a delta is never held in memory.
-	largeObjectSize = 4 << 20
+	// lfsObjectSize is the size above which a blob or a delta is never held in memory.
+	lfsObjectSize = 4 << 20
 	// maxNamedBlobSize bounds the time that hashing a refused blob takes to a few seconds.
 	maxNamedBlobSize = 2 << 30
 	// maxDeltaHeaderSize bounds the two sizes at the start of a delta.
@@ -88,7 +88,7 @@ func (s *scanner) scanEntry(offset int64) error {
 	switch {
 	case header.IsDelta():
 		return s.scanDelta(entry, &header)
-	case header.Type == object.TypeBlob && header.Size > largeObjectSize:
+	case header.Type == object.TypeBlob && header.Size > lfsObjectSize:
 		return s.scanLargeBlob(entry)
 	}
 	if err := s.checkParsedObjectSize(entry.Type, entry.Size); err != nil {
@@ -185,7 +185,7 @@ func (s *scanner) scanDelta(entry Entry, header *EntryHeader) error {
 // inflatePayload returns the whole payload if it fits the retention budget,
 // and otherwise its first prefixSize bytes.
 func (s *scanner) inflatePayload(size, prefixSize int64) ([]byte, error) {
-	if size <= min(largeObjectSize, s.retentionBudget) {
+	if size <= min(lfsObjectSize, s.retentionBudget) {
 		s.retentionBudget -= size
 		payload := make([]byte, size)
 		return payload, s.stream.Decode(payload)

@@ -45,7 +45,7 @@ func (w *Writer) WriteObject(objectType object.Type, content []byte) error {
 // CompressEntry writes an entry that holds payload, an object or a delta. It sets header.Size.
 func (w *Writer) CompressEntry(header EntryHeader, payload []byte) error {
 	header.Size = int64(len(payload))
-	if header.Size > largeObjectSize {
+	if header.Size > lfsObjectSize {
 		return cmp.Or(w.WriteEntry(header, nil), DeflateStream(context.Background(), w, bytes.NewReader(payload)))
 	}
 	w.scratch = Deflate(AppendEntryHeader(w.scratch[:0], header), payload)

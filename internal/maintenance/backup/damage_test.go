@@ -50,7 +50,7 @@ func TestDamagedRepositoryIsReportedUntilItIsIntactAndCostsNoOtherItsBackup(t *t
 					f.pushBranch(project, "inherited")
 					f.forkRepository(project, fork)
 					f.pushBranch(project, "topic")
-					f.addLargeObject(project, "large")
+					f.addLFSObject(project, "large")
 					f.pushBranch(other, "main")
 
 					damaged := newFixture(t, damageKey(t, cloneStore(t, f.source), getKey(f)), f.backup)

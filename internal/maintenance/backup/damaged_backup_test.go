@@ -92,7 +92,7 @@ func TestLostBundleCostsNeitherTheCurrentStateNorAFork(t *testing.T) {
 	})
 }
 
-func TestRepositoryIsRestoredWithoutItsLostLargeObject(t *testing.T) {
+func TestRepositoryIsRestoredWithoutItsLostLFSObject(t *testing.T) {
 	for name, loseObject := range map[string]func(*fixture, string){
 		"in the store": func(f *fixture, oid string) {
 			deletePrefix(f.t, f.source, keys.GetLFSPrefix(project, 1)+oid)
@@ -106,8 +106,8 @@ func TestRepositoryIsRestoredWithoutItsLostLargeObject(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.pushBranch(project, "main")
-				f.addLargeObject(project, "lost")
-				f.addLargeObject(project, "kept")
+				f.addLFSObject(project, "lost")
+				f.addLFSObject(project, "kept")
 				f.forkRepository(project, fork)
 				oid := fmt.Sprintf("%x", sha256.Sum256([]byte("lost")))
 				loseObject(f, oid)
@@ -116,8 +116,8 @@ func TestRepositoryIsRestoredWithoutItsLostLargeObject(t *testing.T) {
 					require.NoError(t, err)
 					require.Len(t, result.Problems, 1)
 					assert.Contains(t, result.Problems[0].Message, oid)
-					assert.Equal(t, 1, result.LargeObjectCount)
-					f.requireLargeObjects(restoredName, 1)
+					assert.Equal(t, 1, result.LFSObjectCount)
+					f.requireLFSObjects(restoredName, 1)
 				}
 			})
 		})

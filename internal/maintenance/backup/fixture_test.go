@@ -75,18 +75,16 @@ func (f *fixture) deleteRepository(name reponame.Name) {
 	require.NoError(f.t, err)
 }
 
-// storeLargeObject stores content for the repository of state, and returns the operation that registers it.
-func storeLargeObject(ctx context.Context, store objstore.Store, name reponame.Name, state *repostate.State, content string) (repostate.Operation, error) {
-	largeObject := repostate.LargeObject{
-		OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(name, state.CreatedSlot),
-	}
-	addition := &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}
-	return repostate.Operation{ValidatedAt: state.Slot, AddLargeObjects: addition},
-		store.Put(ctx, largeObject.LFSPrefix+largeObject.OID, objstore.NewBody([]byte(content)))
+// storeLFSObject stores content for the repository of state, and returns the operation that registers it.
+func storeLFSObject(ctx context.Context, store objstore.Store, name reponame.Name, state *repostate.State, content string) (repostate.Operation, error) {
+	lfsObject := state.NewLFSObject(name, fmt.Sprintf("%x", sha256.Sum256([]byte(content))), int64(len(content)))
+	addition := &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}
+	return repostate.Operation{ValidatedAt: state.Slot, AddLFSObjects: addition},
+		store.Put(ctx, lfsObject.LFSPrefix+lfsObject.OID, objstore.NewBody([]byte(content)))
 }
 
-func (f *fixture) addLargeObject(name reponame.Name, content string) {
-	operation, err := storeLargeObject(f.t.Context(), f.source, name, f.Sync(name), content)
+func (f *fixture) addLFSObject(name reponame.Name, content string) {
+	operation, err := storeLFSObject(f.t.Context(), f.source, name, f.Sync(name), content)
 	require.NoError(f.t, err)
 	f.Submit(name, operation)
 }

@@ -71,8 +71,8 @@ func (f *fixture) readContents(omittedNames []reponame.Name) map[reponame.Name]r
 			require.Empty(f.t, report.Problems, name)
 		}
 		if content := (repositoryContent{refs: listRefs(state)}); state.Status == repostate.Active {
-			for largeObject := range state.LargeObjects.All() {
-				content.oids = append(content.oids, largeObject.OID)
+			for lfsObject := range state.LFSObjects.All() {
+				content.oids = append(content.oids, lfsObject.OID)
 			}
 			contents[name] = content
 		}
@@ -101,7 +101,7 @@ func (s *scenario) applyChange() (hasDeleted bool) {
 		s.t.Logf("delete %s: %v", name, err)
 		return true
 	case state.Status == repostate.Active && choice < 5:
-		s.addLargeObject(name, fmt.Sprint("content", s.contentCount))
+		s.addLFSObject(name, fmt.Sprint("content", s.contentCount))
 		s.t.Logf("add a Git LFS object to %s", name)
 	case state.Exists() && choice < 6:
 		_, err = s.TryCollect(ctx, name, maintenance.Policy{Grace: time.Hour, Retention: maintenance.DefaultRetention, Exhaustive: true})
@@ -210,11 +210,7 @@ func (s *scenario) loseFile() {
 func (s *scenario) recoverBucket(source objstore.Store) {
 	time.Sleep(10 * time.Minute)
 	options := recovery.Options{MaxLag: 365 * 24 * time.Hour}
-	if source == s.source {
-		options.DiscardsMissingLogs = maintenancetest.HasMissingLog(s.t, source, options)
-	} else { // A replica has no original times that date a missing first slot.
-		options.DiscardsMissingLogs = len(maintenancetest.ListMissingLogs(s.t, source, options)) > 0
-	}
+	options.DiscardsMissingLogs = maintenancetest.LacksSlots(s.t, source, options)
 	for _, report := range maintenancetest.RequireRecover(s.t, source, options) {
 		s.t.Logf("recover %s: keeps %d of %d, lacks %v: %v", report.Repository, report.KeptSlot, report.LastKnownSlot, report.MissingKeys, report.Actions)
 		require.Empty(s.t, report.Damage)
@@ -282,7 +278,7 @@ func TestChainedIncidentsLoseNothingThatNoCommandReports(t *testing.T) {
 			runWithFixture(t, func(_ *testing.T, f *fixture) {
 				s := &scenario{fixture: f, random: rand.New(rand.NewPCG(uint64(seed), 1))}
 				s.pushBranch(incidentNames[0], "main")
-				s.addLargeObject(incidentNames[0], "first")
+				s.addLFSObject(incidentNames[0], "first")
 				s.createSnapshot()
 				for range incidentCount {
 					incidents := []func(){s.loseSlot, s.loseSlot, s.loseFile, s.failOver, s.failOver, s.restoreBucket, s.collectBucket}

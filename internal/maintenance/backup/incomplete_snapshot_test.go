@@ -58,7 +58,7 @@ func TestFullCreateCompletesASnapshotThatOmitsFiles(t *testing.T) {
 			t.Run(omission+", "+status, func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
 					f.pushBranch(project, "main")
-					f.addLargeObject(project, "inherited")
+					f.addLFSObject(project, "inherited")
 					f.forkRepository(project, fork)
 					holder, copied := changeFork(f), f.newColdCopy()
 					if test.lacksPin {
@@ -78,7 +78,7 @@ func TestFullCreateCompletesASnapshotThatOmitsFiles(t *testing.T) {
 					require.NoError(t, err)
 					copied.pruneBackup(1)
 					require.Empty(t, copied.verifySnapshot(check.Options{}))
-					newFixture(t, copied.restoreSnapshot(0), nil).requireLargeObjects(holder, 1)
+					newFixture(t, copied.restoreSnapshot(0), nil).requireLFSObjects(holder, 1)
 				})
 			})
 		}
@@ -93,7 +93,7 @@ func TestRecoveryProtectsTheForksThatARestoreHasLeftWithoutLinks(t *testing.T) {
 				f.pushBranch(project, "main")
 				f.createSnapshot()
 				f.pushBranch(project, "topic")
-				f.addLargeObject(project, "inherited")
+				f.addLFSObject(project, "inherited")
 				f.forkRepository(project, fork)
 				holder := changeFork(f)
 				f.deleteSlot(project, 2)
@@ -106,10 +106,10 @@ func TestRecoveryProtectsTheForksThatARestoreHasLeftWithoutLinks(t *testing.T) {
 
 				maintenancetest.RequireRecover(t, target, recovery.Options{})
 				restored := newFixture(t, target, nil)
-				restored.requireLargeObjects(holder, 1)
+				restored.requireLFSObjects(holder, 1)
 				restored.deleteRepository(project)
 				restored.collectForAMonth()
-				restored.requireLargeObjects(holder, 1)
+				restored.requireLFSObjects(holder, 1)
 			})
 		})
 	}

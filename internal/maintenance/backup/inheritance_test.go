@@ -72,14 +72,14 @@ var forkSuccessors = map[string]func(*fixture) reponame.Name{
 	},
 }
 
-// requireLargeObjects undoes the deletion of name, if any, and requires it to be intact with expectedCount Git LFS objects.
-func (f *fixture) requireLargeObjects(name reponame.Name, expectedCount int) {
+// requireLFSObjects undoes the deletion of name, if any, and requires it to be intact with expectedCount Git LFS objects.
+func (f *fixture) requireLFSObjects(name reponame.Name, expectedCount int) {
 	f.t.Helper()
 	if !f.Sync(name).Exists() {
 		_, err := f.Node.Admin.Restore(f.t.Context(), "tester", name, repoadmin.RestoreOptions{})
 		require.NoError(f.t, err)
 	}
-	require.Equal(f.t, expectedCount, maintenancetest.RequireIntact(f.t, f.source, name).LargeObjectCount)
+	require.Equal(f.t, expectedCount, maintenancetest.RequireIntact(f.t, f.source, name).LFSObjectCount)
 }
 
 func TestForkOfADamagedSourceIsRestoredWholeAndOutlastsCollection(t *testing.T) {
@@ -93,7 +93,7 @@ func TestForkOfADamagedSourceIsRestoredWholeAndOutlastsCollection(t *testing.T) 
 					for index := range laterPushCount {
 						f.pushBranch(project, fmt.Sprint("later", index))
 					}
-					f.addLargeObject(project, "inherited")
+					f.addLFSObject(project, "inherited")
 					f.forkRepository(project, fork)
 					holder := changeFork(f)
 					f.deleteSlot(project, 3)
@@ -103,11 +103,11 @@ func TestForkOfADamagedSourceIsRestoredWholeAndOutlastsCollection(t *testing.T) 
 					target, result := f.restoreDamagedSnapshot(0)
 					require.Equal(t, []reponame.Name{project}, listProblemNames(result.Problems))
 					restored := newFixture(t, target, nil)
-					restored.requireLargeObjects(holder, 1)
+					restored.requireLFSObjects(holder, 1)
 					restored.RequireCollect(project, zeroGrace)
 					restored.pushBranch(project, "restored")
 					restored.collectForAMonth()
-					restored.requireLargeObjects(holder, 1)
+					restored.requireLFSObjects(holder, 1)
 					maintenancetest.RequireIntact(t, target, project)
 				})
 			})
@@ -120,7 +120,7 @@ func TestUnchangedForkGetsItsOwnCopiesWhenItsPinVanishes(t *testing.T) {
 		t.Run(status, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.pushBranch(project, "main")
-				f.addLargeObject(project, "inherited")
+				f.addLFSObject(project, "inherited")
 				f.pushBranch(project, "topic")
 				f.forkRepository(project, fork)
 				holder := changeFork(f)
@@ -135,7 +135,7 @@ func TestUnchangedForkGetsItsOwnCopiesWhenItsPinVanishes(t *testing.T) {
 				replica.createSnapshot()
 				replica.pruneBackup(1)
 				require.Empty(t, replica.verifySnapshot(check.Options{}))
-				newFixture(t, replica.restoreSnapshot(0), nil).requireLargeObjects(holder, 1)
+				newFixture(t, replica.restoreSnapshot(0), nil).requireLFSObjects(holder, 1)
 			})
 		})
 	}
@@ -144,7 +144,7 @@ func TestUnchangedForkGetsItsOwnCopiesWhenItsPinVanishes(t *testing.T) {
 func TestLastCapturedStateOfADamagedForkKeepsThePacksThatItsSourceHasReleased(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.pushBranch(project, "main")
-		f.addLargeObject(project, "inherited")
+		f.addLFSObject(project, "inherited")
 		f.forkRepository(project, fork)
 		f.createSnapshot()
 		for _, name := range []reponame.Name{project, fork, project} {
@@ -158,7 +158,7 @@ func TestLastCapturedStateOfADamagedForkKeepsThePacksThatItsSourceHasReleased(t 
 		require.Equal(t, []reponame.Name{fork}, listProblemNames(f.createDamagedSnapshot().Problems))
 		f.pruneBackup(1)
 		target, _ := f.restoreDamagedSnapshot(0)
-		newFixture(t, target, nil).requireLargeObjects(fork, 1)
+		newFixture(t, target, nil).requireLFSObjects(fork, 1)
 	})
 }
 
@@ -206,11 +206,11 @@ func findBlobKey(t *testing.T, backup objstore.Store, content []byte) string {
 	return ""
 }
 
-func TestLargeObjectThatARecoveryHasDroppedIsNotExpectedWhenItsPrefixReturns(t *testing.T) {
+func TestLFSObjectThatARecoveryHasDroppedIsNotExpectedWhenItsPrefixReturns(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.pushBranch(project, "main")
-		f.addLargeObject(project, "kept")
-		f.addLargeObject(project, "lost")
+		f.addLFSObject(project, "kept")
+		f.addLFSObject(project, "lost")
 		f.renameRepository(project, renamed)
 		recovered := f.newColdCopy()
 		deletePrefix(t, recovered.source, fmt.Sprintf("%s%x", keys.GetLFSPrefix(project, 1), sha256.Sum256([]byte("lost"))))
@@ -220,6 +220,6 @@ func TestLargeObjectThatARecoveryHasDroppedIsNotExpectedWhenItsPrefixReturns(t *
 		recovered.deleteRepository(project)
 		recovered.createSnapshot()
 		require.Empty(t, recovered.verifySnapshot(check.Options{}))
-		newFixture(t, recovered.restoreSnapshot(0), nil).requireLargeObjects(project, 1)
+		newFixture(t, recovered.restoreSnapshot(0), nil).requireLFSObjects(project, 1)
 	})
 }

@@ -29,7 +29,7 @@ func (f *fixture) eraseRenamedRepository() {
 	f.deleteRepository(other)
 	_, err := f.PurgeStore(f.t.Context(), other, purge.Request{}, maintenance.Observer{})
 	require.NoError(f.t, err)
-	require.NoError(f.t, f.RecordRelatedLogs(f.t.Context(), other, nil))
+	require.NoError(f.t, f.RecordRelatedLogs(f.t.Context(), other, purge.CreationIndex{}))
 	require.NoError(f.t, f.EraseLog(f.t.Context(), other))
 }
 
@@ -39,7 +39,7 @@ func TestErasureInARestoredBucketReportsTheRelatedLog(t *testing.T) {
 		require.ErrorIs(t, f.EraseRelatedLogs(t.Context(), other), purge.ErrRelatedLogRemains)
 		f.createSnapshot()
 		restored := newFixture(t, f.restoreSnapshot(0), nil)
-		require.NoError(t, restored.RecordRelatedLogs(t.Context(), other, nil))
+		require.NoError(t, restored.RecordRelatedLogs(t.Context(), other, purge.CreationIndex{}))
 		require.ErrorIs(t, restored.EraseRelatedLogs(t.Context(), other), purge.ErrRelatedLogRemains)
 
 		deletePrefix(t, f.source, keys.RelatedLogsRoot)
@@ -52,7 +52,7 @@ func TestRestoreReplacesUncheckedLinksWithLinks(t *testing.T) {
 	for _, holder := range []reponame.Name{fork, project} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.pushBranch(project, "main")
-			f.addLargeObject(project, "inherited")
+			f.addLFSObject(project, "inherited")
 			f.forkRepository(project, fork)
 			replica := f.newColdCopy()
 			replica.deleteSlot(project, f.Sync(project).Slot)
@@ -63,7 +63,7 @@ func TestRestoreReplacesUncheckedLinksWithLinks(t *testing.T) {
 			restored.deleteRepository(project)
 			restored.RequireCollect(project, purgePolicy)
 			restored.collectForAMonth()
-			restored.requireLargeObjects(fork, 1)
+			restored.requireLFSObjects(fork, 1)
 		})
 	}
 }

@@ -24,7 +24,7 @@ func TestSnapshotLacksTheActorThatAnErasureHasRemovedFromAPin(t *testing.T) {
 			t.Run(fmt.Sprintf("%d later pushes, %s", laterPushCount, snapshotTime), func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
 					f.pushBranch(project, "main")
-					f.addLargeObject(project, "content")
+					f.addLFSObject(project, "content")
 					pinSlot := f.Submit(project, repostate.Operation{Actor: actor, AddPin: &repostate.AddPin{Holder: fork}}).Slot
 					for index := range laterPushCount {
 						f.pushBranch(project, fmt.Sprint("later", index))

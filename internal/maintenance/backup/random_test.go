@@ -93,7 +93,7 @@ func (f *fixture) applyRandomOperation(ctx context.Context, random *lockedRandom
 	case choice < 17:
 		_, _ = admin.Restore(ctx, "tester", name, repoadmin.RestoreOptions{})
 	case choice < 18 && state.Exists():
-		if operation, err := storeLargeObject(ctx, f.source, name, state, content); err == nil {
+		if operation, err := storeLFSObject(ctx, f.source, name, state, content); err == nil {
 			_, _ = f.Open(name).Log.Submit(ctx, operation, nil)
 		}
 	case choice < 20:
@@ -190,6 +190,10 @@ func (f *fixture) requireRestorable(observed observedSnapshot) {
 
 // BACKUP_SEEDS sets the number of seeds. Scheduling varies, so a seed does not replay exactly.
 func TestSnapshotsThatOverlapEveryOperationRestoreWhole(t *testing.T) {
+	requireRestorableSnapshots(t, (*fixture).applyRandomOperation)
+}
+
+func requireRestorableSnapshots(t *testing.T, applyOperation func(*fixture, context.Context, *lockedRandom)) {
 	seedCount, _ := strconv.Atoi(os.Getenv("BACKUP_SEEDS"))
 	for seed := range max(seedCount, defaultSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -207,7 +211,7 @@ func TestSnapshotsThatOverlapEveryOperationRestoreWhole(t *testing.T) {
 				}
 				for range 3 {
 					instance := newFixture(t, f.source, nil)
-					startLoop(time.Second<<(seed%3), func() { instance.applyRandomOperation(t.Context(), random) })
+					startLoop(time.Second<<(seed%3), func() { applyOperation(instance, t.Context(), random) })
 				}
 				observed := make([][]observedSnapshot, 2)
 				for index := range observed {

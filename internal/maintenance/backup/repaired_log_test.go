@@ -77,13 +77,13 @@ func TestDamagedSlotThatNoRepairSupersedesIsReported(t *testing.T) {
 	}
 }
 
-func TestSnapshotHasTheLargeObjectThatARebuiltSlotRegistered(t *testing.T) {
+func TestSnapshotHasTheLFSObjectThatARebuiltSlotRegistered(t *testing.T) {
 	for status, changeRepository := range forkSuccessors {
 		t.Run(status, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.pushBranch(fork, "main")
 				f.createSnapshot()
-				f.addLargeObject(fork, "rebuilt")
+				f.addLFSObject(fork, "rebuilt")
 				f.pushBranch(fork, "topic")
 				holder := changeRepository(f)
 				repaired := f.newColdCopy()
@@ -93,7 +93,7 @@ func TestSnapshotHasTheLargeObjectThatARebuiltSlotRegistered(t *testing.T) {
 				repaired.createSnapshot()
 				target, result := repaired.restoreDamagedSnapshot(0)
 				require.Empty(t, result.Problems)
-				newFixture(t, target, nil).requireLargeObjects(holder, 1)
+				newFixture(t, target, nil).requireLFSObjects(holder, 1)
 			})
 		})
 	}

@@ -190,7 +190,7 @@ func TestRestoredForkHasItsSettingsAndSharesNothing(t *testing.T) {
 				_, err = f.restoreRepository(t.Context(), fork, target)
 				require.ErrorIs(t, err, restore.ErrTargetInUse)
 				f.RequireCollect(target, purgePolicy)
-				assert.Equal(t, 2, maintenancetest.RequireIntact(t, f.source, target).LargeObjectCount)
+				assert.Equal(t, 2, maintenancetest.RequireIntact(t, f.source, target).LFSObjectCount)
 
 				removeRepository(target)
 				for _, key := range maintenancetest.ListKeys(t, f.source, "") {
@@ -249,7 +249,7 @@ func TestLostIndexSegmentCostsOnlyItsShard(t *testing.T) {
 func TestIncrementalSnapshotCapturesTheSlotsOfARecovery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.pushBranch(project, "main")
-		f.addLargeObject(project, "lost")
+		f.addLFSObject(project, "lost")
 		f.createSnapshot()
 		copied := newFixture(t, cloneStore(t, f.source), f.backup)
 		deletePrefix(t, copied.source, keys.LFSRoot)

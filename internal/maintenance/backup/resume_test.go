@@ -23,7 +23,7 @@ func TestKilledRestoreOfOneRepositoryIsCompletedAfterLaterSnapshots(t *testing.T
 		t.Run(string(target), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.pushBranch(project, "main")
-				f.addLargeObject(project, "large")
+				f.addLFSObject(project, "large")
 				if f.createSnapshot(); target == project {
 					f.deleteRepository(project)
 				}
@@ -41,7 +41,7 @@ func TestKilledRestoreOfOneRepositoryIsCompletedAfterLaterSnapshots(t *testing.T
 				result, err := f.restoreRepository(t.Context(), project, target)
 				require.NoError(t, err)
 				assert.EqualValues(t, 1, result.SnapshotNumber)
-				f.requireLargeObjects(target, 1)
+				f.requireLFSObjects(target, 1)
 			})
 		})
 	}

@@ -19,8 +19,11 @@ import (
 const (
 	MaxSegmentObjectCount = 1 << 20
 	MaxSegmentSize        = 384 << 20
-	// backlogDivisor divides the limits of a segment to give those of the unoptimized packs.
-	backlogDivisor = 12
+	// repackThresholdDivisor divides the limits of a segment to give those of the unoptimized packs.
+	repackThresholdDivisor = 12
+
+	// smallMergeDivisor is the ratio between the per-object memory of a large job and that of a small merge.
+	smallMergeDivisor = 48
 
 	smallJobConcurrency = 4
 	maxSmallMergeSize   = 16 << 20
@@ -79,6 +82,11 @@ func New(env *job.Environment) *Queues {
 	queues.PruningMemory = semaphore.NewWeighted(queues.PruningMemoryLimit)
 	queues.MaxSize = Size{min(MaxSegmentObjectCount, queues.LargeRepacks.MaxObjectCount), min(MaxSegmentSize, env.GetMaxDiskSpace()/diskSpacePerByte)}
 	return queues
+}
+
+// GetMemoryLimit returns the job.Options.MemoryLimit with which a segment has segmentObjectCount objects, up to MaxSegmentObjectCount.
+func GetMemoryLimit(segmentObjectCount int64) int64 {
+	return (segmentObjectCount*repack.MemoryPerObject + 2) / 3 * 8
 }
 
 // ChooseQueue returns the queue of a merge or repack whose inputs have size.
@@ -158,15 +166,25 @@ func (q *Queue) RunJob(ctx context.Context, size Size, run func() error) error {
 
 // IsOversized reports whether pack must be split into segments of at most s. A segment never is, so every split ends.
 func (s Size) IsOversized(pack *repostate.Pack) bool {
-	return !odb.IsSegment(pack) && !(Size{}).AddPack(pack).IsWithin(s)
+	return !(Size{}).AddPack(pack).IsWithin(s) && !odb.IsSegment(pack)
 }
 
 // IsFull reports whether pack is a blob segment, or is optimized and exceeds half of s. No repack rewrites a full segment.
 func (s Size) IsFull(pack *repostate.Pack) bool {
-	return odb.IsBlobSegment(pack) || odb.IsOptimized(pack) && !(Size{}).AddPack(pack).AddPack(pack).IsWithin(s)
+	return odb.IsBlobSegment(pack) || odb.IsOptimized(pack) && s.IsHalfExceededBy(Size{}.AddPack(pack))
 }
 
-// GetMaxBacklog returns the size of the unoptimized packs above which a repack starts, however large the repository is.
-func (s Size) GetMaxBacklog() Size {
-	return Size{s.ObjectCount / backlogDivisor, s.ByteCount / backlogDivisor}
+// IsHalfExceededBy reports whether size has more than half of the objects or bytes of s.
+func (s Size) IsHalfExceededBy(size Size) bool {
+	return !Size{2 * size.ObjectCount, 2 * size.ByteCount}.IsWithin(s)
+}
+
+// GetRepackThreshold returns the size of the unoptimized packs above which a repack starts, however large the repository is.
+func (s Size) GetRepackThreshold() Size {
+	return Size{s.ObjectCount / repackThresholdDivisor, s.ByteCount / repackThresholdDivisor}
+}
+
+// GetMaxSmallMerge returns a size up to which a merge runs in Queues.SmallMerges, if s is Queues.MaxSize.
+func (s Size) GetMaxSmallMerge() Size {
+	return Size{s.ObjectCount / smallMergeDivisor, min(s.ByteCount, maxSmallMergeSize)}
 }

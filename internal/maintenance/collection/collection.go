@@ -8,7 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/pruning"
-	"github.com/veltrane/packlog/internal/maintenance/snapshot"
+	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -72,7 +72,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 		c.Observer.OnPruned(c.GetState())
 	}
 	if rewriteErr == nil && !c.Policy.IsPurge() {
-		rewriteErr = snapshot.MaintainSnapshot(ctx, c.Run, isQuiet || c.Policy.Exhaustive)
+		rewriteErr = treecache.MaintainTreeCache(ctx, c.Run, isQuiet || c.Policy.Exhaustive)
 	}
 	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
 	c.garbage.toleratesMissingPacks = c.Policy.IsPurge() || c.Policy.IsPartOfPurge() && rewriteErr == nil

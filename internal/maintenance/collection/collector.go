@@ -12,7 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
-	"github.com/veltrane/packlog/internal/maintenance/snapshot"
+	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -24,11 +24,11 @@ import (
 type Collector struct {
 	*job.Environment
 	compactor *compaction.Compactor
-	refresher *snapshot.Refresher
+	refresher *treecache.Refresher
 }
 
 // NewCollector starts no goroutine.
-func NewCollector(env *job.Environment, compactor *compaction.Compactor, refresher *snapshot.Refresher) *Collector {
+func NewCollector(env *job.Environment, compactor *compaction.Compactor, refresher *treecache.Refresher) *Collector {
 	return &Collector{Environment: env, compactor: compactor, refresher: refresher}
 }
 

@@ -29,8 +29,8 @@ var ErrNeedsRecovery = errors.New("collection deletes nothing there; stop the in
 
 var errNeedsRepair = errors.New("collection deletes nothing there; unless it is still running, run")
 
-// maxPinAnnouncementSize exceeds the size of the upload of every AddPin.
-const maxPinAnnouncementSize = 16 << 10
+// maxPinUploadSize exceeds the size of the upload of every AddPin.
+const maxPinUploadSize = 16 << 10
 
 func newRecoveryError(format string, arguments ...any) error {
 	return fmt.Errorf("%s, as in a copy of a bucket, so %w", fmt.Sprintf(format, arguments...), ErrNeedsRecovery)
@@ -55,9 +55,9 @@ func (c *consistencyChecker) checkConsistency(ctx context.Context, state *repost
 	holders, err := c.listUncheckedHolders()
 	// Otherwise this run deletes no pack, and releases no source.
 	if err == nil && (slices.ContainsFunc(objects, func(stored storedObject) bool { return stored.isExpired }) || len(state.Sources) > 0) {
-		var announced []reponame.Name
-		announced, err = c.listAnnouncedHolders(ctx, objects)
-		holders = append(holders, announced...)
+		var uploaded []reponame.Name
+		uploaded, err = c.listUploadedHolders(ctx, objects)
+		holders = append(holders, uploaded...)
 	}
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (c *consistencyChecker) reportMissingPin(ctx context.Context, holder repona
 }
 
 // checkDescendants calls checkSources for names, and for each name that may descend from them. A copy that
-// has a fork's log without its pin has the announcement of that pin, if it copied the slots first.
+// has a fork's log without its pin has the upload of that pin, if it copied the slots first.
 func (c *consistencyChecker) checkDescendants(ctx context.Context, names ...reponame.Name) error {
 	for isVisited := map[reponame.Name]bool{c.Repository.Name: true}; len(names) > 0; names = names[1:] {
 		if isVisited[names[0]] {
@@ -130,7 +130,7 @@ func (c *consistencyChecker) checkDescendants(ctx context.Context, names ...repo
 	return nil
 }
 
-// checkAsDescendant returns the holders of the name's pins, placed or only announced.
+// checkAsDescendant returns the holders of the name's pins, placed or only uploaded.
 func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.Name, error) {
 	objects, _, err := c.garbage.listStoredObjects(ctx)
 	if err != nil {
@@ -144,7 +144,7 @@ func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.
 		return nil, err
 	}
 	unchecked, uncheckedErr := c.listUncheckedHolders()
-	holders, err := c.listAnnouncedHolders(ctx, objects)
+	holders, err := c.listUploadedHolders(ctx, objects)
 	for _, pin := range repo.State.Pins {
 		if pin.Holder != "" {
 			holders = append(holders, pin.Holder)
@@ -153,18 +153,18 @@ func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.
 	return append(holders, unchecked...), cmp.Or(uncheckedErr, err)
 }
 
-// listAnnouncedHolders returns the holder of each pin that is announced among objects, and that the state lacks.
-func (c *consistencyChecker) listAnnouncedHolders(ctx context.Context, objects []storedObject) (holders []reponame.Name, _ error) {
-	var announcementKeys []string
+// listUploadedHolders returns the holder of each pin that has an upload among objects, and that the state lacks.
+func (c *consistencyChecker) listUploadedHolders(ctx context.Context, objects []storedObject) (holders []reponame.Name, _ error) {
+	var uploadKeys []string
 	state := c.GetState()
 	for _, stored := range objects {
 		upload, _ := keys.ParseUploadKey(stored.key)
 		isDecided := upload.Expiry > state.Slot && !needsDecision(state, upload)
-		if stored.isManifest && !isDecided && stored.size > 0 && stored.size <= maxPinAnnouncementSize {
-			announcementKeys = append(announcementKeys, stored.key)
+		if stored.isManifest && !isDecided && stored.size > 0 && stored.size <= maxPinUploadSize {
+			uploadKeys = append(uploadKeys, stored.key)
 		}
 	}
-	operations, err := job.MapConcurrently(ctx, c.CollectionConcurrency, announcementKeys, c.Repository.Log.Writer.ReadAnnouncement)
+	operations, err := job.MapConcurrently(ctx, c.CollectionConcurrency, uploadKeys, c.Repository.Log.Writer.ReadUploadedOperation)
 	isPlaced := make(map[repostate.AddPin]bool)
 	for _, pin := range state.Pins {
 		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot, Kind: pin.Kind, SourceAddedAt: pin.SourceAddedAt}] = true

@@ -62,8 +62,8 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 		policy.Grace = job.DefaultGrace
 	}
 	if kind == keys.LFSWrite { // A purge waits for it, and for its renewal if the store's clock may have stepped forward.
-		return job.HasElapsed(repository.MaxLargeObjectDelay, info.ModifiedAt, now) &&
-			(policy.IsPurge() || job.HasElapsed(repository.MaxLargeObjectDelay, info.ModifiedAt, time.Now()))
+		return job.HasElapsed(repository.MaxLFSObjectDelay, info.ModifiedAt, now) &&
+			(policy.IsPurge() || job.HasElapsed(repository.MaxLFSObjectDelay, info.ModifiedAt, time.Now()))
 	}
 	return isDerived && job.HasElapsed(policy.Grace, info.ModifiedAt, now)
 }

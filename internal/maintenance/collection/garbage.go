@@ -22,6 +22,8 @@ type garbageRemover struct {
 	isUploadSelected UploadFilter
 	// isReleasePostponed means that the last pass has kept a pin in a source only because of garbage.
 	isReleasePostponed bool
+	// hasExpiredDetachedRefs postpones settling, as a recent push does. Otherwise each expiry would rewrite the whole ref table.
+	hasExpiredDetachedRefs bool
 }
 
 // maxListedKeys bounds the unprotected keys of one pass over a repository, and so its memory at about 60 MB.
@@ -52,7 +54,7 @@ func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 }
 
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
-// It omits the announcements that this collection deletes regardless of their age.
+// It omits the uploads that this collection deletes regardless of their age.
 func (c *garbageRemover) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
 	isProtected := c.GetState().GetProtectedKeys()
 	prefixes := c.listPackPrefixes()
@@ -141,7 +143,7 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if c.recordUsage(c.GetState()); c.isReleasePostponed && plan.deferred.KeyCount == 0 && c.scheduler.markerKey != "" {
 		c.ObsoleteManifestKeys = append(c.ObsoleteManifestKeys, c.scheduler.markerKey) // The next pass replaces it.
 	}
-	if c.Policy.DryRun || slices.ContainsFunc(objects, isYoungUpload) && !c.Policy.Exhaustive {
+	if c.Policy.DryRun || (c.hasExpiredDetachedRefs || slices.ContainsFunc(objects, isYoungUpload)) && !c.Policy.Exhaustive {
 		return nil
 	}
 	return c.Repository.Log.Settle(ctx)
@@ -186,10 +188,27 @@ func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan)
 	return c.deleteKeys(ctx, storeKeys)
 }
 
+// deleteObjects deletes the uploads last, and in calls of their own, because Store.Delete may
+// fail for any of its keys. Only an upload may remain to lead a sweep to a key under packs/.
 func (c *garbageRemover) deleteObjects(ctx context.Context, objects []storedObject) error {
 	if len(objects) > 0 {
 		c.ReportProgress("deleting %d stored objects", len(objects))
 	}
+	var packs, uploads []storedObject
+	for _, stored := range objects {
+		if stored.isUpload {
+			uploads = append(uploads, stored)
+		} else {
+			packs = append(packs, stored)
+		}
+	}
+	if err := c.deleteBatches(ctx, packs); err != nil {
+		return err
+	}
+	return c.deleteBatches(ctx, uploads)
+}
+
+func (c *garbageRemover) deleteBatches(ctx context.Context, objects []storedObject) error {
 	for batch := range slices.Chunk(objects, objstore.MaxPageKeys) {
 		storeKeys, size := make([]string, len(batch)), int64(0)
 		for index, stored := range batch {

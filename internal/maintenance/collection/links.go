@@ -37,7 +37,7 @@ func (c *collection) ownsLinks() bool {
 // checkReportedSlots returns an error if a write to the log of name could take a slot that recover has reported as missing.
 func (c *collection) checkReportedSlots(name reponame.Name) error {
 	if reported := c.links.ListReportedSlots(name); len(reported) > 0 {
-		return fmt.Errorf("recover has reported that the log of %s lacks slot %d, so %w; copy that log first, or add --discard-missing-logs, and a larger --max-lag for old uploads",
+		return fmt.Errorf("recover has reported that the log of %s lacks slot %d, so %w; copy that log first, or add --discard-missing-logs",
 			name, reported[0].MissingSlot, ErrNeedsRecovery)
 	}
 	return nil

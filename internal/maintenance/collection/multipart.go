@@ -19,6 +19,9 @@ func (c *Collector) AbortMultipartUploads(ctx context.Context, policy job.Policy
 		return 0, nil
 	}
 	abortedCount, err := c.Store.AbortMultipartUploads(ctx, "", func(key string, startedAt time.Time) bool {
+		if originalKey, isLost := keys.ParseLostKey(key); isLost {
+			key = originalKey
+		}
 		name, _ := keys.ParseRepository(key)
 		_, isNamed := slices.BinarySearch(names, name)
 		return (isNamed || len(names) == 0) && keys.IsContentKey(key) && job.HasElapsed(policy.Grace, startedAt, c.Clock.ReadTime())

@@ -42,7 +42,7 @@ func (c *pinReleaser) releaseExpiredDeletions(ctx context.Context, state *repost
 }
 
 // releaseOrphanPins removes the pins of forks that crashed before they were
-// created. A pin is checked when its announcement is about to be deleted, so a
+// created. A pin is checked when its upload is about to be deleted, so a
 // template with many forks does not pay for all of them in every collection.
 func (c *pinReleaser) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
 	lowestBase, lowestExpiredBase := state.Slot, state.Slot
@@ -54,7 +54,7 @@ func (c *pinReleaser) releaseOrphanPins(ctx context.Context, state *repostate.St
 			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
-	// A pin is slightly younger than its announcement, hence half the grace period.
+	// A pin is slightly younger than its upload, hence half the grace period.
 	isDue := func(pin repostate.Pin) bool {
 		return (pin.Slot > lowestExpiredBase || c.Policy.Exhaustive) && job.HasElapsed(c.Policy.Grace/2, pin.Time.ToTime(), c.Clock.ReadTime())
 	}
@@ -136,7 +136,7 @@ func (c *pinReleaser) releasePins(ctx context.Context, pinIDs []uint64) error {
 	c.Report.ReleasedPinCount += len(pinIDs)
 	state, operation := c.GetState(), repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}}
 	// Under a free name, no repository of a running backup needs the packs. But its
-	// copy of this log may still have the pins, and the announcement leads a sweep to them.
+	// copy of this log may still have the pins, and the upload leads a sweep to them.
 	if !state.Exists() && c.Policy.Grace > 0 && !c.Policy.DryRun {
 		_, err := job.SubmitUpload(ctx, c.Repository, operation, nil)
 		return err

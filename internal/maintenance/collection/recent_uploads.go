@@ -9,7 +9,7 @@ import (
 )
 
 // UploadFilter reports whether the short grace period of a collection applies to the upload of pack.
-// A repair needs the other uploads, and the announcements of changes, for the bucket's default grace period.
+// A repair needs the other uploads, and the uploads of changes, for the bucket's default grace period.
 type UploadFilter func(ctx context.Context, pack *repostate.Pack) bool
 
 // omitUnselectedUploads returns objects without the recent, unprotected uploads that isUploadSelected does not select.
@@ -26,7 +26,7 @@ func (c *garbageRemover) omitUnselectedUploads(ctx context.Context, objects []st
 		return !stored.isUpload || !stored.isExpired || isOfEarlierRepository || stored.size == 0 && !stored.isManifest || job.HasElapsed(defaults.Grace, stored.modifiedAt, c.Clock.ReadTime())
 	})
 	selections, err := job.MapConcurrently(ctx, c.CollectionConcurrency, recent, func(ctx context.Context, stored storedObject) (bool, error) {
-		operation, err := c.Repository.Log.Writer.ReadAnnouncement(ctx, stored.key)
+		operation, err := c.Repository.Log.Writer.ReadUploadedOperation(ctx, stored.key)
 		if operation == nil {
 			return true, err
 		} else if stored.isManifest || operation.Pack == nil {

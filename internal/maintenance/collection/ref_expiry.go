@@ -20,76 +20,72 @@ func (c *collection) deleteExpiredRefs(ctx context.Context, state *repostate.Sta
 	if !state.HasExpiringRefs() || c.Policy.IsPurge() || len(c.Policy.PurgedDeletionSlots) > 0 || c.Policy.Retention == 0 {
 		return nil
 	}
-	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)
+	plan, err := c.planRefExpiry(ctx, state)
 	if err != nil {
 		return err
 	}
-	var deletions []repostate.RefUpdate
-	now := c.Clock.ReadTime()
-	err = c.visitExpiries(ctx, refs, now, func(ref repostate.Ref, expiry time.Time) {
-		if expiry.Before(now) {
-			deletions = append(deletions, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
-		}
-	})
-	if err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(deletions, expiryBatchSize) {
+	c.garbage.hasExpiredDetachedRefs = len(plan.deletions) > 0 && plan.state.Refs.GetTableSlot() != 0
+	for batch := range slices.Chunk(plan.deletions, expiryBatchSize) {
 		c.ReportProgress("deleting %d expired refs", len(batch))
-		push := &repostate.Push{Format: refs.Format, Updates: batch, DependsOnSettings: true}
-		err := c.SubmitFinal(ctx, c.Repository, repostate.Operation{ValidatedAt: refs.Slot, Push: push})
+		push := &repostate.Push{Format: plan.state.Format, Updates: batch, DependsOnSettings: true}
+		err := c.SubmitFinal(ctx, c.Repository, repostate.Operation{ValidatedAt: plan.state.Slot, Push: push})
 		if job.IgnoreSuperseded(err) != nil {
 			return err
 		}
 		if err == nil && !c.Policy.DryRun && c.FenceWithdrawnSources != nil {
-			c.FenceWithdrawnSources(ctx, c.Repository, state, batch)
+			c.FenceWithdrawnSources(ctx, c.Repository, plan.state, batch)
 		}
 	}
 	return nil
 }
 
-// findNextExpiry returns the zero time if no ref of state expires.
-func (c *collection) findNextExpiry(ctx context.Context, state *repostate.State) (next time.Time, _ error) {
+// findNextExpiry returns a time before which no ref of state expires, or the zero time if none does.
+func (c *collection) findNextExpiry(ctx context.Context, state *repostate.State) (time.Time, error) {
 	if !state.HasExpiringRefs() {
-		return next, nil
+		return time.Time{}, nil
 	}
-	refs, err := c.Repository.Log.Refs.LoadAllRefs(ctx, state)
-	if err != nil {
-		return next, err
-	}
-	err = c.visitExpiries(ctx, refs, c.Clock.ReadTime(), func(_ repostate.Ref, expiry time.Time) {
-		if next.IsZero() || expiry.Before(next) {
-			next = expiry
-		}
-	})
-	return next, err
+	plan, err := c.planRefExpiry(ctx, state)
+	return plan.earliestExpiry, err
 }
 
-// visitExpiries visits each of refs that can expire. The store's clock may have been behind
-// during an update, so an expiry before now counts from the LatestTime of that slot, if it has one.
-func (c *collection) visitExpiries(ctx context.Context, refs repostate.RefView, now time.Time, visit func(repostate.Ref, time.Time)) error {
-	expiredBySlot := make(map[uint64][]repostate.Ref)
-	for ref := range refs.All() {
-		switch expiry := refs.GetExpiry(ref); {
-		case expiry.IsZero():
-		case expiry.Before(now):
-			expiredBySlot[ref.Slot] = append(expiredBySlot[ref.Slot], ref)
-		default:
-			visit(ref, expiry)
-		}
+// refExpiryPlan holds the deletions of the expired refs of state. No ref expires before earliestExpiry, which is past if there are any.
+type refExpiryPlan struct {
+	state          *repostate.State
+	deletions      []repostate.RefUpdate
+	earliestExpiry time.Time
+}
+
+// planRefExpiry uses a newer state if the ref table of state is gone. The store's clock may have been behind
+// during an update, so an expiry in the past counts from the LatestTime of that slot, if it has one.
+func (c *collection) planRefExpiry(ctx context.Context, state *repostate.State) (plan refExpiryPlan, _ error) {
+	var candidates []repostate.Ref
+	now := c.Clock.ReadTime()
+	err := c.Repository.Log.ReadRefs(ctx, state, func(refs repostate.RefView) {
+		plan.state = refs.State
+		candidates, plan.earliestExpiry = refs.ListExpiredRefs(now)
+	})
+	if err != nil {
+		return refExpiryPlan{}, err
 	}
-	slots := slices.Sorted(maps.Keys(expiredBySlot))
+	candidatesBySlot := make(map[uint64][]repostate.Ref)
+	for _, ref := range candidates {
+		candidatesBySlot[ref.Slot] = append(candidatesBySlot[ref.Slot], ref)
+	}
+	slots := slices.Sorted(maps.Keys(candidatesBySlot))
 	times, err := c.ReadRetentionStarts(ctx, slots)
 	if err != nil {
-		return err
+		return refExpiryPlan{}, err
 	}
 	for index, slot := range slots {
-		for _, ref := range expiredBySlot[slot] {
-			if slot > refs.CreatedSlot && ref.UpdatedAt != 0 { // A fork, rename or restore keeps the time of an earlier update.
+		for _, ref := range candidatesBySlot[slot] {
+			if slot > plan.state.CreatedSlot && ref.UpdatedAt != 0 { // A fork, rename or restore keeps the time of an earlier update.
 				ref.UpdatedAt = max(ref.UpdatedAt, repostate.NewTimestamp(times[index]))
 			}
-			visit(ref, refs.GetExpiry(ref))
+			expiry := plan.state.GetExpiry(ref)
+			if plan.earliestExpiry = repostate.GetEarlierExpiry(plan.earliestExpiry, expiry); expiry.Before(now) {
+				plan.deletions = append(plan.deletions, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
+			}
 		}
 	}
-	return nil
+	return plan, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
@@ -15,9 +16,9 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 	var readErrors error
 	var isRewritten bool
 	for {
-		err := c.pruner.PruneObjects(ctx)
+		err := c.pruner.PruneObjects(trace.WithCause(ctx, trace.CausePruning))
 		if err == nil && shouldSettle {
-			if err = c.settlement.SettlePacks(ctx); !c.Policy.Exhaustive {
+			if err = c.settlement.SettlePacks(trace.WithCause(ctx, trace.CauseRepack)); !c.Policy.Exhaustive {
 				err = job.IgnoreSuperseded(err)
 			}
 		}

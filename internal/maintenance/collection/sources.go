@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository"
@@ -79,6 +80,9 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 		return err
 	}
 	holderState := c.GetState()
+	if err := inventory.RecordTransfer(ctx, c.Environment, lineage.SyncedRepository{Repository: c.Repository, State: holderState}, source); err != nil {
+		return err
+	}
 	origin, err := lineage.SyncRepository(ctx, c.Environment, source.Name)
 	if err != nil {
 		return err
@@ -93,7 +97,7 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 		}
 	}
 	if err = c.recordUnpinnedPacks(ctx, origin, pinIDs); err == nil && len(pinIDs) > 0 {
-		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
+		// The upload of the Unpin stays, and leads a sweep to the source's garbage.
 		unpin := &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}
 		_, err = job.SubmitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
 	}

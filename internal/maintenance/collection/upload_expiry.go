@@ -17,9 +17,9 @@ func needsDecision(state *repostate.State, upload keys.Upload) bool {
 	return state.NeedsDecision(repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Expiry: upload.Expiry})
 }
 
-// closeUploadWindows writes fences until no expired announcement among objects can be decided. Its author may be paused,
-// and must then announce the operation again, so that a sweep finds the work that the operation causes.
-// An announcement that needs more fences than the limit stops being expired.
+// closeUploadWindows writes fences until no expired upload among objects can be decided. Its author may be paused,
+// and must then upload the operation again, so that a sweep finds the work that the operation causes.
+// An upload that needs more fences than the limit stops being expired.
 func (c *garbageRemover) closeUploadWindows(ctx context.Context, objects []storedObject) error {
 	if c.Policy.DryRun {
 		return nil
@@ -31,7 +31,7 @@ func (c *garbageRemover) closeUploadWindows(ctx context.Context, objects []store
 			continue
 		}
 		if upload.Expiry > c.GetState().Slot+maxClosedWindowLength {
-			operation, err := c.Repository.Log.Writer.ReadAnnouncement(ctx, stored.key)
+			operation, err := c.Repository.Log.Writer.ReadUploadedOperation(ctx, stored.key)
 			if err != nil {
 				return err
 			}

@@ -4,11 +4,12 @@ package compaction
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
-	"github.com/veltrane/packlog/internal/maintenance/snapshot"
+	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -18,16 +19,20 @@ import (
 // Compactor runs the merges and repacks of one process. It is safe for concurrent use.
 type Compactor struct {
 	*job.Environment
-	queues    *buildqueue.Queues
-	refresher *snapshot.Refresher
-	// mutex guards backlogs, the unoptimized bytes of each repository whose repack the process waits for.
-	mutex    sync.Mutex
-	backlogs map[reponame.Name]int64
+	queues        *buildqueue.Queues
+	refresher     *treecache.Refresher
+	holderChecker holderChecker
+	// mutex guards pendingBytes, which has the bytes that await a repack or promotion in each repository with a watcher.
+	mutex        sync.Mutex
+	pendingBytes map[reponame.Name]int64
 }
 
 // NewCompactor returns a Compactor that updates the tip hint through refresher.
-func NewCompactor(env *job.Environment, refresher *snapshot.Refresher) *Compactor {
-	return &Compactor{Environment: env, queues: buildqueue.New(env), refresher: refresher, backlogs: make(map[reponame.Name]int64)}
+func NewCompactor(env *job.Environment, refresher *treecache.Refresher) *Compactor {
+	return &Compactor{
+		Environment: env, queues: buildqueue.New(env), refresher: refresher,
+		holderChecker: holderChecker{checkTimes: make(map[string]time.Time)}, pendingBytes: make(map[reponame.Name]int64),
+	}
 }
 
 // GetSegmentLimit returns the size at which history is cut.
@@ -36,24 +41,29 @@ func (c *Compactor) GetSegmentLimit() repack.SegmentLimit { return c.queues.GetS
 // ObserveResult takes the result of an operation that this instance submitted,
 // and starts the merges that fall to it in the background. It does no I/O.
 func (c *Compactor) ObserveResult(name reponame.Name, result repolog.Result) {
-	packs := result.State.Packs
-	if result.Pack != nil && result.Verdict.IsAccepted() && len(packs) > 0 && packs[len(packs)-1].Key == result.Pack.Key {
-		c.scheduleOwnedMerges(name, result.State, lastSubmitter)
+	state := result.State
+	if result.Pack == nil || !result.Verdict.IsAccepted() || len(state.Packs) == 0 {
+		return
+	}
+	plan := c.planCompaction(state)
+	if state.Packs[len(state.Packs)-1].Key == result.Pack.Key {
+		c.startWatcher(name, state, plan)
+	}
+	for _, group := range plan.groups {
+		if owner := group.findOwnerPack(state); owner != nil && owner.Key == result.Pack.Key {
+			c.scheduleMerge(name, group)
+		}
 	}
 }
 
 // ObserveWonSlot is ObserveResult for the state after a slot that this instance wrote.
 func (c *Compactor) ObserveWonSlot(name reponame.Name, state *repostate.State) {
-	c.scheduleOwnedMerges(name, state, slotWinner)
-}
-
-func (c *Compactor) scheduleOwnedMerges(name reponame.Name, state *repostate.State, role owner) {
-	groups := c.planMerges(state)
-	if group, isDue := findRepack(groups); isDue {
-		c.watchRepack(name, state, group)
-	}
-	for _, group := range selectOwnedMerges(groups, state.Slot, role) {
-		c.scheduleMerge(name, group)
+	plan := c.planCompaction(state)
+	c.startWatcher(name, state, plan)
+	for _, group := range plan.groups {
+		if group.isTakenOverIn(state.Slot) {
+			c.scheduleMerge(name, group)
+		}
 	}
 }
 
@@ -71,14 +81,24 @@ func (c *Compactor) runMerge(ctx context.Context, repo *repository.Repository, g
 	return c.refresher.UpdateTipHint(ctx, repo)
 }
 
-// Compact runs the merges of every complete group in the repository, whoever owns it.
+// Compact runs every job that is due in the repository, whoever owns it.
 func (c *Compactor) Compact(ctx context.Context, name reponame.Name) error {
 	repo := c.OpenRepository(name)
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}
-	for _, group := range c.planMerges(state) {
+	plan := c.planCompaction(state)
+	if plan.hasBacklog {
+		isBusy, err := c.isBusy(ctx, repo, state)
+		if err == nil && isBusy && isPromotionDue(state) {
+			err = job.IgnoreSuperseded(c.promoteDefaultBranch(ctx, repo, state))
+		}
+		if plan.groups = append(plan.groups, planSharedGroups(job.ListMergeablePacks(state), isBusy, c.queues.MaxSize)...); err != nil {
+			return err
+		}
+	}
+	for _, group := range plan.groups {
 		if err := job.IgnoreSuperseded(c.runMerge(ctx, repo, group)); err != nil {
 			return err
 		}

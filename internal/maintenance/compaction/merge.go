@@ -6,10 +6,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -30,11 +32,17 @@ func (c *Compactor) mergePacks(ctx context.Context, repo *repository.Repository,
 	if queue == c.queues.SmallMerges { // It saves every reader requests, so it must not wait behind them.
 		ctx = admission.WithPriority(ctx, admission.High)
 	}
-	output, err := queue.BuildPack(ctx, buildqueue.MeasurePacks(group.packs), func() (*repack.Result, error) { return c.buildMergedPack(ctx, repo, group, queue) })
-	if err == nil {
+	replace := repostate.NewReplace(group.packs)
+	output, err := queue.BuildPack(ctx, buildqueue.MeasurePacks(group.packs), func() (output *repack.Result, err error) {
+		output, replace.Holders, err = c.buildMergedPack(ctx, repo, group, queue)
+		return output, err
+	})
+	if output != nil {
 		defer output.Close()
 		c.Counters.WrittenBytes.Add(output.Pack.Size)
-		err = c.submitMergedPack(ctx, repo, group, output)
+	}
+	if err == nil {
+		err = c.submitMergedPack(ctx, repo, group, replace, output)
 	}
 	switch {
 	case err == nil:
@@ -46,11 +54,18 @@ func (c *Compactor) mergePacks(ctx context.Context, repo *repository.Repository,
 	return err
 }
 
-func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, output *repack.Result) error {
+func (g mergeGroup) getCause() trace.Cause {
+	if g.optimize {
+		return trace.CauseRepack
+	}
+	return trace.GetPackMergeCause(getSizeClass(g.packs[0].Size))
+}
+
+func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, replace *repostate.Replace, output *repack.Result) error {
 	// The merge relies only on its inputs, which were all live after the slot of the newest.
 	newest := slices.MaxFunc(group.packs, func(left, right *repostate.Pack) int { return cmp.Compare(left.Slot, right.Slot) })
-	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: repostate.NewReplace(group.packs)}
-	if group.isTemporary {
+	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: replace}
+	if group.isTemporary || output == nil {
 		_, err := job.SubmitUpload(ctx, repo, operation, output)
 		return err
 	}
@@ -66,34 +81,46 @@ func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repos
 	return err
 }
 
-func (c *Compactor) buildMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, queue *buildqueue.Queue) (*repack.Result, error) {
+// buildMergedPack also returns Replace.Holders. output is nil if those have all objects of group.
+func (c *Compactor) buildMergedPack(
+	ctx context.Context, repo *repository.Repository, group mergeGroup, queue *buildqueue.Queue,
+) (output *repack.Result, holderKeys []string, err error) {
 	state := repo.Log.NewCursor().State
 	if state.Slot < group.getLastSlot() {
 		// The repository was evicted from memory while the merge was queued.
-		var err error
 		if state, err = repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if !job.AreLive(group.packs, job.ListMergeablePacks(state)) {
-		return nil, job.ErrSuperseded
+		return nil, nil, job.ErrSuperseded
 	}
 	build, options := repack.MergePacks, queue.GetRepackOptions(state.Format)
 	visible := *state
 	if group.optimize {
-		tips, err := job.ListTips(ctx, repo, state)
-		if err != nil {
-			return nil, err
+		plan, err := c.planDeduplication(ctx, repo, state, group.packs)
+		if holderKeys = job.ListKeys(plan.holders); err != nil || len(holderKeys) > 0 && len(plan.keptIDs) == 0 {
+			return nil, holderKeys, err
 		}
-		build, options.Tips = repack.OptimizePacks, tips
+		if options.Tips, err = listTips(ctx, repo, state, group.packs); err != nil {
+			return nil, nil, err
+		}
+		build, options.KeptIDs = repack.OptimizePacks, plan.keptIDs
 	} else {
 		visible.Packs = listParentPacks(state.Packs, group.packs)
 	}
-	output, err := build(ctx, repo.OpenObjects(&visible), group.packs, options)
-	if err != nil {
-		return nil, job.ClassifyReadError(ctx, repo, state, group.packs, err)
+	if output, err = build(ctx, repo.OpenObjects(&visible), group.packs, options); err != nil {
+		return nil, nil, job.ClassifyReadError(ctx, repo, state, group.packs, err)
 	}
-	return output, nil
+	return output, holderKeys, nil
+}
+
+// listTips returns the repack.Options.Tips of inputs. Promoted segments need no ref but the default branch, of which a busy repository may have a million.
+func listTips(ctx context.Context, repo *repository.Repository, state *repostate.State, inputs []*repostate.Pack) ([]object.ID, error) {
+	if slices.ContainsFunc(inputs, func(pack *repostate.Pack) bool { return !pack.IsPromoted }) {
+		return job.ListTips(ctx, repo, state)
+	}
+	return []object.ID{state.GetHeadID()}, nil
 }
 
 // listParentPacks returns the live packs in which a merge of inputs searches for the parents of its

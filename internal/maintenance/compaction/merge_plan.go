@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -18,17 +19,14 @@ const (
 	mergeFanIn     = repository.MergeFanIn
 	mergeFanInBits = 3
 	sizeClassCount = 8
+	// maxMergePackCount is the number of small packs that one round of downloads reads.
+	maxMergePackCount = repack.DownloadConcurrency
 	// smallestClassSize is the exclusive upper bound of size class 0.
 	smallestClassSize = repository.SmallPackSize
 	// minRepackSize is the smallest unoptimized size that starts a repack.
 	minRepackSize = 256 << 10
 	// repackSizeRatio is the largest ratio between a segment that a repack rewrites and its other inputs.
 	repackSizeRatio = 2
-
-	// A merge that is still due after minTakeoverSlots, plus one slot for
-	// every so many input bytes, passes to another instance.
-	minTakeoverSlots          = 64
-	mergeBytesPerTakeoverSlot = 256 << 10
 )
 
 // mergeGroup is a set of live packs, oldest first, that one pack is to replace.
@@ -42,65 +40,65 @@ type mergeGroup struct {
 	completedSlot uint64
 	// isTemporary means that a later merge is expected to replace the output, which is stored under uploads/.
 	isTemporary bool
+	// isShared means that the repack has its own claim, and runs beside others of the repository.
+	isShared bool
 }
 
-// owner is a role that exactly one instance has in each slot.
-type owner int
-
-const (
-	noOwner owner = iota
-	// slotWinner wrote the slot. In a burst it is the combiner, on which all pushes wait.
-	slotWinner
-	// lastSubmitter submitted the operation that added the slot's last pack.
-	lastSubmitter
-)
-
-// planMerges returns the merges that are due in state. Groups are disjoint, so merges never invalidate each other.
-func (c *Compactor) planMerges(state *repostate.State) []mergeGroup {
-	unfinishedSplits, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return pack.Condemned && c.queues.MaxSize.IsOversized(pack) })
-	return partitionPacks(append(job.ListMergeablePacks(state), unfinishedSplits...), c.queues.MaxSize)
+// compactionPlan is the work that the log assigns to instances.
+type compactionPlan struct {
+	// groups are disjoint, so merges never invalidate each other.
+	groups []mergeGroup
+	// hasBacklog means that groups has no repack, because one at a time cannot catch up.
+	hasBacklog bool
+	// segments holds the optimized packs.
+	segments []*repostate.Pack
 }
 
-// selectOwnedMerges returns those of groups that fall to role in slot.
-func selectOwnedMerges(groups []mergeGroup, slot uint64, role owner) []mergeGroup {
-	return slices.DeleteFunc(slices.Clone(groups), func(group mergeGroup) bool { return group.getOwner(slot) != role })
-}
-
-// getOwner returns who starts the merge in slot. The winner only takes over, since all pushes wait for it.
-// A repack is taken over after TakeoverPeriod instead.
-func (g mergeGroup) getOwner(slot uint64) owner {
-	switch age := slot - g.getLastSlot(); {
-	case age == 0:
-		return lastSubmitter
-	case !g.optimize && age%g.getTakeoverSlots() == 0:
-		return slotWinner
-	default:
-		return noOwner
+// findRepack returns the only group that is a repack or a split.
+func (p compactionPlan) findRepack() (_ mergeGroup, isFound bool) {
+	if index := slices.IndexFunc(p.groups, func(group mergeGroup) bool { return group.optimize }); index >= 0 {
+		return p.groups[index], true
 	}
+	return mergeGroup{}, false
+}
+
+func (c *Compactor) needsWatcher(plan compactionPlan) bool {
+	_, hasRepack := plan.findRepack()
+	return hasRepack || plan.hasBacklog || len(planOutputMerges(plan.segments, c.queues.MaxSize)) > 0
+}
+
+// planCompaction returns the merges that are due in state.
+func (c *Compactor) planCompaction(state *repostate.State) compactionPlan {
+	packs := job.ListMergeablePacks(state)
+	if index := slices.IndexFunc(state.Packs, func(pack *repostate.Pack) bool { return pack.Condemned && c.queues.MaxSize.IsOversized(pack) }); index >= 0 {
+		packs = append(packs, state.Packs[index]) // Its split is unfinished.
+	}
+	return partitionPacks(packs, c.queues.MaxSize)
 }
 
 // partitionPacks replays the arrival of packs slot by slot, and returns each
 // group that became complete. Neither a later slot's packs nor the removal of a
 // whole group changes another group, so all later states agree on it.
-func partitionPacks(packs []*repostate.Pack, maxSize buildqueue.Size) []mergeGroup {
-	partition := partition{maxSize: maxSize}
-	oversized, packs := job.SplitPacks(packs, maxSize.IsOversized)
-	if len(oversized) > 0 {
-		partition.groups, partition.hasRepack = []mergeGroup{newSplit(oversized[0])}, true
+func partitionPacks(packs []*repostate.Pack, maxSize buildqueue.Size) compactionPlan {
+	partition := partition{maxSize: maxSize, unmergeable: make([]*repostate.Pack, 0, len(packs))}
+	if index := slices.IndexFunc(packs, maxSize.IsOversized); index >= 0 {
+		partition.groups, partition.hasRepack = []mergeGroup{newSplit(packs[index])}, true
+		_, packs = job.SplitPacks(packs, maxSize.IsOversized)
 	}
-	partition.optimized, _ = job.SplitPacks(packs, odb.IsOptimized)
-	for index, pack := range packs {
-		if !odb.IsOptimized(pack) {
-			class := getSizeClass(pack.Size)
-			partition.pending[class] = append(partition.pending[class], pack)
+	for _, pack := range packs {
+		if odb.IsOptimized(pack) {
+			partition.segments = append(partition.segments, pack)
 		}
+	}
+	for index, pack := range packs {
+		partition.addPack(pack)
 		if index+1 == len(packs) || packs[index+1].Slot != pack.Slot {
 			// Merges go first, or a slot's hundreds of small packs would stay live for a whole repack.
 			partition.completeMerges()
 			partition.completeRepack(pack.Slot)
 		}
 	}
-	return partition.groups
+	return partition.compactionPlan
 }
 
 func newSplit(pack *repostate.Pack) mergeGroup {
@@ -108,29 +106,42 @@ func newSplit(pack *repostate.Pack) mergeGroup {
 }
 
 type partition struct {
-	maxSize   buildqueue.Size
-	optimized []*repostate.Pack
-	// pending holds, by size class, the unoptimized packs that are in no group.
-	pending   [sizeClassCount][]*repostate.Pack
-	groups    []mergeGroup
-	hasRepack bool
+	compactionPlan
+	maxSize buildqueue.Size
+	// pending holds, by size class, the unoptimized packs that are in no group and that a merge may take. unmergeable holds the others.
+	pending     [sizeClassCount][]*repostate.Pack
+	unmergeable []*repostate.Pack
+	hasRepack   bool
+}
+
+func (p *partition) addPack(pack *repostate.Pack) {
+	switch {
+	case isUnmergeable(pack, p.maxSize):
+		p.unmergeable = append(p.unmergeable, pack)
+	case !odb.IsOptimized(pack):
+		class := getSizeClass(pack.Size)
+		p.pending[class] = append(p.pending[class], pack)
+	}
 }
 
 // completeRepack groups the oldest pending packs with the small segments, once they
-// reach half the size of all segments, or the limit of the backlog.
+// reach half the size of all segments, or Size.GetRepackThreshold.
 func (p *partition) completeRepack(slot uint64) {
-	if p.hasRepack || len(p.optimized) > 0 && slot < p.optimized[len(p.optimized)-1].Slot {
+	if p.hasRepack || p.hasBacklog || len(p.segments) > 0 && slot < p.segments[len(p.segments)-1].Slot {
 		return
 	}
-	packs := slices.Concat(p.pending[:]...)
-	isBacklogFull := !buildqueue.MeasurePacks(packs).IsWithin(p.maxSize.GetMaxBacklog())
-	if size := job.SumSizes(packs); size < minRepackSize || !isBacklogFull && size < job.SumSizes(p.optimized)/repackSizeRatio {
+	if p.hasBacklog = !buildqueue.MeasurePacks(p.unmergeable).IsWithin(p.maxSize); p.hasBacklog {
+		return
+	}
+	packs := append(slices.Concat(p.pending[:]...), p.unmergeable...)
+	isAboveThreshold := !buildqueue.MeasurePacks(packs).IsWithin(p.maxSize.GetRepackThreshold())
+	if size := job.SumSizes(packs); size < minRepackSize || !isAboveThreshold && size < job.SumSizes(p.segments)/repackSizeRatio {
 		return
 	}
 	slices.SortFunc(packs, job.CompareAges)
 	group := splitBySize(packs, p.maxSize)[0]
 	// The group ends once it has no room for the largest input of a merge. Otherwise its end could depend on a pack that a merge removes.
-	maxInputSize, size := p.getMaxMergeInputSize(), buildqueue.Size{}
+	maxInputSize, size := getMaxMergeInputSize(p.maxSize), buildqueue.Size{}
 	threshold := buildqueue.Size{ObjectCount: p.maxSize.ObjectCount - maxInputSize.ObjectCount, ByteCount: p.maxSize.ByteCount - maxInputSize.ByteCount}
 	for index, pack := range group.packs {
 		if size = size.AddPack(pack); !size.IsWithin(threshold) {
@@ -142,35 +153,39 @@ func (p *partition) completeRepack(slot uint64) {
 	for class := range p.pending {
 		p.pending[class] = slices.DeleteFunc(p.pending[class], isInput)
 	}
-	group.packs = addSmallSegments(group.packs, p.optimized, p.maxSize, func(segmentSize, inputSize int64) bool {
+	group.packs = addSmallSegments(group.packs, p.segments, p.maxSize, func(segmentSize, inputSize int64) bool {
 		return segmentSize/repackSizeRatio <= inputSize
 	})
 	group.completedSlot = slot
 	p.groups, p.hasRepack = append(p.groups, group), true
 }
 
-// completeMerges groups each size class that has mergeFanIn packs. A pack waits for a repack if that many of its size exceed a segment.
-// That depends on no other pack, because a repack may remove any that waits.
+// completeMerges cuts each size class into groups, until fewer than mergeFanIn of its packs remain.
 func (p *partition) completeMerges() {
-	maxInputSize := p.getMaxMergeInputSize()
-	for class, packs := range p.pending {
-		if len(packs) < mergeFanIn {
-			continue
-		}
-		inputs, _ := job.SplitPacks(packs, func(pack *repostate.Pack) bool {
-			return buildqueue.MeasurePacks([]*repostate.Pack{pack}).IsWithin(maxInputSize)
-		})
-		for _, group := range splitBySize(inputs, p.maxSize) {
-			if len(group.packs) >= mergeFanIn {
-				p.groups = append(p.groups, mergeGroup{packs: group.packs, isTemporary: true})
-				p.pending[class] = slices.DeleteFunc(p.pending[class], job.NewPackMatcher(group.packs))
-			}
+	for class := range p.pending {
+		for len(p.pending[class]) >= mergeFanIn {
+			packs := p.pending[class]
+			count := p.countGroupPacks(class, packs)
+			p.groups, p.pending[class] = append(p.groups, mergeGroup{packs: packs[:count:count], isTemporary: true}), packs[count:]
 		}
 	}
 }
 
-func (p *partition) getMaxMergeInputSize() buildqueue.Size {
-	return buildqueue.Size{ObjectCount: p.maxSize.ObjectCount / mergeFanIn, ByteCount: p.maxSize.ByteCount / mergeFanIn}
+// countGroupPacks returns how many of the first packs form a group. It exceeds mergeFanIn only while the group stays a small merge
+// with any further pack of class. The size of the actual next pack must not matter, because another merge may remove that pack.
+func (p *partition) countGroupPacks(class int, packs []*repostate.Pack) int {
+	threshold := p.maxSize.GetMaxSmallMerge()
+	threshold.ObjectCount /= 2
+	threshold.ByteCount -= min(smallestClassSize<<(class*mergeFanInBits), getMaxMergeInputSize(p.maxSize).ByteCount)
+	count, size := mergeFanIn, buildqueue.MeasurePacks(packs[:mergeFanIn])
+	for ; count < min(len(packs), maxMergePackCount) && size.IsWithin(threshold); count++ {
+		size = size.AddPack(packs[count])
+	}
+	return count
+}
+
+func getMaxMergeInputSize(maxSize buildqueue.Size) buildqueue.Size {
+	return buildqueue.Size{ObjectCount: maxSize.ObjectCount / mergeFanIn, ByteCount: maxSize.ByteCount / mergeFanIn}
 }
 
 func getSizeClass(size int64) int {
@@ -179,8 +194,3 @@ func getSizeClass(size int64) int {
 
 // getLastSlot returns the slot that completed the group.
 func (g mergeGroup) getLastSlot() uint64 { return max(g.completedSlot, g.packs[len(g.packs)-1].Slot) }
-
-// getTakeoverSlots returns the number of slots after which the group's owner is presumed to have failed.
-func (g mergeGroup) getTakeoverSlots() uint64 {
-	return uint64(minTakeoverSlots + job.SumSizes(g.packs)/mergeBytesPerTakeoverSlot)
-}

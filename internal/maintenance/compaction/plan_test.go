@@ -3,6 +3,7 @@ package compaction
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -47,7 +48,7 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 		}
 		for range minTakeoverSlots {
 			state.Slot++
-			for range rapid.IntRange(0, 12).Draw(t, "push count") {
+			for range rapid.SampledFrom([]int{0, 1, 2, 3, 5, 8, 12, 40}).Draw(t, "push count") {
 				addPack(repostate.Pack{Size: 1 << rapid.IntRange(8, 21).Draw(t, "size bits")})
 			}
 			running = slices.DeleteFunc(running, func(group mergeGroup) bool {
@@ -63,30 +64,60 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				addPack(output)
 				return true
 			})
-			groups := partitionPacks(state.Packs, maxSize)
-			running = slices.Concat(running, selectOwnedMerges(groups, state.Slot, slotWinner), selectOwnedMerges(groups, state.Slot, lastSubmitter))
+			groups := partitionPacks(state.Packs, maxSize).groups
+			for _, group := range groups {
+				if owner := group.findOwnerPack(state); owner != nil || group.isTakenOverIn(state.Slot) {
+					require.Equal(t, state.Slot, owner.Slot)
+					running = append(running, group)
+				}
+			}
 			require.ElementsMatch(t, running, groups)
 		}
 	})
 }
 
 func TestWinnerOwnsOnlyOverdueMerges(t *testing.T) {
-	newGroup := func(packCount int, size int64) mergeGroup {
-		return mergeGroup{packs: slices.Repeat([]*repostate.Pack{{Size: size, Slot: 10}}, packCount)}
+	group := mergeGroup{packs: slices.Repeat([]*repostate.Pack{{Size: 128 << 10, Slot: 10}}, 8)}
+	assert.Equal(t, []bool{false, false, true}, []bool{group.isTakenOverIn(10), group.isTakenOverIn(77), group.isTakenOverIn(78)})
+	assert.Nil(t, group.findOwnerPack(&repostate.State{Metadata: repostate.Metadata{Slot: 11}}))
+}
+
+// The slot has ten times the pushes of the fleet target, and ends with the output of a merge.
+func TestEachGroupOfALargeSlotIsASmallMergeWithItsOwnPusherAsOwner(t *testing.T) {
+	queues := buildqueue.New(job.NewEnvironment(job.Options{}))
+	state := &repostate.State{Metadata: repostate.Metadata{Slot: 1}}
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range 2000 {
+		size := int64(1) << (10 + random.IntN(10))
+		state.Packs = append(state.Packs, &repostate.Pack{Key: fmt.Sprint(index), Slot: 1, Size: size + random.Int64N(size), ObjectCount: 3 + random.Uint32N(250)})
 	}
-	assert.Equal(t, lastSubmitter, newGroup(8, 20<<10).getOwner(10))
-	assert.Equal(t, lastSubmitter, newGroup(200, 20<<10).getOwner(10))
-	large := newGroup(8, 128<<10)
-	assert.Equal(t, []owner{lastSubmitter, noOwner, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})
+	output := &repostate.Pack{Key: "output", Slot: 1, Size: 100 << 10, Contents: repostate.SequenceRange{First: 1, Last: 1}}
+	state.Packs = append(state.Packs, output)
+
+	ownerKeys, groupedCount := map[string]bool{}, 0
+	for _, group := range partitionPacks(state.Packs, queues.MaxSize).groups {
+		if !group.optimize {
+			assert.LessOrEqual(t, len(group.packs), maxMergePackCount)
+			assert.Same(t, queues.SmallMerges, queues.ChooseQueue(buildqueue.MeasurePacks(group.packs), false))
+			assert.NotContains(t, ownerKeys, group.findOwnerPack(state).Key)
+			ownerKeys[group.findOwnerPack(state).Key] = true
+			groupedCount += len(group.packs)
+		}
+	}
+	assert.NotContains(t, ownerKeys, output.Key)
+	assert.Greater(t, groupedCount, len(state.Packs)-2*mergeFanIn)
 }
 
 func TestMergesStayWithinObjectLimit(t *testing.T) {
 	packs := make([]*repostate.Pack, mergeFanIn)
 	for index := range packs {
-		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1}
+		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1, AddedAt: uint64(index)}
 	}
-	assert.Len(t, partitionPacks(packs, buildqueue.Size{ObjectCount: 800, ByteCount: unlimitedBytes}), 1)
-	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true, completedSlot: 1}}, partitionPacks(packs, buildqueue.Size{ObjectCount: 799, ByteCount: unlimitedBytes}))
+	assert.Len(t, partitionPacks(packs, buildqueue.Size{ObjectCount: 800, ByteCount: unlimitedBytes}).groups, 1)
+	tooSmall := buildqueue.Size{ObjectCount: 799, ByteCount: unlimitedBytes}
+	assert.Equal(t, []mergeGroup{{packs: packs[:7], optimize: true, completedSlot: 1}}, partitionPacks(packs[:7], tooSmall).groups)
+	assert.Equal(t, compactionPlan{hasBacklog: true}, partitionPacks(packs, tooSmall))
+	assert.Equal(t, []mergeGroup{{packs: packs[:4], optimize: true, isShared: true}, {packs: packs[4:], optimize: true, isShared: true}}, planBacklogRepacks(packs, tooSmall))
 }
 
 func TestRemovalOfARepackCompletesNoMergeInAnEarlierSlot(t *testing.T) {
@@ -95,9 +126,9 @@ func TestRemovalOfARepackCompletesNoMergeInAnEarlierSlot(t *testing.T) {
 	for index := range 24 {
 		packs = append(packs, &repostate.Pack{Key: fmt.Sprint(index), Size: 512 << 10, Slot: 1, AddedAt: uint64(index)})
 	}
-	groups := partitionPacks(packs, maxSize)
+	groups := partitionPacks(packs, maxSize).groups
 	_, remaining := job.SplitPacks(packs, job.NewPackMatcher(groups[0].packs))
-	assert.Equal(t, groups[1:], partitionPacks(remaining, maxSize))
+	assert.Equal(t, groups[1:], partitionPacks(remaining, maxSize).groups)
 }
 
 func TestRemovalOfAMergeDoesNotExtendARepack(t *testing.T) {
@@ -110,10 +141,10 @@ func TestRemovalOfAMergeDoesNotExtendARepack(t *testing.T) {
 	}
 	addPacks(1, 4000, 4000, 512, 1)
 	addPacks(2, slices.Repeat([]int64{512}, mergeFanIn-1)...)
-	groups := partitionPacks(packs, maxSize)
+	groups := partitionPacks(packs, maxSize).groups
 	require.Len(t, groups, 2)
 	_, remaining := job.SplitPacks(packs, job.NewPackMatcher(groups[1].packs))
-	assert.Equal(t, groups[:1], partitionPacks(remaining, maxSize))
+	assert.Equal(t, groups[:1], partitionPacks(remaining, maxSize).groups)
 }
 
 func TestPlanSettlement(t *testing.T) {
@@ -154,7 +185,7 @@ func TestBusyRepositoryStaysOptimizedWithBoundedWriteAmplification(t *testing.T)
 	}
 	for range growth / pushSize {
 		addPack(pushSize, nil)
-		for groups := partitionPacks(packs, maxSize); len(groups) > 0; groups = partitionPacks(packs, maxSize) {
+		for groups := partitionPacks(packs, maxSize).groups; len(groups) > 0; groups = partitionPacks(packs, maxSize).groups {
 			group := groups[0]
 			require.True(t, buildqueue.MeasurePacks(group.packs).IsWithin(maxSize))
 			_, packs = job.SplitPacks(packs, job.NewPackMatcher(group.packs))
@@ -163,7 +194,7 @@ func TestBusyRepositoryStaysOptimizedWithBoundedWriteAmplification(t *testing.T)
 		}
 		segments, unoptimized := job.SplitPacks(packs, odb.IsOptimized)
 		_, small := job.SplitPacks(segments, maxSize.IsFull)
-		require.True(t, buildqueue.MeasurePacks(unoptimized).IsWithin(maxSize.GetMaxBacklog()) && len(small) <= 3)
+		require.True(t, buildqueue.MeasurePacks(unoptimized).IsWithin(maxSize.GetRepackThreshold()) && len(small) <= 3)
 	}
 	t.Logf("write amplification: merges %.2f, repacks %.2f", writtenBytes[false]/growth, writtenBytes[true]/growth)
 	assert.Less(t, writtenBytes[false]/growth, 3.0)

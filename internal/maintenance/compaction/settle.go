@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/maintenance/pruning"
 	"github.com/veltrane/packlog/internal/maintenance/regroup"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -50,6 +51,9 @@ func (s *Settlement) SettlePacks(ctx context.Context) error {
 	if err := s.repackLivePacks(ctx); err != nil {
 		return err
 	}
+	if err := s.mergeSmallSegments(ctx); err != nil {
+		return err
+	}
 	return job.IgnoreSuperseded(s.regroupBlobs(ctx))
 }
 
@@ -69,12 +73,40 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 	if err := s.executeRegrouping(ctx, plan, state); err != nil {
 		return err
 	}
-	return s.repackLivePacks(ctx)
+	if err := s.repackLivePacks(ctx); err != nil {
+		return err
+	}
+	return s.mergeSmallSegments(ctx)
 }
 
 func (s *Settlement) executeRegrouping(ctx context.Context, plan regroup.Plan, state *repostate.State) error {
-	defer s.compactor.startRenewingClaim(ctx, s.Repository.Name)()
-	return plan.Execute(ctx, s.Pruner, s.compactor.queues, state)
+	if err := s.yieldToBacklog(); err != nil {
+		return err
+	}
+	defer s.compactor.getRepackClaim(s.Repository.Name).startRenewal(ctx)()
+	return plan.Execute(ctx, s.Pruner, s.compactor.queues, state, s.yieldToBacklog)
+}
+
+// yieldToBacklog returns ErrSuperseded if the repository has a backlog. Each step of a regrouping would reject the promotion in progress.
+func (s *Settlement) yieldToBacklog() error {
+	if s.compactor.planCompaction(s.GetState()).hasBacklog {
+		return job.ErrSuperseded
+	}
+	return nil
+}
+
+// mergeSmallSegments repeats the merges of the segments that are not full, until those fit one segment. Each merge lowers their number.
+func (s *Settlement) mergeSmallSegments(ctx context.Context) error {
+	for maxSize := s.compactor.queues.MaxSize; !s.Policy.DryRun; {
+		_, segments := job.SplitPacks(job.ListMergeablePacks(s.GetState()), func(pack *repostate.Pack) bool { return isUnsettled(pack) || maxSize.IsFull(pack) })
+		if buildqueue.MeasurePacks(segments).IsWithin(maxSize) || len(planSettlement(segments, false, maxSize)) == 0 {
+			break
+		}
+		if err := s.mergeGroups(ctx, segments); err != nil {
+			return job.IgnoreSuperseded(err)
+		}
+	}
+	return nil
 }
 
 // repackLivePacks may lose small inputs to background merges, so a repeated attempt takes only those that are still live.
@@ -87,7 +119,7 @@ func (s *Settlement) repackLivePacks(ctx context.Context) error {
 			return err
 		}
 		if s.GetState().StagedSegmentCount > state.StagedSegmentCount { // Another split may be ahead, and would win each segment.
-			if err := s.compactor.waitForClaim(ctx, s.Repository.Name); err != nil {
+			if err := s.compactor.getRepackClaim(s.Repository.Name).waitUntilAcquired(ctx); err != nil {
 				return err
 			}
 		}
@@ -96,22 +128,50 @@ func (s *Settlement) repackLivePacks(ctx context.Context) error {
 }
 
 func (s *Settlement) mergeGroups(ctx context.Context, packs []*repostate.Pack) error {
-	for _, group := range planSettlement(packs, s.Policy.Exhaustive, s.compactor.queues.MaxSize) {
+	for groups := planSettlement(packs, s.Policy.Exhaustive, s.compactor.queues.MaxSize); len(groups) > 0; {
+		index, err := s.chooseNextGroup(ctx, groups)
+		if err != nil {
+			return err
+		}
+		group := groups[index]
+		groups = slices.Delete(groups, index, index+1)
 		s.ReportProgress("merging %d packs with %d objects", len(group.packs), job.SumObjectCounts(group.packs))
 		if !s.Policy.DryRun {
-			if err := s.replaceGroup(ctx, group); err != nil {
-				return err
-			}
+			err = s.replaceGroup(ctx, group)
 		}
-		s.Report.MergedPackCount += len(group.packs)
+		isFinished := s.newFinishedGroupMatcher()
+		if err == nil {
+			s.Report.MergedPackCount += len(group.packs)
+		} else if !errors.Is(err, job.ErrSuperseded) || !isFinished(group) {
+			return err
+		}
+		groups = slices.DeleteFunc(groups, isFinished)
 	}
 	return nil
 }
 
+// chooseNextGroup returns the index of the first of groups, unless that is shared and a later shared one is unclaimed.
+// A settlement never waits for the claim of a group, whose owner may have crashed.
+func (s *Settlement) chooseNextGroup(ctx context.Context, groups []mergeGroup) (int, error) {
+	sharedCount := 0
+	for !s.Policy.DryRun && sharedCount < len(groups) && groups[sharedCount].isShared {
+		sharedCount++
+	}
+	index, err := s.compactor.claimFirstGroup(ctx, s.Repository.Name, groups[:sharedCount])
+	return max(index, 0), err
+}
+
+// newFinishedGroupMatcher returns a predicate that is true of a shared group whose packs have all been replaced.
+func (s *Settlement) newFinishedGroupMatcher() func(mergeGroup) bool {
+	isLive := job.NewPackMatcher(s.GetState().Packs)
+	return func(group mergeGroup) bool { return group.isShared && !slices.ContainsFunc(group.packs, isLive) }
+}
+
 // replaceGroup returns ErrSuperseded if a pack of group stops being live first.
 func (s *Settlement) replaceGroup(ctx context.Context, group mergeGroup) error {
+	ctx = trace.WithCause(ctx, group.getCause())
 	if group.isSplit || s.compactor.queues.ChooseQueue(buildqueue.MeasurePacks(group.packs), group.optimize) == s.compactor.queues.LargeRepacks {
-		defer s.compactor.startRenewingClaim(ctx, s.Repository.Name)()
+		defer s.compactor.getGroupClaim(s.Repository.Name, group).startRenewal(ctx)()
 	}
 	if !group.isSplit {
 		return s.compactor.mergePacks(ctx, s.Repository, group)
@@ -150,22 +210,30 @@ func (c *Compactor) RequestFirstRepack(ctx context.Context, name reponame.Name) 
 	return c.PutDueMarker(ctx, c.OpenRepository(name), c.Clock.ReadTime())
 }
 
-// ShouldSettle reports whether the run repacks. A sweep leaves a large backlog to the instance that has claimed it.
+// ShouldSettle reports whether the run repacks. A sweep leaves a large repack to the instance that has claimed it, and the backlog of a busy repository as it is.
 func (s *Settlement) ShouldSettle(ctx context.Context, isQuiet bool) bool {
 	state := s.GetState()
-	group, isDue := findRepack(s.compactor.planMerges(state))
+	if s.Observer.OnBacklog != nil && !s.Policy.DryRun && len(planBacklogRepacks(job.ListMergeablePacks(state), s.compactor.queues.MaxSize)) > 1 {
+		s.Observer.OnBacklog(s.Repository.Name)
+	}
+	plan, repackClaim := s.compactor.planCompaction(state), s.compactor.getRepackClaim(s.Repository.Name)
+	if plan.hasBacklog && !s.Policy.Exhaustive && !s.Policy.DryRun && !isQuiet {
+		s.compactor.startWatcher(s.Repository.Name, state, plan)
+		return false
+	}
+	group, isDue := plan.findRepack()
 	if _, needsRegrouping := regroup.NewPlan(job.ListMergeablePacks(state), s.compactor.queues.MaxSize); needsRegrouping && !s.Policy.Exhaustive && !s.Policy.DryRun {
-		isClaimed, err := s.compactor.tryClaimRepack(ctx, s.Repository.Name) // A monorepo is never quiet.
+		isClaimed, err := repackClaim.tryAcquire(ctx) // A monorepo is never quiet.
 		return isClaimed || err != nil
 	}
-	if s.Policy.Exhaustive || s.Policy.DryRun || !isDue || buildqueue.MeasurePacks(group.packs).IsWithin(s.compactor.queues.MaxSize.GetMaxBacklog()) {
+	if s.Policy.Exhaustive || s.Policy.DryRun || !isDue || buildqueue.MeasurePacks(group.packs).IsWithin(s.compactor.queues.MaxSize.GetRepackThreshold()) {
 		return s.Policy.Exhaustive || isQuiet || len(s.DueMarkers) > 0 && !slices.ContainsFunc(state.Packs, odb.IsOptimized)
 	}
 	if !isQuiet && len(s.DueMarkers) == 0 {
 		return false
 	}
-	isClaimed, err := s.compactor.tryClaimRepack(ctx, s.Repository.Name)
-	s.compactor.watchRepack(s.Repository.Name, state, group)
+	isClaimed, err := repackClaim.tryAcquire(ctx)
+	s.compactor.startWatcher(s.Repository.Name, state, plan)
 	return isClaimed || err != nil
 }
 

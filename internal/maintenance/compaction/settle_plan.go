@@ -27,6 +27,11 @@ func planSettlement(packs []*repostate.Pack, mergeAll bool, maxSize buildqueue.S
 	for _, pack := range oversized {
 		groups = append(groups, newSplit(pack))
 	}
+	var sharedPacks []*repostate.Pack
+	for _, group := range append(planBacklogRepacks(packs, maxSize), planOutputMerges(packs, maxSize)...) {
+		groups, sharedPacks = append(groups, group), append(sharedPacks, group.packs...)
+	}
+	_, packs = job.SplitPacks(packs, job.NewPackMatcher(sharedPacks))
 	unsettled, settled := job.SplitPacks(packs, func(pack *repostate.Pack) bool { return mergeAll || isUnsettled(pack) })
 	groups = append(groups, splitBySize(unsettled, maxSize)...)
 	last := &groups[len(groups)-1]

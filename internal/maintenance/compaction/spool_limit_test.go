@@ -31,7 +31,7 @@ func TestPlannedMergesFitTheSpool(t *testing.T) {
 			packs = append(packs, &repostate.Pack{Key: fmt.Sprint("uploads/", index), Size: packSize, ObjectCount: 3, Slot: 1 + index/20, AddedAt: index})
 		}
 		settlement, settledCount := planSettlement(packs, true, buildqueue.New(env).MaxSize), 0
-		for _, group := range slices.Concat(settlement, partitionPacks(packs, buildqueue.New(env).MaxSize)) {
+		for _, group := range slices.Concat(settlement, partitionPacks(packs, buildqueue.New(env).MaxSize).groups) {
 			assert.LessOrEqual(t, 2*job.SumSizes(group.packs), int64(testSpoolSize), "packs of %d bytes", packSize)
 		}
 		for _, group := range settlement {
@@ -47,7 +47,7 @@ func TestOutputIsChargedToTheSpoolUntilItIsClosed(t *testing.T) {
 	commit := fixture.AddRootCommit(1, 1)
 	fixture.SetPacks(fixture.AddCompactedPack(commit))
 	output, err := buildqueue.New(job.NewEnvironment(job.Options{})).LargeRepacks.BuildPack(ctx, buildqueue.Size{ObjectCount: 1, ByteCount: 1 << 20}, func() (*repack.Result, error) {
-		return repack.OptimizeObjects(ctx, fixture.OpenColdSnapshot(), fixture.ListReachable([]object.ID{commit}), repack.Options{})
+		return repack.OptimizeObjects(ctx, fixture.OpenColdView(), fixture.ListReachable([]object.ID{commit}), repack.Options{})
 	})
 	require.NoError(t, err)
 	assert.Equal(t, output.Pack.Size, disk.GetUsage().Held)

@@ -1,8 +1,7 @@
-// Package inventory lists the git objects that a repository stores, reaches or has dropped.
+// Package inventory lists the git and Git LFS objects that a repository stores, reaches or has dropped.
 package inventory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func listPackObjects(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) ([]object.ID, error) {
+func listPackObjects(ctx context.Context, objects *odb.View, pack *repostate.Pack) ([]object.ID, error) {
 	members := reach.NewSet(objects)
 	if err := members.AddPacks(ctx, pack); err != nil {
 		return nil, err
@@ -51,12 +50,12 @@ type ProtectedPack struct {
 // listStoredObjectIDs returns the git objects in a pack or LFS prefix that repo.State protects,
 // or ErrSuperseded if it cannot be read because it has lost that protection.
 func listStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack) ([]object.ID, error) {
-	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.Snapshot) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
+	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.View) ([]object.ID, error) { return listPackObjects(ctx, objects, pack) })
 }
 
 // FindStoredObjectIDs is listStoredObjectIDs for the objects among ids.
 func FindStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pack *repostate.Pack, ids ObjectIDs) ([]object.ID, error) {
-	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.Snapshot) ([]object.ID, error) {
+	return readPacks(ctx, repo, []*repostate.Pack{pack}, func(objects *odb.View) ([]object.ID, error) {
 		if len(ids) >= int(pack.ObjectCount) {
 			stored, err := listPackObjects(ctx, objects, pack)
 			return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.Contains(id) })), err
@@ -71,11 +70,11 @@ func FindStoredObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pac
 
 // FindReachedObjectIDs returns those of ids that tips reach in packs, which must have been live together, and must hold tips.
 func FindReachedObjectIDs(ctx context.Context, repo lineage.SyncedRepository, packs []*repostate.Pack, tips, ids ObjectIDs) (ObjectIDs, error) {
-	reachedIDs, err := readPacks(ctx, repo, packs, func(objects *odb.Snapshot) (found []object.ID, _ error) {
+	reachedIDs, err := readPacks(ctx, repo, packs, func(objects *odb.View) (found []object.ID, _ error) {
 		err := objects.Retry(ctx, func() (err error) {
-			reached, present := reach.NewSet(objects), reach.NewSet(objects)
-			if err = cmp.Or(reached.AddHistory(ctx, tips), present.AddPresent(ctx, ids)); err == nil {
-				found, err = present.Intersect(reached).ListIDs(ctx)
+			reached := reach.NewSet(objects)
+			if err = reached.AddHistory(ctx, tips); err == nil {
+				found, err = selectMembers(ctx, objects, reached, ids)
 			}
 			return err
 		})
@@ -84,8 +83,8 @@ func FindReachedObjectIDs(ctx context.Context, repo lineage.SyncedRepository, pa
 	return NewObjectIDs(reachedIDs), err
 }
 
-// readPacks calls read with a snapshot of packs alone, which are either one LFS prefix or git packs of one format.
-func readPacks(ctx context.Context, repo lineage.SyncedRepository, packs []*repostate.Pack, read func(*odb.Snapshot) ([]object.ID, error)) ([]object.ID, error) {
+// readPacks calls read with a view of packs alone, which are either one LFS prefix or git packs of one format.
+func readPacks(ctx context.Context, repo lineage.SyncedRepository, packs []*repostate.Pack, read func(*odb.View) ([]object.ID, error)) ([]object.ID, error) {
 	if packs[0].IsLFSPrefix() {
 		return nil, nil
 	}
@@ -124,7 +123,8 @@ func ExcludeReachableSince(ctx context.Context, repo lineage.SyncedRepository, s
 	if len(ids) == 0 || repo.Repository == nil {
 		return ids, nil
 	}
-	if stored := reach.NewSet(repo.OpenObjects(repo.State)); stored.AddPresent(ctx, ids) == nil && stored.Len() == 0 {
+	lfsObjects := SelectLFSObjects(repo.State, ids)
+	if stored := reach.NewSet(repo.OpenObjects(repo.State)); len(lfsObjects) == 0 && stored.AddPresent(ctx, ids) == nil && stored.Len() == 0 {
 		return ids, nil // After a pruning, that spares the walk.
 	}
 	discarded, err := listDiscardedValues(ctx, repo, slot)
@@ -133,9 +133,8 @@ func ExcludeReachableSince(ctx context.Context, repo lineage.SyncedRepository, s
 	}
 	var reachableIDs []object.ID
 	err = surveyPacks(ctx, repo, func(survey Survey) (err error) {
-		present := reach.NewSet(survey.Objects)
-		if err = cmp.Or(survey.addStoredHistory(ctx, discarded), present.AddPresent(ctx, ids)); err == nil {
-			reachableIDs, err = present.Intersect(survey.Reachable).ListIDs(ctx)
+		if err = survey.addStoredHistory(ctx, discarded); err == nil {
+			reachableIDs, err = survey.selectReachable(ctx, ids, lfsObjects)
 		}
 		return err
 	})

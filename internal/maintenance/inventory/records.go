@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -27,7 +28,7 @@ func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.
 		}
 		obsoleteKeys = append(obsoleteKeys, key)
 		record.ObjectIDs = slices.DeleteFunc(record.ObjectIDs, ids.Contains)
-		if len(record.ObjectIDs) == 0 {
+		if standsForUnknownObjects(record) {
 			continue
 		}
 		if err := StorePurgeRecord(ctx, env, member.Name, record); err != nil {
@@ -43,8 +44,23 @@ func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.
 // Record lists objects that a purge must search for, because pruning destroys the only other evidence of them.
 // With Slot 0 it belongs to an unfinished purge, and Names may hold the objects. Otherwise a collection
 // has dropped the objects from the repository of that slot, which descends from Names.
-// Such a record without objects stands for those of a lost or damaged pack, or of a damaged record.
 type Record = repostate.ObjectList
+
+// standsForUnknownObjects reports whether record is that of a lost or damaged pack, or of a damaged record.
+func standsForUnknownObjects(record Record) bool {
+	return record.Slot != 0 && len(record.ObjectIDs) == 0 && record.Transfer == repostate.Transfer{}
+}
+
+// ListDroppedObjects returns the objects that collections have dropped from the repository of segment under its name.
+func ListDroppedObjects(ctx context.Context, env *job.Environment, segment lineage.LogSegment) (ids []object.ID, _ error) {
+	records, err := LoadPurgeRecords(ctx, env, segment.Name)
+	for _, record := range records {
+		if record.Slot != 0 && segment.ContainsSlot(record.Slot) {
+			ids = append(ids, record.ObjectIDs...)
+		}
+	}
+	return ids, err
+}
 
 // StorePurgeRecord stores record under a key that depends on its content.
 func StorePurgeRecord(ctx context.Context, env *job.Environment, name reponame.Name, record Record) error {
@@ -58,6 +74,7 @@ func LoadUnfinishedPurges(ctx context.Context, env *job.Environment, name repona
 	for key, stored := range records {
 		if stored.Slot == 0 && (!omitsObjects || len(stored.ObjectIDs) == 0) {
 			record.ObjectIDs, record.Names = NewObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
+			record.Attribution = max(record.Attribution, stored.Attribution)
 			record.Origins, recordKeys = stored.Origins, append(recordKeys, key)
 		}
 	}
@@ -125,7 +142,7 @@ func replaceDamagedRecord(ctx context.Context, env *job.Environment, name repona
 func HasLostPack(ctx context.Context, env *job.Environment, segment lineage.LogSegment) (bool, error) {
 	records, err := LoadPurgeRecords(ctx, env, segment.Name)
 	for _, record := range records {
-		if record.Slot != 0 && len(record.ObjectIDs) == 0 && segment.ContainsSlot(record.Slot) {
+		if standsForUnknownObjects(record) && segment.ContainsSlot(record.Slot) {
 			return true, nil
 		}
 	}

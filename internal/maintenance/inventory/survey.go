@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -11,7 +12,7 @@ import (
 
 // Survey compares the content of packs with the reachable objects.
 type Survey struct {
-	Objects   *odb.Snapshot
+	Objects   *odb.View
 	Reachable *reach.Set
 }
 
@@ -24,6 +25,26 @@ func (s Survey) ReadObjects(ctx context.Context, packs ...*repostate.Pack) (all,
 	unreachable = all.Clone()
 	unreachable.Subtract(s.Reachable)
 	return all, unreachable, nil
+}
+
+// selectReachable returns those of ids that are in s.Reachable, or that name one of lfsObjects to which a member points.
+func (s Survey) selectReachable(ctx context.Context, ids ObjectIDs, lfsObjects []repostate.LFSObject) (ObjectIDs, error) {
+	gitIDs, err := selectMembers(ctx, s.Objects, s.Reachable, ids)
+	if err != nil {
+		return nil, err
+	}
+	lfsObjects = slices.DeleteFunc(slices.Clone(lfsObjects), func(lfsObject repostate.LFSObject) bool { return !ids.Contains(ParseLFSObjectID(lfsObject.OID)) })
+	lfsIDs, err := findReferencedLFSObjects(ctx, s.Objects, s.Reachable, lfsObjects)
+	return NewObjectIDs(append(gitIDs, lfsIDs...)), err
+}
+
+// selectMembers returns those of ids that are in set, which is of objects.
+func selectMembers(ctx context.Context, objects *odb.View, set *reach.Set, ids []object.ID) ([]object.ID, error) {
+	present := reach.NewSet(objects)
+	if err := present.AddPresent(ctx, ids); err != nil {
+		return nil, err
+	}
+	return present.Intersect(set).ListIDs(ctx)
 }
 
 // addStoredHistory adds to s.Reachable the history of each of values that no pruning has dropped.

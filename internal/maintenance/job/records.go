@@ -19,7 +19,7 @@ func (r *Run) VisitRecentOperations(
 	if period == 0 {
 		return nil
 	}
-	var pending []*repostate.Record
+	var pending []*repostate.SlotRecord
 	for record, err := range r.Repository.Log.History.ReadRecordsBackward(ctx, first, last) {
 		if err != nil {
 			return err

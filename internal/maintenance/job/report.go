@@ -50,6 +50,8 @@ type Observer struct {
 	OnPruned func(*repostate.State)
 	// OnProgress receives a one-line description of each step before it starts.
 	OnProgress func(name reponame.Name, message string)
+	// OnBacklog receives a repository whose backlog has groups that other instances could repack.
+	OnBacklog func(name reponame.Name)
 	// OnReport receives the result of each repository's collection.
 	OnReport func(Report, error)
 }

@@ -14,37 +14,8 @@ import (
 // adjacentSampleCount is the number of preceding slots that ReadSlotTime reads before it doubles their distance.
 const adjacentSampleCount = 32
 
-// VisitRetainedOperations visits the accepted operations in slots first through last that are younger than period, oldest first.
-// recentSlot is that of the operation or, if its timestamp is too old, that of the last predecessor whose timestamp is not.
-func (r *Run) VisitRetainedOperations(
-	ctx context.Context, first, last uint64, period time.Duration, visit func(recentSlot uint64, operation *repostate.Operation),
-) error {
-	var predecessorSlot uint64 // A timestamp in the future applies only to its own slot.
-	for slot := first; slot <= last && period > 0; {
-		for record, err := range r.Repository.Log.History.ReadRecords(ctx, slot, last) {
-			if slot++; errors.Is(err, repostate.ErrDamaged) && predecessorSlot == 0 && r.areSuccessorsExpired(ctx, slot-1, period) {
-				break
-			} else if err != nil {
-				return err
-			}
-			recentSlot, now := predecessorSlot, r.Clock.ReadTime()
-			if start := r.GetRetentionStart(record); !HasElapsed(period, start, now) {
-				if recentSlot = record.Slot; start.Before(now.Add(DefaultGrace)) {
-					predecessorSlot = record.Slot
-				}
-			}
-			for _, decision := range record.Decisions {
-				if recentSlot > 0 && decision.Verdict.IsAccepted() {
-					visit(recentSlot, decision.Operation)
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// areSuccessorsExpired reports whether the slots that follow a damaged slot show it to be older than period.
-func (r *Run) areSuccessorsExpired(ctx context.Context, damagedSlot uint64, period time.Duration) bool {
+// AreSuccessorsExpired reports whether the slots that follow a damaged slot show it to be older than period.
+func (r *Run) AreSuccessorsExpired(ctx context.Context, damagedSlot uint64, period time.Duration) bool {
 	if damagedSlot+oldRecordRunLength > r.GetState().Slot {
 		return false
 	}
@@ -53,7 +24,7 @@ func (r *Run) areSuccessorsExpired(ctx context.Context, damagedSlot uint64, peri
 }
 
 // GetRetentionStart returns the latest time at which record may have been written. It ignores a LatestTime that is over DefaultGrace in the future.
-func (r *Run) GetRetentionStart(record *repostate.Record) time.Time {
+func (r *Run) GetRetentionStart(record *repostate.SlotRecord) time.Time {
 	return record.GetLatestTime(r.Clock.ReadTime().Add(DefaultGrace))
 }
 

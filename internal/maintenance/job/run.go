@@ -19,7 +19,7 @@ type Run struct {
 	InitialState *repostate.State
 	// DueMarkers holds the markers that were listed before the run started, which a collection deletes last.
 	DueMarkers []string
-	// ObsoleteManifestKeys holds the announcements of this run's own operations.
+	// ObsoleteManifestKeys holds the uploads of this run's own operations.
 	// The run does or records their follow-up work, so it can delete them.
 	ObsoleteManifestKeys []string
 }

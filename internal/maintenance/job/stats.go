@@ -12,6 +12,7 @@ type Stats struct {
 	// this process has claimed and not yet collected.
 	PendingRepositoryCount int64
 	// UnoptimizedBytes is the size of the unoptimized packs of the repositories in which this process has seen a repack due.
+	// For a busy repository, it counts only the objects that a promotion of this process has found.
 	UnoptimizedBytes int64
 
 	// The other fields are totals since the process started.

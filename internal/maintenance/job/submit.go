@@ -25,7 +25,7 @@ func SubmitUpload(ctx context.Context, repo *repository.Repository, operation re
 
 // SubmitDurable commits operation, and stores its output under packs/. Sweeps do
 // not list that prefix, so they would miss an output that a crash orphans before
-// its announcement. A due marker covers that time, unless the repository isMarked already.
+// its upload. A due marker covers that time, unless the repository isMarked already.
 func (e *Environment) SubmitDurable(
 	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, isMarked bool,
 ) (repolog.Result, error) {
@@ -56,7 +56,7 @@ func checkVerdict(result repolog.Result, err error) (repolog.Result, error) {
 }
 
 // SubmitFinal commits an operation whose consequences this collection handles,
-// and notes its announcement for deletion at the end.
+// and notes its upload for deletion at the end.
 func (r *Run) SubmitFinal(ctx context.Context, repo *repository.Repository, operation repostate.Operation) error {
 	if r.Policy.DryRun {
 		return nil

@@ -20,6 +20,8 @@ import (
 const (
 	// MaxObjectBytes is the size above which an object is not copied. Its transfer takes longer than its lookup.
 	MaxObjectBytes = 4 << 20
+	// MaxBusyBlobBytes replaces it for blobs with Options.OmitsLargeBlobs. See journal/upload-index.md.
+	MaxBusyBlobBytes = 64 << 10
 	// memoryPerMember covers a member, its path and its entry in the set of selected IDs.
 	memoryPerMember = 256 + maxPathLength
 	// maxSizeOrderedBytes is the inflated size up to which requests read a layer whole, so that its blobs need not be in path order.
@@ -38,13 +40,15 @@ type Options struct {
 	MaxBytes, MaxPackBytes int64
 	// MaxHistoryBytes limits the inflated size of the objects of Plan.FormerHeads.
 	MaxHistoryBytes int64
+	// OmitsLargeBlobs suits a layer that is soon replaced, after which every instance would read those blobs again.
+	OmitsLargeBlobs bool
 	// DeltaSource, unless nil, replaces the objects of Build in the search for similar blobs. Layers show no similarity.
-	DeltaSource *odb.Snapshot
+	DeltaSource *odb.View
 }
 
 // Build passes each pack of the layer of plan to storePack, which must not retain it.
 // The packs hold no delta, so one request reads any object.
-func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Options, storePack func(*repack.Result) error) error {
+func Build(ctx context.Context, objects *odb.View, plan *Plan, options Options, storePack func(*repack.Result) error) error {
 	var memory admission.Reservation
 	defer memory.Release()
 	reserveMemory := func(count int) error {
@@ -58,7 +62,7 @@ func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Optio
 	if err != nil {
 		return err
 	}
-	members, inflatedBytes, err := omitLargeMembers(ctx, objects, members, options.MaxHistoryBytes)
+	members, inflatedBytes, err := omitLargeMembers(ctx, objects, members, &options)
 	if err != nil {
 		return err
 	}
@@ -107,12 +111,13 @@ func listIDs(members []member) []object.ID {
 	return ids
 }
 
-func omitLargeMembers(ctx context.Context, objects *odb.Snapshot, members []member, maxHistoryBytes int64) (kept []member, inflatedBytes int64, err error) {
+func omitLargeMembers(ctx context.Context, objects *odb.View, members []member, options *Options) (kept []member, inflatedBytes int64, err error) {
 	infos, err := objects.Lookup(ctx, listIDs(members))
 	kept = members[:0]
 	for index, info := range infos {
 		members[index].size = info.Size
-		if info.Size <= MaxObjectBytes && (members[index].section != sectionHistory || inflatedBytes+info.Size <= maxHistoryBytes) {
+		isLarge := info.Size > MaxObjectBytes || options.OmitsLargeBlobs && info.Type == object.TypeBlob && info.Size > MaxBusyBlobBytes
+		if !isLarge && (members[index].section != sectionHistory || inflatedBytes+info.Size <= options.MaxHistoryBytes) {
 			kept, inflatedBytes = append(kept, members[index]), inflatedBytes+info.Size
 		}
 	}
@@ -120,7 +125,7 @@ func omitLargeMembers(ctx context.Context, objects *odb.Snapshot, members []memb
 }
 
 // stageMembers appends the entries of members to staged in the order of their sources, so that it loads each block once.
-func stageMembers(ctx context.Context, objects *odb.Snapshot, members []member, staged *pack.Spool, maxBytes int64) error {
+func stageMembers(ctx context.Context, objects *odb.View, members []member, staged *pack.Spool, maxBytes int64) error {
 	return objects.VisitWholeEntries(ctx, listIDs(members), func(index int, entry []byte) error {
 		next := &members[index]
 		if next.length > 0 {

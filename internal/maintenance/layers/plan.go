@@ -1,4 +1,4 @@
-// Package layers plans and builds the snapshot of the default branch: a stack of layers whose
+// Package layers plans and builds the tree cache of the default branch: a stack of layers whose
 // sizes fall geometrically, so that a refresh costs time per change. See journal/snapshot.md.
 package layers
 
@@ -33,7 +33,7 @@ type Plan struct {
 	EstimatedBytes int64
 }
 
-// NewPlan returns the layer that brings the snapshot of state up to date. It replaces every layer but the first usableCount.
+// NewPlan returns the layer that brings the tree cache of state up to date. It replaces every layer but the first usableCount.
 func NewPlan(state *repostate.State, usableCount int, now time.Time) Plan {
 	history := &state.HeadHistory
 	plan := Plan{Layer: repostate.Layer{Slot: state.Slot, Commit: state.GetHeadID(), UpdateCount: history.UpdateCount}}

@@ -64,7 +64,7 @@ type comparison struct {
 
 // selection collects the members of a layer, one directory level per batch of reads.
 type selection struct {
-	objects    *odb.Snapshot
+	objects    *odb.View
 	members    []member
 	isSelected map[object.ID]bool
 	// chargeMembers is told the number of members after each batch.
@@ -72,7 +72,7 @@ type selection struct {
 }
 
 // selectMembers returns the objects of the layer of plan, in stored order.
-func selectMembers(ctx context.Context, objects *odb.Snapshot, plan *Plan, chargeMembers func(count int) error) ([]member, error) {
+func selectMembers(ctx context.Context, objects *odb.View, plan *Plan, chargeMembers func(count int) error) ([]member, error) {
 	s := selection{objects: objects, isSelected: map[object.ID]bool{}, chargeMembers: chargeMembers}
 	if err := s.addCommits(ctx, []comparison{{newID: plan.Layer.Commit, oldID: plan.Lower.Commit}}); err != nil {
 		return nil, err

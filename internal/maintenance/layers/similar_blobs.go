@@ -24,7 +24,7 @@ const (
 
 // omitSimilarBlobs removes the staged blobs that source has as small deltas against other members, if a clone of depth 1 would
 // otherwise be much larger. That clone then finds the deltas in the live packs, at the cost of loading their indexes.
-func omitSimilarBlobs(ctx context.Context, source *odb.Snapshot, members []member) ([]member, error) {
+func omitSimilarBlobs(ctx context.Context, source *odb.View, members []member) ([]member, error) {
 	var blobIDs []object.ID
 	var cloneBytes, savedBytes int64
 	for _, next := range members {
@@ -58,7 +58,7 @@ func omitSimilarBlobs(ctx context.Context, source *odb.Snapshot, members []membe
 }
 
 // findRelatedDeltas returns the stored length of each of ids whose chain of delta bases meets that of an earlier one.
-func findRelatedDeltas(ctx context.Context, source *odb.Snapshot, ids []object.ID) (map[object.ID]int64, error) {
+func findRelatedDeltas(ctx context.Context, source *odb.View, ids []object.ID) (map[object.ID]int64, error) {
 	set := reach.NewSet(source)
 	if err := set.Add(ctx, ids...); err != nil {
 		return nil, err

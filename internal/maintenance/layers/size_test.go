@@ -42,7 +42,7 @@ func buildLayer(t *testing.T, inflatedBytes int) (stored *repostate.Pack, blobSi
 		}
 	}
 	options := layers.Options{Options: repack.Options{Concurrency: 1, MemoryLimit: 16 << 20}, MaxBytes: 1 << 30, MaxPackBytes: 1 << 30}
-	require.NoError(t, layers.Build(t.Context(), objects.OpenSnapshot(t), &layers.Plan{Layer: repostate.Layer{Commit: commit}}, options, func(output *repack.Result) error {
+	require.NoError(t, layers.Build(t.Context(), objects.OpenView(t), &layers.Plan{Layer: repostate.Layer{Commit: commit}}, options, func(output *repack.Result) error {
 		indexed, err := pack.Index(t.Context(), output.NewReader(), pack.IndexOptions{})
 		require.NoError(t, err)
 		for _, entry := range indexed.Entries[:9] {
@@ -71,4 +71,22 @@ func TestHintHoldsSmallPacksOnlyAboveASmallBase(t *testing.T) {
 	}
 	assert.True(t, isHinted(sizeThreshold))
 	assert.False(t, isHinted(sizeThreshold+1))
+}
+
+func TestLayerOmitsLargeBlobsOnlyOnRequest(t *testing.T) {
+	var objects repotest.Objects
+	var entries []object.TreeEntry
+	for _, size := range []int{layers.MaxBusyBlobBytes, layers.MaxBusyBlobBytes + 1} {
+		entries = append(entries, object.TreeEntry{Name: fmt.Append(nil, size), Mode: object.ModeFile, ID: objects.AddObject(object.TypeBlob, make([]byte, size))})
+	}
+	plan := layers.Plan{Layer: repostate.Layer{Commit: objects.AddCommit(0, objects.AddTree(entries...))}}
+	for omitsLargeBlobs, expectedCount := range map[bool]uint32{false: 4, true: 3} {
+		var objectCount uint32
+		options := layers.Options{Options: repack.Options{Concurrency: 1, MemoryLimit: 16 << 20}, MaxBytes: 1 << 30, MaxPackBytes: 1 << 30, OmitsLargeBlobs: omitsLargeBlobs}
+		require.NoError(t, layers.Build(t.Context(), objects.OpenView(t), &plan, options, func(output *repack.Result) error {
+			objectCount += output.Pack.ObjectCount
+			return nil
+		}))
+		assert.Equal(t, expectedCount, objectCount)
+	}
 }

@@ -3,6 +3,8 @@ package maintenancetest
 import (
 	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,19 +25,27 @@ type Commit struct {
 
 // NewCommit returns a commit on top of parents whose file has the given content.
 func NewCommit(content string, parents ...Commit) Commit {
+	return NewCommitWithFiles(map[string]string{"file": content}, parents...)
+}
+
+// NewCommitWithFiles is NewCommit for contents by file name. BlobID is that of the first name.
+func NewCommitWithFiles(contents map[string]string, parents ...Commit) Commit {
 	var builder packtest.Builder
 	addObject := func(objectType object.Type, encoded []byte) object.ID {
 		builder.AddObject(objectType, encoded)
 		return object.SHA1.HashObject(objectType, encoded)
 	}
-	blobID := addObject(object.TypeBlob, []byte(content))
-	treeID := addObject(object.TypeTree, object.EncodeTree([]object.TreeEntry{{Name: []byte("file"), Mode: object.ModeFile, ID: blobID}}))
+	var entries []object.TreeEntry
+	for _, name := range slices.Sorted(maps.Keys(contents)) {
+		entries = append(entries, object.TreeEntry{Name: []byte(name), Mode: object.ModeFile, ID: addObject(object.TypeBlob, []byte(contents[name]))})
+	}
+	treeID := addObject(object.TypeTree, object.EncodeTree(entries))
 	signature := []byte("Test <test@example.com> 1700000000 +0000")
 	commit := object.Commit{Tree: treeID, Author: signature, Committer: signature, Message: []byte("message\n")}
 	for _, parent := range parents {
 		commit.Parents = append(commit.Parents, parent.ID)
 	}
-	return Commit{ID: addObject(object.TypeCommit, object.EncodeCommit(commit)), BlobID: blobID, Pack: builder.BuildPack()}
+	return Commit{ID: addObject(object.TypeCommit, object.EncodeCommit(commit)), BlobID: entries[0].ID, Pack: builder.BuildPack()}
 }
 
 // TryPush moves a branch from one commit to another.

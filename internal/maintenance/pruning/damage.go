@@ -2,7 +2,6 @@ package pruning
 
 import (
 	"context"
-	"io"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -35,7 +34,7 @@ func (p *Pruner) CheckUnmergedPacks(ctx context.Context, state *repostate.State)
 		}
 	}
 	for _, pack := range checked {
-		if err := checkPackContent(ctx, p.Repository.OpenObjects(state), pack); err != nil {
+		if err := job.CheckPackContent(ctx, p.Repository.OpenObjects(state), pack); err != nil {
 			return job.IgnoreSuperseded(job.ClassifyReadError(ctx, p.Repository, state, checked, err))
 		}
 	}
@@ -69,17 +68,8 @@ func (p *Pruner) checkStoredPack(ctx context.Context, state *repostate.State, pa
 		return err
 	}
 	defer cache.Close()
-	if err = checkPackContent(ctx, cache.OpenSnapshot(state, nil), pack); err == nil && odb.IsBlobSegment(pack) {
+	if err = job.CheckPackContent(ctx, cache.OpenView(state, nil), pack); err == nil && odb.IsBlobSegment(pack) {
 		p.intactKeys = append(p.intactKeys, pack.Key)
-	}
-	return err
-}
-
-// checkPackContent verifies the block checksums of the entries of pack.
-func checkPackContent(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) error {
-	content, err := objects.OpenPack(ctx, pack)
-	if err == nil {
-		_, err = io.Copy(io.Discard, content)
 	}
 	return err
 }

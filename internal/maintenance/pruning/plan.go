@@ -19,7 +19,7 @@ type prunePlan struct {
 	inputs []*repostate.Pack
 	// keptObjects is a set of objects.
 	keptObjects       *reach.Set
-	objects           *odb.Snapshot
+	objects           *odb.View
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
 	// retainedIDs is that of the Condemn.

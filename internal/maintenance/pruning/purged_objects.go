@@ -14,7 +14,7 @@ import (
 
 // referrerSearch finds the unreachable commits and tags that reach a member of purged.
 type referrerSearch struct {
-	objects *odb.Snapshot
+	objects *odb.View
 	purged  *reach.Set
 	// isReferrer has the result for each object that was tested.
 	isReferrer map[object.ID]bool

@@ -84,7 +84,7 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	return rescued, err
 }
 
-func surveyRoots(ctx context.Context, objects *odb.Snapshot, roots []object.ID, rootPacks []*repostate.Pack) (inventory.Survey, error) {
+func surveyRoots(ctx context.Context, objects *odb.View, roots []object.ID, rootPacks []*repostate.Pack) (inventory.Survey, error) {
 	reachable := reach.NewSet(objects)
 	survey := inventory.Survey{Objects: objects, Reachable: reachable}
 	if err := reachable.AddHistory(ctx, roots); err != nil {

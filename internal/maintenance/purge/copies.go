@@ -22,6 +22,7 @@ type networkSearch struct {
 	ids, goneIDs inventory.ObjectIDs
 	// isPurgedName holds the name of each target, and the current name of its repository.
 	isPurgedName map[reponame.Name]bool
+	lfsMatches   []lfsMatch
 }
 
 // deleteCopies deletes every key of member that may hold a purged object and is not a protected pack, and then the gone objects

@@ -60,7 +60,7 @@ func (p *Purger) explainUnerasableLog(ctx context.Context, repo lineage.SyncedRe
 	if descendants = append(descendants, linkedHolders...); err != nil || len(descendants) == 0 {
 		return cmp.Or(err, ErrNotErasable)
 	}
-	return fmt.Errorf("%w: %w %v; if the log must go, delete and purge those", ErrNotErasable, ErrHasDescendants, descendants)
+	return fmt.Errorf("%w: %w %v, and stays until their owners delete and purge them", ErrNotErasable, ErrHasDescendants, descendants)
 }
 
 // eraseSlots erases the log through the slot of repo.State, which must have no repository, pin, source or linked holder.
@@ -105,7 +105,7 @@ func (p *Purger) replaceSlot(ctx context.Context, repo lineage.SyncedRepository,
 	}
 	record, err := repostate.DecodeRecord(frame, slot)
 	if err != nil {
-		record = &repostate.Record{Slot: slot}
+		record = &repostate.SlotRecord{Slot: slot}
 	} else if record.IsErasure() {
 		return nil
 	}

@@ -34,7 +34,7 @@ func (p *Purger) CheckForgottenUploads(ctx context.Context, names []reponame.Nam
 	}
 	isLegacy, err := job.MapConcurrently(ctx, p.CollectionConcurrency, names, func(ctx context.Context, name reponame.Name) (bool, error) {
 		record, err := p.OpenRepository(name).Log.History.ReadRecord(ctx, 1)
-		return err == nil && record.LegacyVersion != 0, ctx.Err()
+		return err == nil && record.IsLegacy(), ctx.Err()
 	})
 	if index := slices.Index(isLegacy, true); err == nil && index >= 0 {
 		return fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: MinIO may hide one that a release before 0.3.0 began for %s; "+

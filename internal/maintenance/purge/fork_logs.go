@@ -25,6 +25,7 @@ func getRepositoryKey(segment lineage.LogSegment) repositoryKey {
 }
 
 // recordForkLogs stores a record for each descendant in another namespace of the repositories of name, whose purge has scope.
+// It fails while a possible descendant has lost keys.
 func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope []purgedRepository, creations CreationIndex) error {
 	var pending []lineage.LogSegment
 	isQueued := map[repositoryKey]bool{}
@@ -46,8 +47,17 @@ func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope [
 			}
 		}
 	}
+	relatedNames := []reponame.Name{name}
 	for ; len(pending) > 0; pending = pending[1:] {
-		forks, related, err := p.listForks(ctx, pending[0], creations)
+		pins, err := listPlacedPins(ctx, pending[0])
+		if err != nil {
+			return fmt.Errorf("read the pins of %s: %w", pending[0].Name, err)
+		}
+		relatedNames = append(relatedNames, pending[0].Name)
+		for _, pin := range pins {
+			relatedNames = append(relatedNames, pin.Holder)
+		}
+		forks, related, err := p.listForks(ctx, pending[0], pins, creations)
 		if err != nil {
 			return fmt.Errorf("find the forks of %s: %w", pending[0].Name, err)
 		}
@@ -56,24 +66,28 @@ func (p *Purger) recordForkLogs(ctx context.Context, name reponame.Name, scope [
 				related = append(related, keys.RelatedSlot{Log: fork.Name, Slot: fork.Incarnation.CreatedSlot})
 			}
 		}
-		for _, record := range related {
-			if record.Name, record.IsFork = name, true; isInSameNamespace(record.Log, name) {
-				continue
-			} else if err := p.Store.Put(ctx, record.GetKey(), objstore.NewBody(nil)); err != nil {
-				return err
-			}
+		if err := p.storeForkRecords(ctx, name, related); err != nil {
+			return err
+		}
+	}
+	return creations.lost.checkDescendants(relatedNames)
+}
+
+// storeForkRecords stores, as records of name, those of records whose log is in another namespace.
+func (p *Purger) storeForkRecords(ctx context.Context, name reponame.Name, records []keys.RelatedSlot) error {
+	for _, record := range records {
+		if record.Name, record.IsFork = name, true; isInSameNamespace(record.Log, name) {
+			continue
+		} else if err := p.Store.Put(ctx, record.GetKey(), objstore.NewBody(nil)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// listForks returns the repositories that were created from source. For a holder whose log is
+// listForks returns the repositories that were created from source, which has placed pins. For a holder whose log is
 // damaged or erased, untraced has its possible creation, and the forks that its erasure has recorded.
-func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment, creations CreationIndex) (forks []lineage.LogSegment, untraced []keys.RelatedSlot, _ error) {
-	pins, err := listPlacedPins(ctx, source)
-	if err != nil {
-		return nil, nil, err
-	}
+func (p *Purger) listForks(ctx context.Context, source lineage.LogSegment, pins []*repostate.AddPin, creations CreationIndex) (forks []lineage.LogSegment, untraced []keys.RelatedSlot, _ error) {
 	unpinnedHolders, err := p.listUnpinnedHolders(ctx, source.Name, creations)
 	if err != nil {
 		return nil, nil, err
@@ -155,12 +169,8 @@ func (p *Purger) listForkRecords(ctx context.Context, name reponame.Name) (recor
 	return records, nil
 }
 
-// listUnerasedForkLogs returns the logs that recordForkLogs has found for name, and whose stored creation is not yet replaced by an erasure.
-func (p *Purger) listUnerasedForkLogs(ctx context.Context, name reponame.Name) (logs []reponame.Name, _ error) {
-	records, err := p.listForkRecords(ctx, name)
-	if err != nil {
-		return nil, err
-	}
+// listUnerasedForkLogs returns the logs of those records whose stored creation is not yet replaced by an erasure.
+func (p *Purger) listUnerasedForkLogs(ctx context.Context, records []keys.RelatedSlot) (logs []reponame.Name, _ error) {
 	for _, record := range records {
 		frame, err := objstore.CorruptionCheck{Store: p.Store}.Get(ctx, keys.GetSlotKey(record.Log, record.Slot), objstore.Range{})
 		if errors.Is(err, objstore.ErrNotFound) { // A recovered log may end before the slot.

@@ -23,14 +23,19 @@ type Holder struct {
 	ObjectCount   int      `json:"objects"`
 	// ExampleID is one of the objects, if there is any.
 	ExampleID string `json:"example_object"`
-	// HasLFSObjects means that it keeps every Git LFS object of a purged repository.
-	HasLFSObjects bool `json:"lfs_objects,omitempty"`
+	// HasLFSObjects means that LFSObjectCount is not 0. ExampleLFSObject is the SHA-256 of one of those objects.
+	HasLFSObjects    bool   `json:"lfs_objects,omitempty"`
+	LFSObjectCount   int    `json:"lfs_object_count,omitempty"`
+	ExampleLFSObject string `json:"example_lfs_object,omitempty"`
+	// IsUnproven means that the objects may be its own, because a transfer has no record or a log has lost its creation.
+	IsUnproven bool `json:"unproven,omitempty"`
 }
 
 // searchScope is what one target must remove.
 type searchScope struct {
-	ids            inventory.ObjectIDs
-	isPurgedPrefix map[string]bool
+	ids inventory.ObjectIDs
+	// isUnproven means that ids may have objects of another tenant.
+	isUnproven bool
 	// currentName is that of the target's last repository, if that exists.
 	currentName reponame.Name
 	// roots and idsByRoot are those of the plan. A pack with another root in packRoots makes no repository a holder.
@@ -52,7 +57,7 @@ func (m packMatches) findHolders(network []lineage.SyncedRepository, scope searc
 			continue
 		}
 		pinned = append(pinned, holder)
-		if holder, isHolder = m.newHolder(member.Name, slices.Concat(member.State.Packs, member.State.LFSPrefixes), scope); isHolder {
+		if holder, isHolder = m.newHolder(member.Name, member.State.Packs, scope); isHolder {
 			holders = append(holders, holder)
 		}
 		if holder, isHolder = m.newHolder(member.Name, listRestorablePacks(member.State), scope); isHolder {
@@ -115,17 +120,16 @@ func (m packMatches) newHolder(name reponame.Name, packs []*repostate.Pack, scop
 	holder := Holder{Repository: name}
 	var held []object.ID
 	for _, pack := range packs {
-		holder.HasLFSObjects = holder.HasLFSObjects || scope.isPurgedPrefix[pack.Key]
 		for _, id := range m[pack.Key] {
-			if !scope.isUnrelated(scope.packRoots[name][pack.Key], id) {
-				held = append(held, id)
+			if root := scope.packRoots[name][pack.Key]; scope.ids.Contains(id) && !scope.isUnrelated(root, id) {
+				held, holder.IsUnproven = append(held, id), holder.IsUnproven || !scope.isProven(root)
 			}
 		}
 	}
-	if held = inventory.NewObjectIDs(slices.DeleteFunc(held, func(id object.ID) bool { return !scope.ids.Contains(id) })); len(held) > 0 {
+	if held = inventory.NewObjectIDs(held); len(held) > 0 {
 		holder.ObjectCount, holder.ExampleID = len(held), held[0].String()
 	}
-	return holder, len(held) > 0 || holder.HasLFSObjects
+	return holder, len(held) > 0
 }
 
 func listRestorablePacks(state *repostate.State) (packs []*repostate.Pack) {

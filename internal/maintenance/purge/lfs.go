@@ -16,18 +16,18 @@ import (
 
 const writeMarkerPollInterval = 2 * time.Second
 
-// awaitLargeObjectWrites returns when no Git LFS object of a deleted repository of names can reach the store any more.
-func (p *Purger) awaitLargeObjectWrites(ctx context.Context, names []reponame.Name, observer job.Observer) error {
-	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLargeObjectDelay, getLargeObjectDelay)
+// awaitLFSObjectWrites returns when no Git LFS object of a deleted repository of names, or with a fenced key, can reach the store any more.
+func (p *Purger) awaitLFSObjectWrites(ctx context.Context, names []reponame.Name, observer job.Observer) error {
+	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLFSObjectDelay, getLFSObjectDelay)
 }
 
 // awaitExpiringWriteMarkers precedes a collection, which would delete those markers. A forward step of the store's clock may
 // have aged them, so their writers get the time to renew or delete them. See journal/bugs/clock-step-ends-purge-wait.md.
 func (p *Purger) awaitExpiringWriteMarkers(ctx context.Context, names []reponame.Name, observer job.Observer) error {
-	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLargeObjectSendDelay, getRenewalDelay)
+	return p.awaitWriteMarkers(ctx, names, observer, repository.MaxLFSObjectSendDelay, getRenewalDelay)
 }
 
-// writeMarker is a keys.LFSWrite marker from before a deletion or a rename of repo.
+// writeMarker is a keys.LFSWrite marker from before a deletion, a rename or the Git LFS floor of repo.
 type writeMarker struct {
 	repo lineage.SyncedRepository
 	slot uint64
@@ -38,28 +38,30 @@ type writeMarker struct {
 // markerDelayFunc returns how long to wait for marker.
 type markerDelayFunc func(ctx context.Context, marker writeMarker) (time.Duration, error)
 
-// getLargeObjectDelay returns for how long a Git LFS object of marker can still reach the store, unless its repository is kept.
-func getLargeObjectDelay(ctx context.Context, marker writeMarker) (time.Duration, error) {
+// getLFSObjectDelay returns for how long a Git LFS object of marker can still reach the store, unless its repository is kept and its key is not fenced.
+func getLFSObjectDelay(ctx context.Context, marker writeMarker) (time.Duration, error) {
 	if marker.remainingTime <= 0 {
 		return 0, nil
 	}
-	if isKept, err := marker.repo.IsRepositoryKept(ctx, marker.slot); isKept || err != nil {
-		return 0, err
+	if marker.slot >= marker.repo.State.LFSFloor {
+		if isKept, err := marker.repo.IsRepositoryKept(ctx, marker.slot); isKept || err != nil {
+			return 0, err
+		}
 	}
-	return min(marker.remainingTime, repository.MaxLargeObjectDelay), nil
+	return min(marker.remainingTime, repository.MaxLFSObjectDelay), nil
 }
 
 // getRenewalDelay returns for how long the writer of a marker that is about to expire may send objects without renewing it.
-// It is 0 for a repository that exists, whose Git LFS objects a purge keeps. A restorable one may be the one that is purged.
+// It is 0 for a repository that exists, whose floor a purge raises only later. A restorable one may be the one that is purged.
 func getRenewalDelay(ctx context.Context, marker writeMarker) (time.Duration, error) {
-	if marker.remainingTime >= repository.MaxLargeObjectSendDelay {
+	if marker.remainingTime >= repository.MaxLFSObjectSendDelay {
 		return 0, nil
 	}
 	// Waiting is safe, so a failed lookup does not fail the purge.
 	if isLive, err := marker.repo.IsRepositoryLive(ctx, marker.slot); isLive && err == nil {
 		return 0, nil
 	}
-	return repository.MaxLargeObjectSendDelay, nil
+	return repository.MaxLFSObjectSendDelay, nil
 }
 
 // awaitWriteMarkers returns when no marker of names has a positive delay, or after timeout.
@@ -98,8 +100,8 @@ func (p *Purger) getMaxMarkerDelay(ctx context.Context, name reponame.Name, getD
 		if err != nil {
 			return 0, err
 		}
-		if slot, isMarker := keys.ParseLFSWriteKey(info.Key); isMarker && slot < repo.State.DeletedSlot {
-			markerDelay, err := getDelay(ctx, writeMarker{repo, slot, info.ModifiedAt.Add(repository.MaxLargeObjectDelay).Sub(p.Clock.ReadTime())})
+		if slot, isMarker := keys.ParseLFSWriteKey(info.Key); isMarker && slot < max(repo.State.DeletedSlot, repo.State.LFSFloor) {
+			markerDelay, err := getDelay(ctx, writeMarker{repo, slot, info.ModifiedAt.Add(repository.MaxLFSObjectDelay).Sub(p.Clock.ReadTime())})
 			if err != nil {
 				return 0, err
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
@@ -23,7 +24,7 @@ var ErrObjectFormat = errors.New("has another object format than the repository"
 // ErrNoDeletion reports an invalid element of Request.DeletionSlots.
 var ErrNoDeletion = errors.New("deleted no repository, or one that was restored since")
 
-// ErrNoUnfinishedPurge is the error of ListUnfinishedObjects for a name without a record.
+// ErrNoUnfinishedPurge is the error of Request.ObjectsOf for a name without a record.
 var ErrNoUnfinishedPurge = errors.New("no unfinished purge searches for git objects")
 
 // prepareTarget plans what this purge and the unfinished earlier ones must remove, and records that.
@@ -31,6 +32,11 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	name := target.initial.Name
 	if err := cmp.Or(p.checkObjectFormats(ctx, target.initial, network), p.request.checkDeletionSlots(ctx, target.initial)); err != nil {
 		return err
+	}
+	if len(p.request.ObjectIDs)+len(p.request.LFSObjectIDs) > 0 {
+		if _, err := job.RetrySuperseded(func() (struct{}, error) { return struct{}{}, p.completeStatedObjects(ctx, name, network) }); err != nil {
+			return err
+		}
 	}
 	// The caller states the same objects again, so such a purge continues only the records without objects.
 	earlier, recordKeys, err := inventory.LoadUnfinishedPurges(ctx, p.Environment, name, p.request.hasOnlyStatedObjects())
@@ -41,14 +47,14 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	if err != nil {
 		return err
 	}
-	if err := p.request.checkUnreachable(name, target.plan.ObjectIDs); err != nil && len(p.request.DeletionSlots) == 0 {
+	if err := p.checkUnreachable(ctx, name, p.request.ObjectIDs, target.plan.ObjectIDs); err != nil && len(p.request.DeletionSlots) == 0 {
 		return err
 	}
 	record := &target.plan.Record
 	if record.Names = append(record.Names, name); len(p.targets) == 1 { // The records of several targets would grow with the square of their count.
 		record.Names = append(record.Names, network...)
 	}
-	if record.Names = slices.Compact(slices.Sorted(slices.Values(record.Names))); p.request.hasOnlyStatedObjects() || max(len(record.Names), len(network)) == 1 {
+	if record.Names = slices.Compact(slices.Sorted(slices.Values(record.Names))); p.request.hasOnlyStatedObjects() || max(len(record.Names), len(network)) == 1 && len(p.request.lostFiles) == 0 {
 		return nil
 	}
 	if err := inventory.StorePurgeRecord(ctx, p.Environment, name, *record); err != nil {
@@ -59,13 +65,27 @@ func (p *purgeRun) prepareTarget(ctx context.Context, target *purgeTarget, netwo
 	return p.Store.Delete(ctx, slices.DeleteFunc(earlierKeys, func(earlierKey string) bool { return earlierKey == key })...)
 }
 
-func (r Request) checkUnreachable(name reponame.Name, unreachableIDs inventory.ObjectIDs) error {
-	for _, id := range r.ObjectIDs {
-		if !unreachableIDs.Contains(id) {
-			return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
-		}
+// maxNamedRefCount bounds the refs that ErrReachable names.
+const maxNamedRefCount = 10
+
+// checkUnreachable returns ErrReachable, with the refs of the last repository of name that cause it, unless unreachableIDs has all of ids.
+func (p *Purger) checkUnreachable(ctx context.Context, name reponame.Name, ids []object.ID, unreachableIDs inventory.ObjectIDs) error {
+	reachableIDs := slices.DeleteFunc(slices.Clone(ids), unreachableIDs.Contains)
+	if len(reachableIDs) == 0 {
+		return nil
 	}
-	return nil
+	example := reachableIDs[0]
+	current, err := lineage.LocateLastRepository(ctx, p.Environment, name)
+	var refNames []string
+	if err == nil && current.Repository != nil {
+		refNames, err = inventory.ListReachingRefs(ctx, current, inventory.NewObjectIDs(reachableIDs), maxNamedRefCount+1)
+	}
+	if err != nil || len(refNames) == 0 { // The refs have changed, or cannot be read now.
+		return fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, example, name)
+	} else if len(refNames) > maxNamedRefCount {
+		refNames[maxNamedRefCount] = "and more"
+	}
+	return fmt.Errorf("%w %s; first rewrite or delete these refs of %s: %s", ErrReachable, example, current.Name, strings.Join(refNames, ", "))
 }
 
 // checkDeletionSlots accepts a deletion whose repository is already gone, so that a purge can be repeated.
@@ -100,7 +120,7 @@ func (p *purgeRun) checkObjectFormats(ctx context.Context, repo lineage.SyncedRe
 	}
 	for _, id := range p.request.ObjectIDs {
 		if len(formats) > 0 && !slices.ContainsFunc(formats, func(format object.Format) bool { return format.Size() == len(id.Bytes()) }) {
-			return fmt.Errorf("the ID %s %w %s, which uses %s; run 'git hash-object' inside a clone", id, ErrObjectFormat, repo.Name, formats[0])
+			return fmt.Errorf("the ID %s %w %s, which uses %s; run 'git hash-object' inside a clone, or name a Git LFS object with --lfs-object", id, ErrObjectFormat, repo.Name, formats[0])
 		}
 	}
 	return nil
@@ -119,17 +139,16 @@ func listObjectFormats(state *repostate.State) (formats []object.Format) {
 	return formats
 }
 
-// ListUnfinishedObjects returns the objects for which a purge of every unreachable object of name has found holders.
-func (p *Purger) ListUnfinishedObjects(ctx context.Context, name reponame.Name) ([]object.ID, error) {
+// LoadUnfinishedPurge returns the record with the objects for which a purge of every unreachable object of name has found holders.
+func (p *Purger) LoadUnfinishedPurge(ctx context.Context, name reponame.Name) (inventory.Record, error) {
 	record, _, err := inventory.LoadUnfinishedPurges(ctx, p.Environment, name, false)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		record.ObjectIDs, err = p.excludeReachableObjects(ctx, name, record.ObjectIDs)
 	}
-	ids, err := p.excludeReachableObjects(ctx, name, record.ObjectIDs)
-	if err == nil && len(ids) == 0 {
+	if err == nil && len(record.ObjectIDs) == 0 {
 		err = fmt.Errorf("%w of %s", ErrNoUnfinishedPurge, name)
 	}
-	return ids, err
+	return record, err
 }
 
 // excludeReachableObjects returns those of ids that no ref of the last repository of name reaches.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/collection"
-	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -56,9 +55,10 @@ type Result struct {
 	Holders []Holder
 	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs, or those of a lost pack.
 	UnverifiedRelatives []reponame.Name
-	// KeptLargeObjects holds the hashes of the Git LFS objects that stay although no ref reaches their pointers.
-	// Only RunPurge of every unreachable object sets it.
-	KeptLargeObjects []string
+	// RemovedLFSObjectCount counts the Git LFS objects that this call has taken from the repository.
+	RemovedLFSObjectCount int
+	// KeptLFSObjects holds the hashes of those that no ref reaches. Only RunPurge with Request.KeepsLFSObjects sets it.
+	KeptLFSObjects []string
 	// IsFinal means that the objects are gone, and that no delayed upload can store them again.
 	IsFinal bool
 }
@@ -70,7 +70,10 @@ const MaxUploadDelay = 16 * time.Minute
 // Request selects what a purge removes.
 type Request struct {
 	// ObjectIDs must be gone afterwards. They take the place of the objects that format version 1 has pruned.
-	ObjectIDs []object.ID
+	// A Git LFS pointer also stands for its object, and each of LFSObjectIDs for its pointers. Both need a purge of one name.
+	ObjectIDs, LFSObjectIDs []object.ID
+	// KeepsLFSObjects removes no Git LFS object from an existing repository, unless it is stated.
+	KeepsLFSObjects bool
 	// ObjectsOf, in RunPurge, takes ObjectIDs from the unfinished purge of that name. It removes those that no ref reaches.
 	ObjectsOf reponame.Name
 	// KeepsOtherObjects removes only ObjectIDs and what reaches them or, if there are DeletionSlots, only the repositories that were deleted there.
@@ -88,11 +91,16 @@ type Request struct {
 	IgnoresOtherNamespaces bool
 	// Concurrency is the number of names that are processed at once. The default is CollectionConcurrency.
 	Concurrency int
+	// hasInferredObjects describes the record of ObjectsOf.
+	hasInferredObjects bool
+
+	// lostFiles holds the packs and Git LFS objects under keys.LostRoot that the purge must search. PurgeStores sets it.
+	lostFiles []LostFile
 }
 
 // hasOnlyStatedObjects reports whether the purge searches for nothing but ObjectIDs.
 func (r Request) hasOnlyStatedObjects() bool {
-	return r.KeepsOtherObjects && (len(r.ObjectIDs) > 0 || r.ObjectsOf != "")
+	return r.KeepsOtherObjects && (len(r.ObjectIDs)+len(r.LFSObjectIDs) > 0 || r.ObjectsOf != "")
 }
 
 // Purge is RunPurge of every unreachable object, without the wait for delayed uploads.
@@ -104,30 +112,28 @@ func (p *Purger) Purge(ctx context.Context, name reponame.Name, statedIDs []obje
 func (p *Purger) RunPurge(ctx context.Context, name reponame.Name, request Request, observer job.Observer) (Result, error) {
 	var reachableErr error
 	if request.ObjectsOf != "" {
-		ids, err := p.ListUnfinishedObjects(ctx, request.ObjectsOf)
-		if err == nil {
+		record, err := p.LoadUnfinishedPurge(ctx, request.ObjectsOf)
+		ids := record.ObjectIDs
+		if request.hasInferredObjects = record.Attribution == repostate.InferredAttribution; err == nil {
 			request.ObjectIDs, err = p.excludeReachableObjects(ctx, name, ids)
 		}
 		if err != nil {
 			return Result{}, err
 		}
-		if reachableErr = (Request{ObjectIDs: ids}).checkUnreachable(name, request.ObjectIDs); len(request.ObjectIDs)+len(request.DeletionSlots) == 0 {
+		if reachableErr = p.checkUnreachable(ctx, name, ids, request.ObjectIDs); len(request.ObjectIDs)+len(request.DeletionSlots) == 0 {
 			return Result{}, reachableErr
 		} else if reachableErr != nil {
 			reachableErr = fmt.Errorf("the purge has covered %d of %d objects in %s, but %w", len(request.ObjectIDs), len(ids), name, reachableErr)
 		}
 	}
 	result, err := p.PurgeStore(ctx, name, request, observer)
-	if err == nil && !request.KeepsOtherObjects {
-		result.KeptLargeObjects, err = p.listUnreachableLargeObjects(ctx, name)
+	if err == nil && request.KeepsLFSObjects {
+		result.KeptLFSObjects, err = p.listKeptLFSObjects(ctx, name)
 	}
 	if err != nil || len(result.Holders) > 0 {
 		return result, err
 	} else if !result.IsFinal {
 		err = AwaitCachedStates(ctx, name, observer)
-	}
-	if err == nil && len(request.ObjectIDs) > 0 && request.ObjectsOf == "" && len(request.DeletionSlots) == 0 {
-		err = p.checkLargeObjects(ctx, name, inventory.NewObjectIDs(slices.Clone(request.ObjectIDs)))
 	}
 	return result, cmp.Or(err, reachableErr)
 }
@@ -175,10 +181,12 @@ func (p *Purger) PurgeStores(ctx context.Context, names []reponame.Name, request
 		runsByRoot[root].targets = append(runsByRoot[root].targets, target)
 		return nil
 	})
+	batch.failActiveTargets(batch.loadLostFiles(ctx))
 	batch.failActiveTargets(parallel.ForEach(ctx, parallel.NewPool(concurrency), slices.Collect(maps.Values(runsByRoot)), func(ctx context.Context, run *purgeRun) error {
+		run.request.lostFiles = batch.request.lostFiles
 		run.failActiveTargets(run.runSteps(ctx))
 		for _, target := range run.targets {
-			target.initial, target.plan = lineage.SyncedRepository{}, purgePlan{} // A namespace may have millions of names.
+			target.initial, target.plan, target.retiredLFSObjects = lineage.SyncedRepository{}, purgePlan{}, nil // A namespace may have millions of names.
 		}
 		return nil
 	}))

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
@@ -22,7 +20,7 @@ import (
 var ErrRelatedLogRemains = errors.New("actors or ref names remain in a log that another repository shares")
 
 func isInSameNamespace(left, right reponame.Name) bool {
-	return path.Dir(string(left)) == path.Dir(string(right))
+	return left.GetNamespace() == right.GetNamespace()
 }
 
 // RecordRelatedLogs stores what logs of other namespaces hold of the repositories that were deleted under name.
@@ -121,21 +119,25 @@ func (p *Purger) EraseRelatedLogs(ctx context.Context, name reponame.Name) error
 			remainingLogs = append(remainingLogs, log)
 		}
 	}
-	forkLogs, err := p.listUnerasedForkLogs(ctx, name)
+	forkRecords, err := p.listForkRecords(ctx, name)
+	if err != nil {
+		return err
+	}
+	forkLogs, err := p.listUnerasedForkLogs(ctx, forkRecords)
 	if err != nil {
 		return err
 	}
 	if remainingLogs = slices.Compact(slices.Sorted(slices.Values(append(remainingLogs, forkLogs...)))); len(remainingLogs) == 0 {
-		return nil
+		logs := slices.Collect(maps.Keys(slotsByLog))
+		for _, record := range forkRecords {
+			logs = append(logs, record.Log)
+		}
+		return p.checkLostSlots(ctx, logs)
 	}
-	var commands []string
-	for _, log := range remainingLogs {
-		commands = append(commands, "'packlog namespace erase-logs "+path.Dir(string(log))+" --yes'")
-	}
-	return fmt.Errorf("its own log is erased, but %w: %v; run %s, "+
-		"which erases the log of every purged name there, and skips a name while any repository, also an unrelated one, has it; "+
-		"or accept it by deleting the keys under %s",
-		ErrRelatedLogRemains, remainingLogs, strings.Join(slices.Compact(commands), " and "), keys.GetPrefix(keys.RelatedLogsRoot, name))
+	// No command is printed: it would erase the log of every purged name of another tenant.
+	return fmt.Errorf("its own log is erased, but %w: %v; those logs stay until the logs of their own namespaces are erased, "+
+		"which skips a name while any repository, also an unrelated one, has it; or accept it by deleting the keys under %s",
+		ErrRelatedLogRemains, remainingLogs, keys.GetPrefix(keys.RelatedLogsRoot, name))
 }
 
 // listRecordedSlots returns the sorted slots of each log that the records under prefix name, except those of forks.

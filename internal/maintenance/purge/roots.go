@@ -76,6 +76,11 @@ func (s searchScope) isUnrelated(root repositoryRoot, id object.ID) bool {
 	})
 }
 
+// isProven reports whether the objects of the scope in a repository with root are known to be the purged ones, and not only equal to them.
+func (s searchScope) isProven(root repositoryRoot) bool {
+	return !s.isUnproven && (len(s.roots) == 0 || root.isKnown() && slices.Contains(s.roots, root))
+}
+
 // isPinOfSibling reports whether a namespace purge ignores the holder of pin, as another tenant's fork of a repository
 // that exists in another namespace and descends from nothing. If that name also has a fork of the tenant, another pin leads to it.
 func (p *purgeRun) isPinOfSibling(owner lineage.SyncedRepository, pin repostate.Pin) bool {
@@ -85,10 +90,13 @@ func (p *purgeRun) isPinOfSibling(owner lineage.SyncedRepository, pin repostate.
 		!isInSameNamespace(owner.Name, purgedName) && !isInSameNamespace(pin.Holder, purgedName)
 }
 
-// loadPackRoots returns the roots of the packs of network that have an object in matches.
+// loadPackRoots returns the roots of the packs of network that have an object in matches, and of the prefixes of lfsMatches.
 // With Request.IgnoresOtherNamespaces, a repository that provably descends from no name of the tenant is its own root.
-func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRepository, matches packMatches) (packRoots, error) {
-	isPurgedName := make(map[reponame.Name]bool)
+func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRepository, matches packMatches, lfsMatches []lfsMatch) (packRoots, error) {
+	isPurgedName, isMatchedPrefix := make(map[reponame.Name]bool), make(map[string]bool)
+	for _, match := range lfsMatches {
+		isMatchedPrefix[match.getPrefix()] = len(match.Users) > 0
+	}
 	for _, target := range p.targets {
 		for _, name := range target.plan.purgedNames {
 			isPurgedName[name] = true
@@ -100,7 +108,7 @@ func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRe
 	loaded, err := parallel.Map(ctx, p.pool, network, func(ctx context.Context, member lineage.SyncedRepository) (map[string]repositoryRoot, error) {
 		rootsByKey, rootsByID := make(map[string]repositoryRoot), make(map[uint64]repositoryRoot)
 		for _, pack := range member.State.GetProtectedPacks() {
-			if len(matches[pack.Key]) == 0 {
+			if len(matches[pack.Key]) == 0 && !isMatchedPrefix[pack.Key] {
 				continue
 			}
 			incarnations, err := member.NameHistory.LoadRepositoryIDs(ctx, member.State)

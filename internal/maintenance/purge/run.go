@@ -27,6 +27,8 @@ type purgeTarget struct {
 	unrelatedIDs inventory.ObjectIDs
 	// isPruned means that the pruning ended before the name gained a deletion, or a repository that may have the objects.
 	isPruned bool
+	// retiredLFSObjects holds the Git LFS objects that this purge has unregistered.
+	retiredLFSObjects []inventory.StoredLFSObject
 }
 
 // purgeRun purges related names together, so that it searches and collects their fork network once.
@@ -54,6 +56,7 @@ func (p *purgeRun) runSteps(ctx context.Context) error {
 	if err := p.removeObjects(ctx, network); err != nil {
 		return err
 	}
+	p.runForEachTarget(ctx, p.checkLostFiles)
 	if len(p.request.ObjectIDs) == 0 && !p.request.hasOnlyStatedObjects() {
 		p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) (err error) {
 			target.UnverifiedRelatives, err = p.listUnverifiedRelatives(ctx, target.initial.Name, histories)
@@ -105,7 +108,7 @@ func (p *purgeRun) removeObjects(ctx context.Context, network []reponame.Name) e
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		p.runForEachTarget(ctx, p.collectTarget)
-		if err := p.awaitLargeObjectWrites(ctx, p.listSearchedNames(network), p.observer); err != nil {
+		if err := p.awaitLFSObjectWrites(ctx, p.listSearchedNames(network), p.observer); err != nil {
 			return err
 		}
 		if err := p.searchRelatives(ctx, network); err != nil || !p.request.KeepsOtherObjects || attemptCount == job.MaxStepAttempts {
@@ -146,9 +149,10 @@ func (p *purgeRun) collectTarget(ctx context.Context, target *purgeTarget) error
 		}
 	}
 	abortedCount, err := p.collector.CollectFromState(ctx, target.initial, policy, observer)
-	if target.AbortedUploadCount += abortedCount; collection.MayUploadRemain(err) { // searchRelatives reports that.
-		return nil
+	if target.AbortedUploadCount += abortedCount; err != nil && !collection.MayUploadRemain(err) { // searchRelatives reports that.
+		return err
 	}
+	_, err = job.RetrySuperseded(func() (struct{}, error) { return struct{}{}, p.unregisterLFSObjects(ctx, target) })
 	return err
 }
 
@@ -197,7 +201,7 @@ func (p *purgeRun) searchRelatives(ctx context.Context, network []reponame.Name)
 	}
 	p.runForEachTarget(ctx, func(ctx context.Context, target *purgeTarget) error {
 		isPruned := func(holder Holder) bool {
-			return holder.Repository == target.initial.Name && holder.ObjectCount > 0 && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.DeletionSlots) == 0)
+			return holder.Repository == target.initial.Name && (!p.request.KeepsOtherObjects || !holder.IsDeleted && len(p.request.DeletionSlots) == 0)
 		}
 		if !target.isPruned || len(target.Holders) > 0 || p.request.RequiresUnusedName || p.request.ObservedSlots != nil {
 			if err := p.checkSameRepository(ctx, target.initial); err != nil {
@@ -225,10 +229,23 @@ func (p *purgeRun) searchThenCollect(ctx context.Context, names []reponame.Name)
 	if search.links, err = p.collector.PrepareCollections(ctx); err != nil {
 		return err
 	}
-	_, err = parallel.Map(ctx, p.pool, search.network, func(ctx context.Context, member lineage.SyncedRepository) (job.Usage, error) {
-		return p.deleteCopies(ctx, member, search)
-	})
-	return err
+	deleteCopies := func(ctx context.Context, member lineage.SyncedRepository) error {
+		_, err := p.deleteCopies(ctx, member, search)
+		return err
+	}
+	// A collection fails if it finds that a log has lost the pin of a fork, which may have the Git LFS keys.
+	if err := parallel.ForEach(ctx, p.pool, search.network, deleteCopies); err != nil {
+		return err
+	}
+	changedNames, err := parallel.Map(ctx, p.pool, search.lfsMatches, p.deleteUnusedLFSKeys)
+	if err != nil {
+		return err
+	}
+	changed, err := lineage.SyncRepositories(ctx, p.Environment, slices.Concat(changedNames...))
+	if err != nil {
+		return err
+	}
+	return parallel.ForEach(ctx, p.pool, changed, deleteCopies) // The manifests of the releases remain.
 }
 
 func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*networkSearch, error) {
@@ -255,13 +272,17 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 	if err != nil {
 		return nil, err
 	}
-	roots, err := p.loadPackRoots(ctx, network, matches)
+	if search.lfsMatches, err = p.searchLFSKeys(ctx, network, search.ids); err != nil {
+		return nil, err
+	}
+	roots, err := p.loadPackRoots(ctx, network, matches, search.lfsMatches)
 	if err != nil {
 		return nil, err
 	}
 	for index, target := range targets {
 		scopes[index].packRoots = roots
-		target.Holders, target.unrelatedIDs = matches.findHolders(network, scopes[index]), matches.listUnrelatedCopies(scopes[index])
+		target.Holders = addLFSHolders(matches.findHolders(network, scopes[index]), search.lfsMatches, scopes[index])
+		target.unrelatedIDs = matches.listUnrelatedCopies(scopes[index])
 	}
 	search.goneIDs = listGoneIDs(targets, scopes)
 	return search, nil
@@ -283,15 +304,10 @@ func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (sc
 	if err != nil {
 		return scope, err
 	}
-	scope.isPurgedPrefix, scope.roots = maps.Clone(target.plan.isPurgedPrefix), target.plan.roots
-	scope.idsByRoot = target.plan.idsByRoot
+	scope.roots, scope.idsByRoot, scope.isUnproven = target.plan.roots, target.plan.idsByRoot, target.plan.Attribution == repostate.InferredAttribution
 	if current.Repository != nil {
 		scope.currentName = current.Name
-		for _, prefix := range current.State.LFSPrefixes {
-			delete(scope.isPurgedPrefix, prefix.Key)
-		}
 	}
-	maps.Copy(scope.isPurgedPrefix, target.plan.isDiscardedPrefix)
 	var retainedSlot uint64 // The pruning keeps what a ref has reached during the purge, such as a blob that a later push repeats.
 	if !p.request.KeepsOtherObjects && scope.currentName == target.initial.Name {
 		retainedSlot = target.plan.slot
@@ -299,5 +315,8 @@ func (p *purgeRun) loadSearchScope(ctx context.Context, target *purgeTarget) (sc
 	if scope.ids, err = inventory.ExcludeReachableSince(ctx, current, retainedSlot, target.plan.ObjectIDs); err != nil {
 		return scope, err
 	}
-	return scope, p.request.checkUnreachable(target.initial.Name, scope.ids)
+	if retainedSlot > 0 {
+		scope.ids = excludeLaterUploads(current.State, retainedSlot, scope.ids)
+	}
+	return scope, p.checkUnreachable(ctx, target.initial.Name, p.request.ObjectIDs, scope.ids)
 }

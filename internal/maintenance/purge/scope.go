@@ -10,7 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -93,10 +92,6 @@ type purgePlan struct {
 	inventory.Record
 	// slot is that of the state whose refs reach none of ObjectIDs, or 0 if the name has no repository.
 	slot uint64
-	// isPurgedPrefix holds the LFS prefixes of the deleted repositories.
-	isPurgedPrefix map[string]bool
-	// isDiscardedPrefix holds the LFS prefixes of the transferred repositories that have an object which the former tenant had discarded.
-	isDiscardedPrefix map[string]bool
 	// roots holds those of the purged repositories, whose relatives alone can be holders. If it is empty, every repository can.
 	roots []repositoryRoot
 	// idsByRoot, unless nil, limits the objects for which the relatives of a root can be holders. Those of the zero root apply to all.
@@ -120,7 +115,7 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		plan.slot = current.State.Slot
 	}
 	candidateIDs, earlierIDs := slices.Clone(request.ObjectIDs), inventory.ObjectIDs(earlier.ObjectIDs)
-	plan.Names, plan.isPurgedPrefix, plan.isDiscardedPrefix = slices.Clone(earlier.Names), make(map[string]bool), make(map[string]bool)
+	plan.Names = slices.Clone(earlier.Names)
 	if plan.hasEarlierObjects = len(earlierIDs) > 0; len(scope) > 1 && len(request.ObjectIDs) == 0 {
 		plan.idsByRoot = map[repositoryRoot]inventory.ObjectIDs{}
 	}
@@ -135,17 +130,16 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 			plan.roots = append(plan.roots, purged.root)
 		}
 		// Without relatives, nothing needs the IDs of a deleted repository, which may be millions.
-		if !isSelected || request.hasOnlyStatedObjects() || len(network) <= 1 && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
+		if !isSelected || request.hasOnlyStatedObjects() || len(network) <= 1 && len(request.lostFiles) == 0 && len(purged.segments)+len(purged.sources) == 1 && purged.isDeleted {
 			continue
 		}
 		var unreachableIDs, otherIDs []object.ID
 		if isTransferred := len(request.listTransferredSegments(purged)) > 0; isTransferred && len(scope) == 1 {
-			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, earlierIDs, network, plan.isDiscardedPrefix)
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, earlierIDs, network, &plan.Attribution)
 			earlierIDs = nil
 		} else if isTransferred { // earlierIDs may belong to another repository of name.
-			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, nil, network, plan.isDiscardedPrefix)
-		} else if unreachableIDs, otherIDs, err = p.listCandidateObjects(ctx, purged, current); err == nil && purged.isDeleted {
-			addLFSPrefixes(plan.isPurgedPrefix, purged.segments)
+			unreachableIDs, err = p.listObjectsOfFormerTenant(ctx, request, purged, nil, network, &plan.Attribution)
+		} else if unreachableIDs, otherIDs, err = p.listCandidateObjects(ctx, request, purged, current); err == nil && purged.isDeleted {
 			if otherIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, otherIDs); err == nil {
 				// A repository that still exists has records of the objects that an earlier purge has dropped.
 				earlierIDs, err = p.excludeObjectsOfSources(ctx, name, request, purged.sources, earlierIDs)
@@ -160,7 +154,8 @@ func (p *Purger) planPurge(ctx context.Context, name reponame.Name, request Requ
 		plan.ObjectIDs, candidateIDs = append(plan.ObjectIDs, unreachableIDs...), append(candidateIDs, otherIDs...)
 	}
 	plan.addEarlierObjects(earlierIDs, earlier.Origins)
-	candidateIDs, err = inventory.ExcludeReachable(ctx, current, inventory.NewObjectIDs(append(candidateIDs, earlierIDs...)))
+	plan.inheritAttribution(earlier.Attribution, earlierIDs, request)
+	candidateIDs, err = inventory.ExcludeReachable(ctx, current, request.excludeKeptLFSObjects(current, append(candidateIDs, earlierIDs...)))
 	plan.ObjectIDs = inventory.NewObjectIDs(append(candidateIDs, plan.ObjectIDs...))
 	plan.Origins = plan.listOrigins()
 	return plan, err
@@ -183,17 +178,6 @@ func (r Request) selectsRepository(ctx context.Context, segment lineage.LogSegme
 	incarnations, err := segment.NameHistory.LoadIncarnations(ctx, segment.State)
 	latest, _ := incarnations.FindLatest(segment.Incarnation.RepositoryID)
 	return slices.Contains(r.DeletionSlots, latest.DeletedSlot), err
-}
-
-// addLFSPrefixes adds each prefix under which the repository of segments may have stored Git LFS objects.
-func addLFSPrefixes(isPrefix map[string]bool, segments []lineage.LogSegment) {
-	for _, segment := range segments {
-		for _, incarnation := range segment.Incarnations {
-			if incarnation.RepositoryID == segment.Incarnation.RepositoryID {
-				isPrefix[keys.GetLFSPrefix(segment.Name, incarnation.CreatedSlot)] = true
-			}
-		}
-	}
 }
 
 // excludeObjectsOfSources returns those of ids that belong to none of sources, from which a deleted fork of name descends.
@@ -232,32 +216,39 @@ func (p *Purger) excludeKnownObjects(ctx context.Context, source lineage.LogSegm
 	var knownIDs []object.ID
 	for _, segment := range append(laterSegments, source) {
 		packs = appendProtectedPacks(packs, segment.SyncedRepository, segment.ListProtectedPacks())
-		droppedIDs, err := p.listDroppedObjects(ctx, segment)
+		droppedIDs, err := inventory.ListDroppedObjects(ctx, p.Environment, segment)
 		if err != nil {
 			return nil, err
 		}
 		knownIDs = append(knownIDs, slices.DeleteFunc(droppedIDs, func(id object.ID) bool { return !ids.Contains(id) })...)
+	}
+	if slices.ContainsFunc(ids, inventory.MayBeLFSObjectID) {
+		uploaded, err := inventory.ListUploadedLFSObjects(ctx, p.Environment, append(laterSegments, source))
+		if err != nil {
+			return nil, err
+		}
+		knownIDs = append(knownIDs, inventory.ListLFSObjectIDs(uploaded)...)
 	}
 	matches, err := p.searchPacks(ctx, packs, ids)
 	knownIDs = append(knownIDs, slices.Concat(slices.Collect(maps.Values(matches))...)...)
 	return slices.DeleteFunc(slices.Clone(ids), inventory.NewObjectIDs(knownIDs).Contains), err
 }
 
-// listDroppedObjects returns the objects that collections have dropped from the repository of segment under its name.
-func (p *Purger) listDroppedObjects(ctx context.Context, segment lineage.LogSegment) (ids []object.ID, _ error) {
-	records, err := inventory.LoadPurgeRecords(ctx, p.Environment, segment.Name)
-	for _, record := range records {
-		if record.Slot != 0 && segment.ContainsSlot(record.Slot) {
-			ids = append(ids, record.ObjectIDs...)
-		}
+// listCandidateObjects is listGitCandidates, with the Git LFS objects of purged among otherIDs.
+func (p *Purger) listCandidateObjects(
+	ctx context.Context, request Request, purged purgedRepository, current lineage.SyncedRepository,
+) (unreachableIDs, otherIDs []object.ID, _ error) {
+	lfsIDs, err := p.listLFSObjects(ctx, request, purged)
+	if err == nil {
+		unreachableIDs, otherIDs, err = p.listGitCandidates(ctx, purged, current)
 	}
-	return ids, err
+	return unreachableIDs, inventory.NewObjectIDs(append(otherIDs, lfsIDs...)), err
 }
 
-// listCandidateObjects returns the objects in the packs of purged, and those that collections have dropped from them.
+// listGitCandidates returns the objects in the packs of purged, and those that collections have dropped from them.
 // The refs of current reach none of unreachableIDs. otherIDs may omit objects that they reach.
 // A pruning writes its record before it changes the state, so the records are read after the states.
-func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedRepository, current lineage.SyncedRepository) (unreachableIDs, otherIDs []object.ID, _ error) {
+func (p *Purger) listGitCandidates(ctx context.Context, purged purgedRepository, current lineage.SyncedRepository) (unreachableIDs, otherIDs []object.ID, _ error) {
 	var packs []inventory.ProtectedPack
 	var droppedIDs []object.ID
 	createdSlots := make(map[string]uint64)
@@ -267,7 +258,7 @@ func (p *Purger) listCandidateObjects(ctx context.Context, purged purgedReposito
 				createdSlots[pack.Key], packs = segment.Incarnation.CreatedSlot, append(packs, inventory.ProtectedPack{Pack: pack, Owner: segment.SyncedRepository})
 			}
 		}
-		ids, err := p.listDroppedObjects(ctx, segment)
+		ids, err := inventory.ListDroppedObjects(ctx, p.Environment, segment)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -3,6 +3,7 @@ package purge
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -29,53 +30,78 @@ func (r Request) isTransferredFromOwnName(purged purgedRepository) bool {
 	return transferredCount > 0 && last.Name == purged.own.Name && last.Incarnation.RepositoryID == purged.own.Incarnation.RepositoryID
 }
 
-// listObjectsOfFormerTenant returns those of earlierIDs and of the objects of purged, a transferred repository, that belong to none of its
-// sources, and that none of its refs is known to have reached since the transfer. A later pruning, rename or deletion does not change the result.
-// It adds to isDiscardedPrefix each LFS prefix from before the transfer that has an object to all of whose usual pointers that applies.
+// listObjectsOfFormerTenant returns the objects that purged, a transferred repository, had discarded before the transfer, that belong to none of
+// its sources, and that none of its refs is known to have reached since. A later pruning, rename or deletion does not change the result.
+// If the transfer has no record, it starts from earlierIDs and from all objects of purged instead. It raises attribution to that of its result.
 func (p *Purger) listObjectsOfFormerTenant(
-	ctx context.Context, request Request, purged purgedRepository, earlierIDs inventory.ObjectIDs, network []reponame.Name, isDiscardedPrefix map[string]bool,
+	ctx context.Context, request Request, purged purgedRepository, earlierIDs inventory.ObjectIDs, network []reponame.Name, attribution *repostate.Attribution,
 ) (inventory.ObjectIDs, error) {
 	transferred := request.listTransferredSegments(purged)
-	largeObjects, err := p.listStoredLargeObjects(ctx, purged.segments[:len(purged.segments)-len(transferred)])
+	lfsObjects, err := inventory.ListUploadedLFSObjects(ctx, p.Environment, purged.segments[:len(purged.segments)-len(transferred)])
 	if err != nil {
 		return nil, err
 	}
-	unreachableIDs, otherIDs, err := p.listCandidateObjects(ctx, purged, purged.current)
-	candidateIDs := inventory.NewObjectIDs(slices.Concat(unreachableIDs, otherIDs, []object.ID(earlierIDs)))
-	ids := slices.Clone(candidateIDs)
-	for _, largeObject := range largeObjects {
-		ids = append(ids, largeObject.pointerIDs...)
+	candidateIDs, isKnown, err := inventory.ListDiscardedAtTransfer(ctx, p.Environment, transferred[0])
+	if *attribution = max(*attribution, repostate.ProvenAttribution); err == nil && !isKnown {
+		*attribution = repostate.InferredAttribution
+		var unreachableIDs, otherIDs []object.ID
+		unreachableIDs, otherIDs, err = p.listGitCandidates(ctx, purged, purged.current)
+		candidateIDs = inventory.NewObjectIDs(slices.Concat(unreachableIDs, otherIDs, earlierIDs, inventory.ListLFSObjectIDs(lfsObjects)))
 	}
-	ids = inventory.NewObjectIDs(ids)
+	search := newPointerSearch(candidateIDs, lfsObjects)
+	ids := search.listIDs()
 	if current := purged.current; err == nil && !purged.isDeleted { // That usually leaves no object, and reads only the slots since the last pruning.
 		ids, err = inventory.ExcludeReachableSince(ctx, current, max(current.State.FirstSlot, current.State.PrunedThroughSlot), ids)
 	}
-	// One reached pointer decides for its Git LFS object. The other spellings would need a search of every relative.
-	dropDecidedPointers := func() inventory.ObjectIDs {
-		var undecidedIDs []object.ID
-		for _, largeObject := range largeObjects {
-			if largeObject.hasAllPointersIn(ids) {
-				undecidedIDs = append(undecidedIDs, largeObject.pointerIDs...)
-			}
-		}
-		undecided := inventory.NewObjectIDs(undecidedIDs)
-		return slices.DeleteFunc(ids, func(id object.ID) bool { return !candidateIDs.Contains(id) && !undecided.Contains(id) })
-	}
 	if err == nil {
-		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, dropDecidedPointers())
+		ids, err = p.excludeObjectsOfSources(ctx, purged.own.Name, request, purged.sources, search.dropDecidedObjects(ids))
 	}
-	if ids = dropDecidedPointers(); err == nil && len(ids) > 0 {
+	if ids = search.dropDecidedObjects(ids); err == nil && len(ids) > 0 {
 		ids, err = p.excludeReachedObjects(ctx, purged, transferred, network, ids)
 	}
-	if err != nil {
-		return nil, err
+	return slices.DeleteFunc(search.dropDecidedObjects(ids), func(id object.ID) bool { return !candidateIDs.Contains(id) }), err
+}
+
+// inheritAttribution covers what the plan takes from records: earlierIDs, whose record has earlier, and the objects of request.ObjectsOf.
+func (p *purgePlan) inheritAttribution(earlier repostate.Attribution, earlierIDs inventory.ObjectIDs, request Request) {
+	mayHaveLaterObjects := earlier == repostate.InferredAttribution || earlier == repostate.NotAttributed && p.Attribution == repostate.ProvenAttribution
+	if request.hasInferredObjects || len(earlierIDs) > 0 && mayHaveLaterObjects {
+		p.Attribution = repostate.InferredAttribution
 	}
-	for _, largeObject := range largeObjects {
-		if largeObject.hasAllPointersIn(ids) {
-			isDiscardedPrefix[largeObject.prefix] = true
+}
+
+// pointerSearch adds to candidateIDs the usual pointers of its Git LFS objects, so that a walk of former ref values can exclude those.
+type pointerSearch struct {
+	candidateIDs inventory.ObjectIDs
+	pointerIDs   map[object.ID][]object.ID
+}
+
+func newPointerSearch(candidateIDs inventory.ObjectIDs, lfsObjects []inventory.StoredLFSObject) pointerSearch {
+	search := pointerSearch{candidateIDs: candidateIDs, pointerIDs: make(map[object.ID][]object.ID)}
+	for _, lfsObject := range lfsObjects {
+		if candidateIDs.Contains(lfsObject.ID) {
+			search.pointerIDs[lfsObject.ID] = lfsObject.ListPointerIDs()
 		}
 	}
-	return slices.DeleteFunc(ids, func(id object.ID) bool { return !candidateIDs.Contains(id) }), nil
+	return search
+}
+
+func (s pointerSearch) listIDs() inventory.ObjectIDs {
+	return inventory.NewObjectIDs(slices.Concat(append(slices.Collect(maps.Values(s.pointerIDs)), s.candidateIDs)...))
+}
+
+// dropDecidedObjects returns ids without each Git LFS object that has lost one of its IDs there. Its other spellings would need a search of every relative.
+func (s pointerSearch) dropDecidedObjects(ids inventory.ObjectIDs) inventory.ObjectIDs {
+	isDropped := make(map[object.ID]bool)
+	for lfsID, pointerIDs := range s.pointerIDs {
+		if !ids.Contains(lfsID) || slices.ContainsFunc(pointerIDs, func(id object.ID) bool { return !ids.Contains(id) }) {
+			isDropped[lfsID] = true
+			for _, id := range pointerIDs {
+				isDropped[id] = !s.candidateIDs.Contains(id)
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id object.ID) bool { return isDropped[id] })
 }
 
 // excludeReachedObjects returns ids without the history of each value that a ref has had in segments of purged. It reads that from any copy.

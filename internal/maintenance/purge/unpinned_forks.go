@@ -22,13 +22,17 @@ import (
 // maxConcurrentLogReads bounds the logs that ScanCreations reads at once.
 const maxConcurrentLogReads = 64
 
-// CreationIndex maps the name of a source to the names whose logs have a creation from it, by a fork or a rename.
-type CreationIndex map[reponame.Name][]reponame.Name
+// CreationIndex holds the creations by forks and renames in the whole bucket. The zero value has none.
+type CreationIndex struct {
+	// holdersBySource maps the name of a source to the names whose logs have a creation from it.
+	holdersBySource map[reponame.Name][]reponame.Name
+	lost            lostCreations
+}
 
 // listUnpinnedHolders returns the sorted names that may have had a fork or new name of source whose pin its log lacks.
 // Links name those that a repair or recovery has found.
 func (p *Purger) listUnpinnedHolders(ctx context.Context, source reponame.Name, creations CreationIndex) ([]reponame.Name, error) {
-	holders := slices.Clone(creations[source])
+	holders := slices.Clone(creations.holdersBySource[source])
 	for info, err := range objstore.ListAll(ctx, p.Store, objstore.ListQuery{Prefix: keys.LinksRoot + string(source) + "~"}) {
 		if err != nil {
 			return nil, err
@@ -42,15 +46,19 @@ func (p *Purger) listUnpinnedHolders(ctx context.Context, source reponame.Name, 
 // ScanCreations reads every log of the bucket, because a log that has lost its end equals one that never had a fork.
 // It skips a log whose creations are lost or unreadable.
 func (p *Purger) ScanCreations(ctx context.Context) (CreationIndex, error) {
+	lost, err := p.scanLostCreations(ctx)
+	if err != nil {
+		return CreationIndex{}, err
+	}
 	logs := repolog.NewClient(objstore.WithoutWrites(transfer.DetectCorruption(p.Store)), repolog.Options{Logger: p.Logger})
 	defer logs.Close()
 	var mutex sync.Mutex
-	holdersBySource := make(CreationIndex)
+	holdersBySource := make(map[reponame.Name][]reponame.Name)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLogReads)
 	for name, err := range namescan.ScanNames(ctx, objstore.ConfirmListings(p.Store), namescan.Query{Prefixes: []string{""}, Limit: objstore.MaxPageKeys}) {
 		if err != nil || groupContext.Err() != nil {
-			return nil, errors.Join(err, group.Wait(), ctx.Err())
+			return CreationIndex{}, errors.Join(err, group.Wait(), ctx.Err())
 		}
 		group.Go(panicguard.Wrap(func() error {
 			sources, err := listSourceNames(groupContext, logs.Open(name))
@@ -65,7 +73,7 @@ func (p *Purger) ScanCreations(ctx context.Context) (CreationIndex, error) {
 			return err
 		}))
 	}
-	return holdersBySource, group.Wait()
+	return CreationIndex{holdersBySource, lost}, group.Wait()
 }
 
 // listSourceNames returns the source of each fork or rename that has created a repository in log. With an error, it returns those before that.
@@ -78,13 +86,19 @@ func listSourceNames(ctx context.Context, log *repolog.Log) (sources []reponame.
 		if err != nil {
 			return sources, err
 		}
-		for _, decision := range record.Decisions {
-			if create := decision.Operation.Create; create != nil && create.Source != nil && decision.Verdict.IsAccepted() {
-				sources = append(sources, create.Source.Name)
-			}
-		}
+		sources = appendSourceNames(sources, record)
 	}
 	return sources, nil
+}
+
+// appendSourceNames appends the source of each fork or rename that record has accepted.
+func appendSourceNames(sources []reponame.Name, record *repostate.SlotRecord) []reponame.Name {
+	for _, decision := range record.Decisions {
+		if create := decision.Operation.Create; create != nil && create.Source != nil && decision.Verdict.IsAccepted() {
+			sources = append(sources, create.Source.Name)
+		}
+	}
+	return sources
 }
 
 // loadWholeLog returns a segment of name without an Incarnation.

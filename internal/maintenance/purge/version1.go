@@ -26,7 +26,7 @@ type version1History struct {
 func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (version1History, error) {
 	history, err := readVersion1Slots(ctx, repo)
 	if errors.Is(err, repostate.ErrDamaged) && repo.State.Slot > 1 {
-		if second, secondErr := repo.Log.History.ReadRecord(ctx, 2); secondErr == nil && second.LegacyVersion != 1 && !second.IsLost {
+		if second, secondErr := repo.Log.History.ReadRecord(ctx, 2); secondErr == nil && second.EarlierVersion != 1 && !second.IsLost {
 			return version1History{}, nil
 		}
 	}
@@ -35,7 +35,7 @@ func readVersion1History(ctx context.Context, repo lineage.SyncedRepository) (ve
 
 func readVersion1Slots(ctx context.Context, repo lineage.SyncedRepository) (history version1History, _ error) {
 	for record, err := range repo.Log.History.ReadRecords(ctx, 1, repo.State.Slot) {
-		if err != nil || record.LegacyVersion != 1 {
+		if err != nil || record.EarlierVersion != 1 {
 			return history, err
 		}
 		for _, decision := range record.Decisions {

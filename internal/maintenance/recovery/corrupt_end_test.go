@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 func TestMissingLastSlotAfterACorruptOneIsReported(t *testing.T) {
@@ -38,4 +39,22 @@ func TestMissingLastSlotAfterACorruptOneIsReported(t *testing.T) {
 			f.requireBranches(web, "first", "main")
 		})
 	}
+}
+
+func TestMissingLastSlotAfterAnUnreadableOneIsReported(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		for _, branch := range []string{"first", "unreadable", "main"} {
+			f.pushBranch(web, branch)
+		}
+		uploadKey := f.pushBranch(web, "topic")
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.removeSlots(web, 4, 4)
+		f.failReads(keys.GetSlotKey(web, 2))
+		f.recoverBucket()
+		f.repairLog(web)
+
+		require.Equal(t, []reponame.Name{web}, f.collectForADay(web))
+		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, uploadKey))
+	})
 }

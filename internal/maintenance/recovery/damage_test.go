@@ -50,15 +50,14 @@ func (f *fixture) pushBranch(name reponame.Name, branch string) string {
 	return f.Push(name, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch)).Pack.Key
 }
 
-// addLargeObject returns the key of the object.
-func (f *fixture) addLargeObject(name reponame.Name) string {
-	const content = "large"
-	largeObject := repostate.LargeObject{
-		OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(name, f.Sync(name).CreatedSlot),
-	}
-	require.NoError(f.t, f.store.Create(f.t.Context(), largeObject.LFSPrefix+largeObject.OID, []byte(content)))
-	f.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
-	return largeObject.LFSPrefix + largeObject.OID
+// addLFSObject returns the key of the object.
+func (f *fixture) addLFSObject(name reponame.Name) string { return f.addLFSContent(name, "large") }
+
+func (f *fixture) addLFSContent(name reponame.Name, content string) string {
+	lfsObject := f.Sync(name).NewLFSObject(name, fmt.Sprintf("%x", sha256.Sum256([]byte(content))), int64(len(content)))
+	require.NoError(f.t, f.store.Create(f.t.Context(), lfsObject.LFSPrefix+lfsObject.OID, []byte(content)))
+	f.Submit(name, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}})
+	return lfsObject.LFSPrefix + lfsObject.OID
 }
 
 func (f *fixture) renameRepository(names ...reponame.Name) {
@@ -110,10 +109,13 @@ func (f *fixture) repairLog(name reponame.Name) {
 // recoverBucket returns the names that are reported as damaged, and the refs whose pushes are reported as lost.
 func (f *fixture) recoverBucket() (damagedNames []reponame.Name, lostRefs []string) {
 	f.Stop()
-	for _, report := range maintenancetest.RequireRecover(f.t, f.store, recovery.Options{}) {
-		if report.Damage != "" {
-			damagedNames = append(damagedNames, report.Repository)
-		}
+	reports := maintenancetest.RequireRecover(f.t, f.store, recovery.Options{})
+	f.Instance = maintenancetest.StartInstance(f.t, f.store)
+	return listDamagedNames(reports), listLostRefs(reports)
+}
+
+func listLostRefs(reports []recovery.Report) (lostRefs []string) {
+	for _, report := range reports {
 		for _, event := range report.Lost {
 			for _, update := range event.Updates {
 				if event.Kind == "push" {
@@ -122,8 +124,7 @@ func (f *fixture) recoverBucket() (damagedNames []reponame.Name, lostRefs []stri
 			}
 		}
 	}
-	f.Instance = maintenancetest.StartInstance(f.t, f.store)
-	return damagedNames, lostRefs
+	return lostRefs
 }
 
 // requireBranches requires name to be intact with exactly those branches, now and after a month of collection.
@@ -195,7 +196,7 @@ func TestOldMissingKeyLeavesTheRepositoryUnchanged(t *testing.T) {
 	for lifecycle, change := range withFork {
 		for kind, addKey := range map[string]func(*fixture) string{
 			"pack":       func(f *fixture) string { return f.pushBranch(web, "old") },
-			"LFS object": func(f *fixture) string { f.pushBranch(web, "old"); return f.addLargeObject(web) },
+			"LFS object": func(f *fixture) string { f.pushBranch(web, "old"); return f.addLFSObject(web) },
 		} {
 			runWithFixture(t, lifecycle+", "+kind, func(t *testing.T, f *fixture) {
 				f.pushBranch(web, "main")
@@ -307,8 +308,7 @@ func TestGapBeforeAResetIsNoWholeLog(t *testing.T) {
 		f.deleteKeys(keys.GetSlotKey(web, 2))
 		f.repairLog(web)
 		f.deleteKeys(keys.GetSlotKey(web, 4))
-		_, lostRefs := f.recoverBucket()
-		assert.Equal(t, []string{"refs/heads/fifth"}, lostRefs)
+		assert.Equal(t, []string{"refs/heads/fifth"}, f.discardMissingLogs())
 		f.requireBranches(web, "main", "rebuilt", "third")
 	})
 }
@@ -355,7 +355,7 @@ func TestRecentDamagedFileCountsAsMissing(t *testing.T) {
 	} {
 		for subject, addKey := range map[string]func(*fixture) string{
 			"pack":       func(f *fixture) string { return f.pushBranch(web, "topic") },
-			"LFS object": func(f *fixture) string { return f.addLargeObject(web) },
+			"LFS object": func(f *fixture) string { return f.addLFSObject(web) },
 		} {
 			runWithFixture(t, kind+" "+subject, func(t *testing.T, f *fixture) {
 				f.pushBranch(web, "main")
@@ -365,7 +365,7 @@ func TestRecentDamagedFileCountsAsMissing(t *testing.T) {
 				damage(f, key)
 				damagedNames, _ := f.recoverBucket()
 				assert.Empty(t, damagedNames)
-				assert.Zero(t, f.Sync(site).LargeObjects.Len())
+				assert.Zero(t, f.Sync(site).LFSObjects.Len())
 				f.requireBranches(site, "main")
 			})
 		}
@@ -375,7 +375,7 @@ func TestRecentDamagedFileCountsAsMissing(t *testing.T) {
 func TestUnreadableFileIsReportedAndNotDiscarded(t *testing.T) {
 	for subject, addKey := range map[string]func(*fixture) string{
 		"pack":       func(f *fixture) string { return f.pushBranch(web, "topic") },
-		"LFS object": func(f *fixture) string { f.pushBranch(web, "topic"); return f.addLargeObject(web) },
+		"LFS object": func(f *fixture) string { f.pushBranch(web, "topic"); return f.addLFSObject(web) },
 	} {
 		runWithFixture(t, subject, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
-	"path"
 	"slices"
 	"strings"
 
@@ -28,19 +27,44 @@ type draft struct {
 	lastValidSlot uint64
 	// substitutedKeys holds the missing packs that others replace, and unsubstitutedKeys the other missing keys of head.
 	substitutedKeys, unsubstitutedKeys []string
+	// undoesLastPruning means that a substitute for those packs predates the last pruning, and so may hold the pruned objects.
+	undoesLastPruning bool
 	// mayLackLastSlot means that the name is damaged, and an upload may belong to a further slot, although no key proves one.
 	mayLackLastSlot bool
 	// lacksReportedSlot means that a slot which an earlier run has reported as missing may still not have arrived.
 	lacksReportedSlot bool
+	// needsFormerPacks means that the name is damaged, and that a former name has retired packs from which a later run may restore it.
+	// hasFormerPacks marks the owners of those packs.
+	needsFormerPacks, hasFormerPacks bool
 	// undoneArrivals holds the creations by a rename among the undone slots.
 	undoneArrivals []arrival
 	clock          *objstore.Clock
 	report         Report
 	// appended holds the new slots. Those from releaseIndex on are written after the earlier ones of every name.
-	appended     []*repostate.Record
+	appended     []*repostate.SlotRecord
 	releaseIndex int
 	links        []keys.Link
-	garbageKeys  []string
+	// releasedKeys holds the packs and Git LFS prefixes of the states that the plan drops. Other states may still protect them.
+	releasedKeys []string
+	// savedFiles holds the keys to copy to keys.LostRoot, and garbageKeys the content keys to delete afterwards.
+	savedFiles  []objstore.ObjectInfo
+	garbageKeys []string
+}
+
+// addUndoneCreations takes an undone slot.
+func (d *draft) addUndoneCreations(record *repostate.SlotRecord) {
+	d.undoneArrivals = append(d.undoneArrivals, listArrivals(record)...)
+	for _, decision := range record.Decisions {
+		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() {
+			d.releasePacks(create.Packs)
+		}
+	}
+}
+
+func (d *draft) releasePacks(packs []*repostate.Pack) {
+	for _, pack := range packs {
+		d.releasedKeys = append(d.releasedKeys, pack.Key)
+	}
 }
 
 // appendOperation plans a slot that holds only operation.
@@ -153,9 +177,39 @@ func (d *draft) listUndecidedKeys() []string {
 
 func (d *draft) isDamaged() bool { return d.report.Damage != "" }
 
+// isChanged reports whether the plan adds or drops a slot or content of the name.
+func (d *draft) isChanged() bool { return !d.report.isEmpty() || len(d.appended) > 0 }
+
+// lacksSlots reports whether some key proves a slot after the stored history.
+func (d *draft) lacksSlots() bool { return d.report.LastKnownSlot > d.head.state.Slot }
+
+// lacksWholeLog reports whether the name has no slots but those of an earlier run, which may have been interrupted.
+func (d *draft) lacksWholeLog() bool {
+	return d.head.lastServedAt.IsZero() && d.getLastSlot() == d.head.state.Slot && !d.head.state.Exists()
+}
+
+// hasUploadMarker reports whether an interrupted run has begun to change the name. That run may have deleted every slot.
+func (d *draft) hasUploadMarker() bool {
+	_, isListed := d.content[getUploadMarkerKey(d.name)]
+	return isListed
+}
+
+// hasUnknownState reports whether d is damaged and its last state cannot be read, so that it may use packs that its draft does not protect.
+func (d *draft) hasUnknownState() bool {
+	return d.isDamaged() && (d.state.Slot < max(d.report.LastKnownSlot, 1) || d.mayLackLastSlot || d.lacksReportedSlot || d.needsFormerPacks)
+}
+
+// listStaleKeys returns the derived keys that may have been computed from an undone slot.
+func (d *draft) listStaleKeys() []string {
+	return slices.DeleteFunc(slices.Clone(d.derivedKeys), func(key string) bool {
+		slot := parseDerivedSlot(key)
+		return slot > 0 && slot <= d.lastValidSlot
+	})
+}
+
 // isSettled reports whether the name is whole, needs no collection, and shares nothing with another name.
 func (d *draft) isSettled() bool {
-	return d.report.isEmpty() && !d.hasUncheckedCopies() && !d.needsCollection() && len(d.state.Pins)+len(d.state.Sources) == 0
+	return d.report.isEmpty() && !d.hasUncheckedCopies() && !d.needsCollection() && len(d.state.Pins)+len(d.state.Sources)+len(d.departures) == 0
 }
 
 // needsCollection reports whether a due marker, which the copy may lack, must lead a sweep to the name.
@@ -169,14 +223,6 @@ func (d *draft) needsCollection() bool {
 	return state.Status == repostate.Frozen || state.LastDiscardSlot > state.PrunedThroughSlot || state.HasCondemnedPacks() ||
 		slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder == "" }) ||
 		slices.ContainsFunc(state.Sources, state.CanReleaseSource)
-}
-
-// getProtectionKey returns the element of State.GetProtectedKeys that would protect key.
-func getProtectionKey(key string) string {
-	if strings.HasPrefix(key, keys.LFSRoot) {
-		return path.Dir(key) + "/"
-	}
-	return key
 }
 
 // hasUncheckedCopies reports whether the name has copies of slots or objects that may be ahead of every other key.

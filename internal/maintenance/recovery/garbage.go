@@ -3,67 +3,124 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"maps"
+	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
-// so none of them may ever be committed: each is deleted, or fenced if a fork has inherited it.
-func (p *planner) planGarbage(context.Context) error {
-	isProtected := p.listProtectedKeys()
-	unknown := p.findUnknownState()
-	for _, d := range p.listUndamagedDrafts() {
-		if unknown != nil {
-			d.protectUndecidedObjects(isProtected)
+// garbagePlanner disposes of the keys that no kept state needs.
+type garbagePlanner struct {
+	drafts *draftSet
+	// lostPrefix is the prefix of this run under keys.LostRoot.
+	lostPrefix string
+}
+
+func (g *garbagePlanner) planGarbage(ctx context.Context) error {
+	if err := g.loadOwners(ctx); err != nil {
+		return err
+	}
+	isProtected, hasUnknownState := g.drafts.listProtectedKeys(), g.drafts.findUnknownState() != nil
+	isSaved := make(map[string]bool)
+	for _, d := range g.drafts.listUndamagedDrafts() {
+		// A name with an unknown state may have inherited any object. A run that finds the log of that fork links them.
+		isKept := func(key string) bool {
+			return isProtected[getProtectionKey(key)] || hasUnknownState && mayHoldObjects(key) && !d.isDecided(key)
 		}
-		if err := d.planGarbage(isProtected); err != nil {
+		if err := d.planGarbage(isKept); err != nil {
 			return err
+		} else if !d.isChanged() {
+			continue
+		}
+		for _, info := range g.listDroppedFiles(d, isProtected) {
+			if !isSaved[info.Key] {
+				isSaved[info.Key], d.savedFiles = true, append(d.savedFiles, info)
+			}
+		}
+		if len(d.savedFiles) > 0 {
+			d.report.addAction("save %d dropped keys under %s", len(d.savedFiles), g.lostPrefix)
 		}
 	}
 	return nil
 }
 
-// protectUndecidedObjects adds to isProtected the undecided packs and Git LFS objects of d, which a name with an unknown state may have inherited.
-// A run that finds the log of that fork links them, and one that discards it deletes them.
-func (d *draft) protectUndecidedObjects(isProtected map[string]bool) {
-	for _, key := range d.listUndecidedKeys() {
-		if mayHoldObjects(key) {
-			isProtected[getProtectionKey(key)] = true
+// loadOwners completes the releasedKeys of each draft, and drafts their owners, whose states may protect them.
+func (g *garbagePlanner) loadOwners(ctx context.Context) error {
+	for _, d := range g.drafts.listUndamagedDrafts() {
+		if d.lastValidSlot < d.head.state.Slot || len(d.substitutedKeys) > 0 {
+			d.releasePacks(d.head.state.GetProtectedPacks())
+		}
+		for _, key := range d.releasedKeys {
+			if _, err := g.drafts.loadOwner(ctx, key); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
-// listProtectedKeys returns the set of the keys that any draft protects.
-func (p *planner) listProtectedKeys() map[string]bool {
-	isProtected := make(map[string]bool)
-	for _, d := range p.drafts {
-		maps.Copy(isProtected, d.state.GetProtectedKeys())
+// listDroppedFiles returns the undone slots of d with their copies, and the content that the run deletes or leaves to collection.
+func (g *garbagePlanner) listDroppedFiles(d *draft, isProtected map[string]bool) (files []objstore.ObjectInfo) {
+	for _, slot := range d.listUndoneSlots() {
+		files = append(files, objstore.ObjectInfo{Key: keys.GetSlotKey(d.name, slot)})
 	}
-	return isProtected
+	for _, key := range d.listStaleKeys() {
+		if d.lastValidSlot < d.report.LastKnownSlot && holdsSlots(d.name, key) {
+			files = append(files, objstore.ObjectInfo{Key: key})
+		}
+	}
+	for _, key := range d.listUndecidedKeys() {
+		if info := d.content[key]; !isProtected[getProtectionKey(key)] && key != getUploadMarkerKey(d.name) {
+			files = append(files, info)
+		}
+	}
+	// A Git LFS object that no kept slot has registered is served no more, although its prefix may stay protected.
+	for _, info := range d.listFiles(keys.GetLFSPrefix(d.name, d.state.CreatedSlot)) {
+		if _, isRegistered := d.additions[info.Key]; !isRegistered && !d.report.isEmpty() {
+			files = append(files, info)
+		}
+	}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(d.releasedKeys))) {
+		if owner, _ := keys.ParseRepository(key); !isProtected[key] {
+			files = append(files, g.drafts.byName[owner].listFiles(key)...)
+		}
+	}
+	return files
 }
 
-func (d *draft) planGarbage(isProtected map[string]bool) (err error) {
+// holdsSlots reports whether a derived key of name is a checkpoint, a ref table or a copy of slots. The others can be computed again.
+func holdsSlots(name reponame.Name, key string) bool {
+	return strings.HasPrefix(key, keys.LogRoot) || key == keys.GetTailKey(name) || strings.HasPrefix(key, keys.GetDerivedKey(name, keys.ResetCopy, ""))
+}
+
+// planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
+// so none of them may ever be committed: each is deleted, or fenced if isKept selects it.
+func (d *draft) planGarbage(isKept func(key string) bool) (err error) {
+	floor, fencedCount := d.state.Floor, 0
 	for _, key := range d.listUndecidedKeys() {
-		if !isProtected[getProtectionKey(key)] {
+		if !isKept(key) {
 			d.garbageKeys = append(d.garbageKeys, key)
-		} else if strings.HasPrefix(key, keys.UploadsRoot) && parseBaseSlot(key) >= d.state.Floor {
-			err = cmp.Or(err, d.fencePast(parseBaseSlot(key)))
+		} else if strings.HasPrefix(key, keys.UploadsRoot) && parseBaseSlot(key) >= floor {
+			fencedCount, err = fencedCount+1, cmp.Or(err, d.fencePast(parseBaseSlot(key)))
 		}
+	}
+	if fencedCount > 0 {
+		d.report.addAction("fence %d uploads that no slot refers to, and that another name may use", fencedCount)
 	}
 	for key := range d.content { // Collection takes a key from beyond the end of the log as the sign of a copy.
-		if isProtected[getProtectionKey(key)] {
+		if _, isGarbage := slices.BinarySearch(d.garbageKeys, key); !isGarbage {
 			err = cmp.Or(err, d.extendTo(max(parseBaseSlot(key), 1)))
 		}
 	}
 	if err != nil || len(d.garbageKeys) == 0 {
 		return err
 	}
-	d.report.addAction("delete %d keys that no slot refers to", len(d.garbageKeys))
+	d.report.addAction("remove %d keys that no slot refers to", len(d.garbageKeys))
 	for _, key := range d.garbageKeys {
 		if mayHoldObjects(key) && d.lacksWholeLog() {
-			d.report.addAction("delete %s (%d bytes), since the copy has no log of this name", key, d.content[key].Size)
+			d.report.addAction("remove %s (%d bytes), since the copy has no log of this name", key, d.content[key].Size)
 		}
 	}
 	return d.fencePast(d.state.Slot)

@@ -1,13 +1,9 @@
 package recovery
 
 import (
-	"context"
-	"errors"
-	"iter"
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -17,7 +13,7 @@ import (
 // history is the result of replaying a log from its first slot.
 type history struct {
 	state *repostate.State
-	// decidedUploads and decidedPacks hold the announcements and the keys of the packs that have a verdict.
+	// decidedUploads and decidedPacks hold the uploads and the keys of the packs that have a verdict.
 	decidedUploads map[repostate.UploadID]bool
 	decidedPacks   map[string]bool
 	// departures holds the renames that redirected the name, and arrivals the creations by a rename to it.
@@ -27,9 +23,10 @@ type history struct {
 	deletedStates map[uint64]*repostate.State
 	// restoredPinIDs holds, by its slot, the pin of the deletion that each restore has undone.
 	restoredPinIDs map[uint64]uint64
-	// keyTimes holds the time at which each pack and Git LFS object first became live in this log.
-	keyTimes   map[string]repostate.Timestamp
+	// additions holds the slot in which each pack and Git LFS object first became live in this log.
+	additions  map[string]addition
 	lastFreeze repository.Rename
+	removals   removalTracker
 	// erasedGaps holds the missing and damaged slots before the last erasure.
 	erasedGaps []uint64
 	// lastServedAt and lastServedSlot are those of the last operation that recovery did not append.
@@ -40,6 +37,15 @@ type history struct {
 type departure struct {
 	repository.Rename
 	redirectSlot uint64
+	// pinID is the pin that the rename has placed, whether or not the state still has it.
+	pinID uint64
+	// isResolved means that a run has released that pin, after it had recovered or reported a rename that the target lacks.
+	isResolved bool
+}
+
+type addition struct {
+	slot uint64
+	time repostate.Timestamp
 }
 
 type arrival struct {
@@ -50,80 +56,12 @@ type arrival struct {
 func newHistory(state *repostate.State) *history {
 	return &history{
 		state: state, deletedStates: make(map[uint64]*repostate.State),
-		restoredPinIDs: make(map[uint64]uint64), keyTimes: make(map[string]repostate.Timestamp),
+		restoredPinIDs: make(map[uint64]uint64), additions: make(map[string]addition),
 		decidedUploads: make(map[repostate.UploadID]bool), decidedPacks: make(map[string]bool),
 	}
 }
 
-// listLog returns the listing of name with its last reset.
-func (p *planner) listLog(ctx context.Context, name reponame.Name) (*listing, error) {
-	listed, err := p.inventory.listName(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	for slots := listed.slots; len(slots) > 0; {
-		last, err := p.findIntactRecord(ctx, listed, slices.Backward(slots))
-		if err != nil || last == nil || last.LastResetSlot == 0 {
-			return listed, err
-		}
-		record, err := p.readIntactRecord(ctx, listed, last.LastResetSlot)
-		if err != nil {
-			return nil, err
-		} else if record != nil && record.GetReset() != nil {
-			listed.reset, listed.resetSummary = record.GetReset(), record.GetReset().GetSummary()
-			break
-		}
-		index, _ := slices.BinarySearch(slots, min(last.LastResetSlot, last.Slot))
-		slots = slots[:index]
-	}
-	return listed, nil
-}
-
-// replayLog applies slots 1 through lastSlot of the repaired history, and stops early at one that is
-// missing, damaged or of another history. visit, unless nil, receives the result after each slot.
-func (p *planner) replayLog(ctx context.Context, listed *listing, lastSlot uint64, visit func(*history) error) (*history, error) {
-	h, reset := newHistory(&repostate.State{}), listed.resetSummary
-	for slot := uint64(1); slot <= lastSlot; {
-		for record, err := range p.readRecords(ctx, listed, slot, lastSlot) {
-			if err != nil && !isMissingOrDamaged(err) {
-				return nil, err
-			}
-			follows := err == nil && (record.GetReset() != nil ||
-				slot == h.state.Slot+1 && (record.FollowsState(h.state) || reset.SupersedesSlot(slot) || reset.SupersedesSlot(slot-1)))
-			if !follows && !reset.ErasesSlot(slot) { // An erasure needs no earlier slot.
-				return h, nil
-			}
-			if err != nil {
-				h.erasedGaps = append(h.erasedGaps, slot)
-			}
-			if slot++; !follows {
-				continue
-			}
-			if h.applyRecord(listed.name, record); visit != nil {
-				if err := visit(h); err != nil {
-					return nil, err
-				}
-			}
-		}
-	}
-	return h, nil
-}
-
-// readRecords yields the records from firstSlot on, at least one and at most through lastSlot. It reads no superseded slot.
-func (p *planner) readRecords(ctx context.Context, listed *listing, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
-	superseded := listed.resetSummary.SupersededSlots
-	index, isSuperseded := slices.BinarySearch(superseded, firstSlot)
-	if isSuperseded {
-		return func(yield func(*repostate.Record, error) bool) {
-			yield(repostate.DecodeRecord(listed.reset.Substitutes[index].Frame, firstSlot))
-		}
-	} else if index < len(superseded) {
-		lastSlot = min(lastSlot, superseded[index]-1)
-	}
-	return p.logs.Open(listed.name).History.ReadRecords(ctx, firstSlot, lastSlot)
-}
-
-func (h *history) addRestores(record *repostate.Record) {
+func (h *history) addRestores(record *repostate.SlotRecord) {
 	for _, decision := range record.Decisions {
 		if create := decision.Operation.Create; create != nil && create.RestoredPinID != 0 && decision.Verdict.IsAccepted() {
 			h.restoredPinIDs[record.Slot] = create.RestoredPinID
@@ -131,7 +69,7 @@ func (h *history) addRestores(record *repostate.Record) {
 	}
 }
 
-func (h *history) addDecisions(record *repostate.Record) {
+func (h *history) addDecisions(record *repostate.SlotRecord) {
 	for _, decision := range record.Decisions {
 		if h.decidedUploads[decision.ID] = true; decision.Operation.Pack != nil {
 			h.decidedPacks[decision.Operation.Pack.Key] = true
@@ -139,36 +77,37 @@ func (h *history) addDecisions(record *repostate.Record) {
 	}
 }
 
-// addKeyTimes follows the slot that has led to h.state, and whose operation is accepted.
-func (h *history) addKeyTimes(operation *repostate.Operation) {
+// addLiveKeys follows the slot that has led to h.state, and whose operation is accepted.
+func (h *history) addLiveKeys(operation *repostate.Operation) {
 	addKey := func(key string) {
-		if _, isKnown := h.keyTimes[key]; !isKnown {
-			h.keyTimes[key] = h.state.Time
+		if _, isKnown := h.additions[key]; !isKnown {
+			h.additions[key] = addition{h.state.Slot, h.state.Time}
 		}
 	}
 	switch {
 	case operation.Pack != nil:
 		addKey(operation.Pack.Key)
-	case operation.AddLargeObjects != nil:
-		for _, largeObject := range operation.AddLargeObjects.Objects {
-			addKey(largeObject.LFSPrefix + largeObject.OID)
+	case operation.AddLFSObjects != nil:
+		for _, lfsObject := range operation.AddLFSObjects.Objects {
+			addKey(lfsObject.LFSPrefix + lfsObject.OID)
 		}
 	case operation.Create != nil, operation.Reset != nil:
 		for _, pack := range h.state.Packs {
 			addKey(pack.Key)
 		}
-		for largeObject := range h.state.LargeObjects.All() {
-			addKey(largeObject.LFSPrefix + largeObject.OID)
+		for lfsObject := range h.state.LFSObjects.All() {
+			addKey(lfsObject.LFSPrefix + lfsObject.OID)
 		}
 	}
 }
 
-func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {
+func (h *history) applyRecord(name reponame.Name, record *repostate.SlotRecord) {
 	previous := h.state
 	h.state = previous.Apply(record)
 	h.addRestores(record)
 	h.arrivals = append(h.arrivals, listArrivals(record)...)
 	h.addDecisions(record)
+	h.removals.trackRemovals(record)
 	sequence := previous.Sequence
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
@@ -178,19 +117,46 @@ func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {
 		if !decision.Verdict.IsAccepted() {
 			continue
 		}
-		h.addKeyTimes(operation)
+		h.addLiveKeys(operation)
 		switch sequence++; {
 		case operation.Freeze != nil:
 			h.lastFreeze = repository.Rename{Source: name, Target: operation.Freeze.Target, FrozenSlot: record.Slot, TargetSlot: operation.Freeze.TargetSlot}
 		case operation.Delete != nil && operation.Delete.RedirectTo != "":
-			h.departures = append(h.departures, departure{h.lastFreeze, record.Slot})
+			pin, _ := h.lastFreeze.FindPin(previous.ApplyThrough(record, sequence-1))
+			h.departures = append(h.departures, departure{Rename: h.lastFreeze, redirectSlot: record.Slot, pinID: pin.ID})
 		case operation.Delete != nil:
 			h.deletedStates[sequence] = previous.ApplyThrough(record, sequence-1)
+		case operation.Unpin != nil && operation.Actor == actor && !operation.Unpin.KeepsLFSPrefixes:
+			h.resolveDepartures(operation.Unpin.PinIDs)
 		}
 	}
 }
 
-func listArrivals(record *repostate.Record) (arrivals []arrival) {
+func (h *history) resolveDepartures(pinIDs []uint64) {
+	h.departures = slices.Clone(h.departures) // draft.head may share them.
+	for index, rename := range h.departures {
+		h.departures[index].isResolved = rename.isResolved || slices.Contains(pinIDs, rename.pinID)
+	}
+}
+
+func (h *history) listUnresolvedDepartures() []departure {
+	return slices.DeleteFunc(slices.Clone(h.departures), func(rename departure) bool { return rename.isResolved })
+}
+
+// findCompletePin returns the pin of rename if that still protects the packs. The target releases them after its first repack.
+func (h *history) findCompletePin(rename departure) (repostate.Pin, bool) {
+	pin, isPinned := rename.FindPin(h.state)
+	return pin, isPinned && !pin.IsLFSOnly && pin.Slot <= rename.redirectSlot
+}
+
+// hasReceived reports whether h, the history of the target of rename, has or has erased the creation by it. source is the state of the old name.
+func (h *history) hasReceived(rename departure, source *repostate.State) bool {
+	pin, isPinned := rename.FindPin(source)
+	return hasArrival(h.arrivals, rename.Rename) || h.state.LastReset.LastErasureSlot > rename.TargetSlot ||
+		isPinned && pin.Slot <= rename.redirectSlot && repository.IsPinHeld(rename.Source, pin, h.state)
+}
+
+func listArrivals(record *repostate.SlotRecord) (arrivals []arrival) {
 	for _, decision := range record.Decisions {
 		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && create.Source != nil && create.Settings.RenamedFrom != "" {
 			arrivals = append(arrivals, arrival{create, record.Slot})
@@ -207,21 +173,4 @@ func (h *history) isDecided(key string) bool {
 
 func hasArrival(arrivals []arrival, rename repository.Rename) bool {
 	return slices.ContainsFunc(arrivals, func(created arrival) bool { return rename.IsOriginOf(created.Settings) })
-}
-
-// readIntactRecord returns nil for a slot that is missing or damaged.
-func (p *planner) readIntactRecord(ctx context.Context, listed *listing, slot uint64) (*repostate.Record, error) {
-	for record, err := range p.readRecords(ctx, listed, slot, slot) {
-		if !isMissingOrDamaged(err) {
-			return record, err
-		}
-	}
-	return nil, nil
-}
-
-// isUnreadable reports whether the store fails the reads of one key while it serves others.
-func isUnreadable(err error) bool { return errors.Is(err, objstore.ErrCorrupt) }
-
-func isMissingOrDamaged(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, repostate.ErrDamaged)
 }

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -40,7 +42,7 @@ type listing struct {
 	content map[string]objstore.ObjectInfo
 	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
 	derivedKeys []string
-	// reset is the last one that the copy has, or nil. Only planner.listLog sets it.
+	// reset is the last one that the copy has, or nil. Only logReader.listLog sets it.
 	reset        *repostate.Reset
 	resetSummary repostate.ResetSummary
 }
@@ -94,8 +96,8 @@ func (l *listing) getLastSlot() uint64 {
 	return l.slots[len(l.slots)-1]
 }
 
-// findLastKnownSlot returns the highest slot that a key names.
-func (l *listing) findLastKnownSlot() uint64 {
+// findLastNamedSlot returns the highest slot that a key names.
+func (l *listing) findLastNamedSlot() uint64 {
 	slot := l.getLastSlot()
 	for _, key := range l.derivedKeys {
 		slot = max(slot, parseDerivedSlot(key))
@@ -126,8 +128,22 @@ func parseBaseSlot(key string) uint64 {
 	} else if base, ok := keys.ParsePackKey(key); ok {
 		return base
 	}
-	createdSlot, _ := keys.ParseLFSKey(key)
-	return createdSlot
+	lfsKey, _ := keys.ParseLFSObjectKey(key)
+	return lfsKey.Base
+}
+
+// getProtectionKey returns the element of State.GetProtectedKeys that would protect key.
+func getProtectionKey(key string) string {
+	if strings.HasPrefix(key, keys.LFSRoot) {
+		return path.Dir(key) + "/"
+	}
+	return key
+}
+
+// mayHoldObjects reports whether a content key is a pack or a Git LFS object, and not only a manifest.
+func mayHoldObjects(key string) bool {
+	upload, isUpload := keys.ParseUploadKey(key)
+	return !isUpload || upload.HasPack
 }
 
 // listMissingKeys returns the live packs and Git LFS objects of state, a state of own.name, that the copy lacks.
@@ -144,8 +160,8 @@ func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *re
 			return nil, err
 		}
 	}
-	for largeObject := range state.LargeObjects.All() {
-		if err := addIfMissing(largeObject.LFSPrefix+largeObject.OID, largeObject.Size); err != nil {
+	for lfsObject := range state.LFSObjects.All() {
+		if err := addIfMissing(lfsObject.LFSPrefix+lfsObject.OID, lfsObject.Size); err != nil {
 			return nil, err
 		}
 	}
@@ -161,6 +177,21 @@ func (i *inventory) findContent(ctx context.Context, own *listing, key string) (
 	}
 	info, isListed = own.content[key]
 	return info, isListed, nil
+}
+
+// listFiles returns the stored files that the element protectionKey of State.GetProtectedKeys covers.
+func (l *listing) listFiles(protectionKey string) (files []objstore.ObjectInfo) {
+	if info, isListed := l.content[protectionKey]; isListed {
+		return append(files, info)
+	} else if !strings.HasPrefix(protectionKey, keys.LFSRoot) {
+		return nil
+	}
+	for key, info := range l.content {
+		if strings.HasPrefix(key, protectionKey) {
+			files = append(files, info)
+		}
+	}
+	return files
 }
 
 // hasContent reports whether key is listed with at least minSize bytes, and is not known to be corrupt.

@@ -111,20 +111,23 @@ func TestRemedyForAMissingLogKeepsThePacksOfAFork(t *testing.T) {
 	})
 }
 
-// copyWithRclone gives each key a new modification time, and records the original one.
-func (f *fixture) copyWithRclone() {
-	time.Sleep(time.Hour)
-	originalTimes := maintenancetest.ListModificationTimes(f.t, f.store)
-	f.renewModificationTimes(f.t, "")
-	f.store = maintenancetest.ReportOriginalTimes(f.store, originalTimes)
+// requireMoved requires that the bucket has key only under keys.LostRoot.
+func (f *fixture) requireMoved(key string) {
+	f.t.Helper()
+	require.Empty(f.t, maintenancetest.ListKeys(f.t, f.store, key))
+	require.True(f.t, slices.ContainsFunc(maintenancetest.ListKeys(f.t, f.store, keys.LostRoot), func(lostKey string) bool {
+		originalKey, _ := keys.ParseLostKey(lostKey)
+		return keys.GetIdentity(originalKey) == keys.GetIdentity(key)
+	}), "%s is not under %s", key, keys.LostRoot)
 }
 
-// discardMissingLogs requires that it leaves nothing for a further run.
-func (f *fixture) discardMissingLogs() {
+// discardMissingLogs requires that it leaves nothing for a further run. It returns the refs whose pushes are reported as lost.
+func (f *fixture) discardMissingLogs() (lostRefs []string) {
 	f.Stop()
-	maintenancetest.RequireRecover(f.t, f.store, recovery.Options{DiscardsMissingLogs: true})
+	reports := maintenancetest.RequireRecover(f.t, f.store, recovery.Options{DiscardsMissingLogs: true})
 	require.Empty(f.t, maintenancetest.RequireRecover(f.t, f.store, recovery.Options{DryRun: true}))
 	f.Instance = maintenancetest.StartInstance(f.t, f.store)
+	return listLostRefs(reports)
 }
 
 // removeLog returns the function that copies the log of name back.
@@ -141,7 +144,6 @@ func (f *fixture) removeLog(name reponame.Name) (restoreLog func()) {
 
 var copyMethods = map[string]func(*fixture){
 	"in place": func(*fixture) {},
-	"rclone":   (*fixture).copyWithRclone,
 	"without times": func(f *fixture) {
 		time.Sleep(time.Second)
 		f.renewModificationTimes(f.t, "")
@@ -159,7 +161,7 @@ func TestOldRepositoryWithoutItsLogIsKeptWhateverItsKeys(t *testing.T) {
 		"a Git LFS object": func(f *fixture) {
 			_, err := f.Node.Admin.Create(f.t.Context(), "tester", web, repoadmin.CreateOptions{})
 			require.NoError(f.t, err)
-			f.addLargeObject(web)
+			f.addLFSObject(web)
 		},
 		"a fork without packs": func(f *fixture) {
 			f.pushBranch(site, "main")
@@ -201,13 +203,13 @@ func TestFirstPushDuringACopyIsDiscardedOnlyOnRequest(t *testing.T) {
 
 			f.discardMissingLogs()
 
-			require.Empty(t, maintenancetest.ListKeys(t, f.store, key))
+			f.requireMoved(key)
 		})
 	}
 }
 
 func TestOldUploadsOfMissingSlotsAreKept(t *testing.T) {
-	for _, method := range []string{"in place", "rclone"} {
+	for method := range copyMethods {
 		runWithFixture(t, method, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")
 			f.pushBranch(web, "topic")
@@ -346,25 +348,20 @@ func TestOldUploadsOfMissingSlotsAreKeptInACopyWithoutTimes(t *testing.T) {
 	})
 }
 
-func TestLagAtTheEndOfALogIsRecovered(t *testing.T) {
+func TestMissingEndOfALogIsDiscardedOnlyOnRequest(t *testing.T) {
 	for method, copyBucket := range copyMethods {
 		for description, idleDuration := range map[string]time.Duration{"active": time.Hour, "idle": month} {
-			runWithFixture(t, description+", "+method, func(t *testing.T, f *fixture) {
+			runWithFixture(t, description+", "+method, func(_ *testing.T, f *fixture) {
 				f.pushBranch(web, "main")
 				time.Sleep(idleDuration)
 				f.pushBranch(other, "main")
 				uploadKey, _ := f.removeEndOfLog()
 				copyBucket(f)
 
-				damagedNames, _ := f.recoverBucket()
-				if method == "without times" && idleDuration == month { // An old loss leaves the same keys.
-					require.Equal(t, []reponame.Name{web}, damagedNames)
-					f.discardMissingLogs()
-				} else {
-					require.Empty(t, damagedNames)
-				}
+				f.requireUnchangedByRecovery(web)
+				f.discardMissingLogs()
 
-				require.Empty(t, maintenancetest.ListKeys(t, f.store, uploadKey))
+				f.requireMoved(uploadKey)
 				f.requireBranches(web, "main")
 			})
 		}
@@ -379,7 +376,7 @@ func TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited(t *tes
 			f.Fork(web, site)
 			f.pushBranch(site, "own")
 			restoreForkLog := f.removeLog(site)
-			f.deleteKeys(keys.GetSlotKey(web, 2), keys.GetSlotKey(web, 3), keys.GetCheckpointsPrefix(web), keys.GetLatestKey(web))
+			f.removeUnprovenEnd(web, 2)
 			f.Stop()
 
 			reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
@@ -396,7 +393,7 @@ func TestLaggingSourceKeepsTheUploadsThatAForkWithoutALogMayHaveInherited(t *tes
 				f.requireBranches(site, "main", "own", "topic")
 			} else {
 				f.discardMissingLogs()
-				require.Empty(t, maintenancetest.ListKeys(t, f.store, inheritedKey))
+				f.requireMoved(inheritedKey)
 			}
 			f.requireBranches(web, "main")
 		})

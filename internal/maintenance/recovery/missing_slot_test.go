@@ -1,14 +1,14 @@
 package recovery_test
 
 import (
-	"errors"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
@@ -30,6 +30,20 @@ func (f *fixture) removeSlots(name reponame.Name, firstSlot, lastSlot uint64) (r
 			require.NoError(f.t, f.store.Put(f.t.Context(), key, objstore.NewBody(contents[key])))
 		}
 	}
+}
+
+// removeUnprovenEnd deletes the slots of name from firstSlot on, and the uploads that would prove one of them.
+func (f *fixture) removeUnprovenEnd(name reponame.Name, firstSlot uint64) {
+	f.removeSlots(name, firstSlot, f.Sync(name).Slot)
+	f.removeUploads(name, firstSlot)
+}
+
+// removeUploads deletes the uploads of name whose base is at least firstBase.
+func (f *fixture) removeUploads(name reponame.Name, firstBase uint64) {
+	f.deleteKeys(slices.DeleteFunc(maintenancetest.ListKeys(f.t, f.store, keys.GetPrefix(keys.UploadsRoot, name)), func(key string) bool {
+		upload, _ := keys.ParseUploadKey(key)
+		return upload.Base < firstBase
+	})...)
 }
 
 // repackRepository also deletes the inputs.
@@ -60,8 +74,8 @@ var oldChanges = map[string]func(*fixture){
 	"two pushes": func(f *fixture) { f.pushBranch(web, "topic"); f.pushBranch(web, "later") },
 	"a repack":   func(f *fixture) { f.pushBranch(web, "topic"); f.repackRepository(web) },
 	"a fork":     func(f *fixture) { f.pushBranch(web, "topic"); f.pushBranch(web, "later"); f.Fork(web, site) },
-	"a Git LFS object without its announcement": func(f *fixture) {
-		f.addLargeObject(web)
+	"a Git LFS object without its upload": func(f *fixture) {
+		f.addLFSObject(web)
 		for _, key := range maintenancetest.ListKeys(f.t, f.store, keys.UploadsRoot) {
 			if upload, _ := keys.ParseUploadKey(key); !upload.HasPack {
 				f.deleteKeys(key)
@@ -133,7 +147,7 @@ func TestOldEndOfALogIsNotRolledBackAlthoughAForkHasItsPacks(t *testing.T) {
 	})
 }
 
-func TestRecentGapIsRolledBack(t *testing.T) {
+func TestRecentGapIsRolledBackOnlyOnRequest(t *testing.T) {
 	for method, copyBucket := range copyMethods {
 		for description, idleDuration := range map[string]time.Duration{"active": time.Hour, "idle": month} {
 			for _, hasUpload := range []bool{true, false} {
@@ -147,14 +161,8 @@ func TestRecentGapIsRolledBack(t *testing.T) {
 					}
 					copyBucket(f)
 
-					if idleDuration == month && (method == "without times" || !hasUpload) { // An old gap leaves the same keys.
-						f.requireUnchangedByRecovery(web)
-						f.discardMissingLogs()
-					} else {
-						damagedNames, lostRefs := f.recoverBucket()
-						require.Empty(t, damagedNames)
-						require.Equal(t, []string{"refs/heads/later"}, lostRefs)
-					}
+					f.requireUnchangedByRecovery(web)
+					require.Equal(t, []string{"refs/heads/later"}, f.discardMissingLogs())
 
 					f.requireBranches(web, "main")
 				})
@@ -163,35 +171,17 @@ func TestRecentGapIsRolledBack(t *testing.T) {
 	}
 }
 
-func TestRecentGapAfterARestoredSlotIsRolledBack(t *testing.T) {
-	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
-		f.pushBranch(web, "main")
-		time.Sleep(month)
-		f.renewModificationTimes(t, "")
-		time.Sleep(month)
-		f.pushBranch(web, "topic")
-		f.pushBranch(web, "later")
-		f.removeSlots(web, 2, 2)
-
-		damagedNames, _ := f.recoverBucket()
-
-		require.Empty(t, damagedNames)
-		f.requireBranches(web, "main")
-	})
-}
-
-func TestRecentCreationWithoutItsFirstSlotIsRolledBack(t *testing.T) {
-	for _, method := range []string{"in place", "rclone"} {
+func TestRecentCreationWithoutItsFirstSlotIsRolledBackOnlyOnRequest(t *testing.T) {
+	for method := range copyMethods {
 		runWithFixture(t, method, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")
 			f.pushBranch(web, "topic")
 			f.removeSlots(web, 1, 1)
 			copyMethods[method](f)
 
-			damagedNames, lostRefs := f.recoverBucket()
+			f.requireUnchangedByRecovery(web)
 
-			require.Empty(t, damagedNames)
-			require.Equal(t, []string{"refs/heads/topic"}, lostRefs)
+			require.Equal(t, []string{"refs/heads/topic"}, f.discardMissingLogs())
 		})
 	}
 }
@@ -225,7 +215,7 @@ func (f *fixture) removeOldLastSlot() (uploadKey string, restoreSlots func()) {
 }
 
 func TestOldUploadOfTheOnlyMissingSlotIsKept(t *testing.T) {
-	for _, method := range []string{"in place", "rclone"} {
+	for method := range copyMethods {
 		for _, isSlotCopied := range []bool{true, false} {
 			runWithFixture(t, fmt.Sprintf("%s, slot copied: %t", method, isSlotCopied), func(t *testing.T, f *fixture) {
 				_, restoreSlots := f.removeOldLastSlot()
@@ -293,18 +283,6 @@ func TestInterruptedRollbackToAnOldSlotIsFinishedInACopyWithoutTimes(t *testing.
 	}
 }
 
-func TestOldUploadOfTheOnlyMissingSlotIsKeptInACopyWithoutTimes(t *testing.T) {
-	var violation error
-	runWithFixture(t, "without times", func(t *testing.T, f *fixture) {
-		key, _ := f.removeOldLastSlot()
-		copyMethods["without times"](f)
-		if f.recoverBucket(); len(maintenancetest.ListKeys(t, f.store, key)) == 0 {
-			violation = errors.New("the old upload was deleted")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "the old upload was deleted")
-}
-
 func TestOldEndOfALogIsNotRolledBackAfterARecentRepack(t *testing.T) {
 	for method, copyBucket := range copyMethods {
 		runWithFixture(t, method, func(_ *testing.T, f *fixture) {
@@ -336,41 +314,79 @@ func (f *fixture) lagBehindRepack(idleDuration time.Duration) {
 	require.NoError(f.t, f.store.Create(f.t.Context(), checkpointKey, contents[checkpointKey]))
 }
 
-func TestCopyThatLagsBehindTheRepackOfAnIdleRepositoryIsRecovered(t *testing.T) {
-	for _, method := range []string{"in place", "rclone"} {
-		runWithFixture(t, method, func(t *testing.T, f *fixture) {
-			f.lagBehindRepack(month)
-			copyMethods[method](f)
+func TestSettledLogThatEndsBeforeARepackIsRolledBackOnlyOnRequest(t *testing.T) {
+	for description, idleDuration := range map[string]time.Duration{"old push": time.Hour, "recent push": month} {
+		for method, copyBucket := range copyMethods {
+			runWithFixture(t, description+", "+method, func(_ *testing.T, f *fixture) {
+				f.lagBehindRepack(idleDuration)
+				copyBucket(f)
 
-			damagedNames, _ := f.recoverBucket()
+				f.requireUnchangedByRecovery(web)
+				f.discardMissingLogs()
 
-			require.Empty(t, damagedNames)
-			f.requireBranches(web, "main")
-		})
+				f.requireBranches(web, "main")
+			})
+		}
 	}
 }
 
-func TestOldCopyOfASettledLogIsNotRolledBackAfterARecentRepack(t *testing.T) {
-	var violation error
-	runWithFixture(t, "in place", func(_ *testing.T, f *fixture) {
-		f.lagBehindRepack(time.Hour)
-		if damagedNames, _ := f.recoverBucket(); len(damagedNames) == 0 {
-			violation = errors.New("the old push was discarded")
-		}
+func TestRecentUploadAfterARecentLastSlotIsPrintedAndMoved(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		key := f.pushBranch(web, "topic")
+		f.removeSlots(web, 2, 2)
+
+		reports := maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+
+		require.Empty(t, listDamagedNames(reports))
+		require.Equal(t, "refs/heads/topic", reports[0].PossiblyLost[0].Updates[0].Ref)
+		f.requireMoved(key)
 	})
-	knownbug.ExpectFailure(t, violation, "the old push was discarded")
 }
 
-func TestCopyWithoutTimesThatLagsBehindTheRepackOfAnIdleRepositoryIsRecovered(t *testing.T) {
-	var violation error
-	runWithFixture(t, "without times", func(_ *testing.T, f *fixture) {
-		f.lagBehindRepack(month)
-		copyMethods["without times"](f)
-		if damagedNames, _ := f.recoverBucket(); len(damagedNames) > 0 {
-			violation = errors.New("the lagging repository is reported as damaged")
-			f.discardMissingLogs()
-		}
+func TestRefsThatOnlyADiscardedCheckpointHasArePrinted(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		f.pushBranch(web, "main")
+		uploadKey := f.pushBranch(web, "topic")
+		f.pushBranch(web, "later")
+		require.NoError(t, f.Open(web).Log.Settle(t.Context()))
+		f.deleteKeys(keys.GetSlotKey(web, 2), uploadKey)
+		f.requireUnchangedByRecovery(web)
+
+		require.ElementsMatch(t, []string{"refs/heads/topic", "refs/heads/later"}, f.discardMissingLogs())
+
+		f.requireMoved(keys.Checkpoint{Slot: 3}.GetKey(web))
+	})
+}
+
+func TestOldPinShowsThatAReusedNameLacksSlots(t *testing.T) {
+	runWithFixture(t, "in place", func(_ *testing.T, f *fixture) {
+		f.pushBranch(site, "first")
+		f.renameRepository(site, temporary)
+		f.pushBranch(web, "main")
+		forkSlot := f.Sync(site).Slot + 1
+		_, err := f.Node.Admin.Fork(f.t.Context(), "tester", web, site)
+		require.NoError(f.t, err)
+		time.Sleep(month)
+		f.pushBranch(other, "main")
+		f.removeUnprovenEnd(site, forkSlot)
+		f.removeUploads(site, forkSlot-1)
+
+		f.requireUnchangedByRecovery(site)
+	})
+}
+
+func TestLFSKeyAboveALostFloorShowsMissingSlots(t *testing.T) {
+	runWithFixture(t, "in place", func(t *testing.T, f *fixture) {
+		const lfsFloor = 4
+		f.pushBranch(web, "main")
+		key := fmt.Sprintf("%s%x", keys.GetLFSKeyStem(web, 1, lfsFloor), sha256.Sum256([]byte("large")))
+		require.NoError(t, f.store.Create(t.Context(), key, []byte("large")))
+
+		f.requireUnchangedByRecovery(web)
+		f.discardMissingLogs()
+
+		require.GreaterOrEqual(t, f.Sync(web).Slot, uint64(lfsFloor), "the next purge must fence that key")
 		f.requireBranches(web, "main")
 	})
-	knownbug.ExpectFailure(t, violation, "reported as damaged")
 }

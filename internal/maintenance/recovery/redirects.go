@@ -12,24 +12,24 @@ import (
 
 // recreateMiddleNames precedes the other renames, which may need the same names later. It recovers each rename
 // whose repository a later one has provably moved on, and returns the set of those.
-func (p *planner) recreateMiddleNames(ctx context.Context) (isRecovered map[repository.Rename]bool, _ error) {
+func (r *renamePlanner) recreateMiddleNames(ctx context.Context) (isRecovered map[repository.Rename]bool, _ error) {
 	arrivalsByOrigin := make(map[reponame.Name][]arrival)
-	for _, holder := range p.listUndamagedDrafts() {
+	for _, holder := range r.drafts.listUndamagedDrafts() {
 		for _, later := range holder.arrivals {
 			arrivalsByOrigin[later.Settings.RenamedFrom] = append(arrivalsByOrigin[later.Settings.RenamedFrom], later)
 		}
 	}
 	isRecovered = make(map[repository.Rename]bool)
-	for _, source := range p.listUndamagedDrafts() {
-		for _, rename := range source.departures {
+	for _, source := range r.drafts.listUndamagedDrafts() {
+		for _, rename := range source.listUnresolvedDepartures() {
 			if len(arrivalsByOrigin[rename.Target]) == 0 {
 				continue
 			}
-			renamed, _, err := p.loadRenamedState(ctx, source, rename)
+			renamed, _, err := r.loadRenamedState(ctx, source, rename)
 			if renamed != nil && slices.ContainsFunc(arrivalsByOrigin[rename.Target], func(later arrival) bool {
 				return later.Settings.OriginSlot > rename.TargetSlot && later.continuesRepository(renamed)
 			}) {
-				isRecovered[rename.Rename], err = true, p.recreateTarget(ctx, source, rename)
+				isRecovered[rename.Rename], err = true, r.recreateTarget(ctx, source, rename)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("recover the rename of %s to %s: %w", rename.Source, rename.Target, err)
@@ -40,16 +40,16 @@ func (p *planner) recreateMiddleNames(ctx context.Context) (isRecovered map[repo
 }
 
 // redirectRecreatedNames ends with a redirect each repository that recovery has created again, and that a later rename has provably moved on.
-func (p *planner) redirectRecreatedNames(ctx context.Context) error {
-	return p.redirectMiddleNames(ctx, p.drafts)
+func (r *renamePlanner) redirectRecreatedNames(ctx context.Context) error {
+	return r.redirectMiddleNames(ctx, r.drafts.byName)
 }
 
 // redirectMiddleNames is redirectRecreatedNames for only candidates.
-func (p *planner) redirectMiddleNames(ctx context.Context, candidates map[reponame.Name]*draft) error {
-	for _, holder := range p.listUndamagedDrafts() {
+func (r *renamePlanner) redirectMiddleNames(ctx context.Context, candidates map[reponame.Name]*draft) error {
+	for _, holder := range r.drafts.listUndamagedDrafts() {
 		for _, later := range holder.arrivals {
 			if middle := candidates[later.Settings.RenamedFrom]; middle != nil && middle.isRecreatedOriginOf(later) {
-				isComplete, err := p.isArrivalComplete(ctx, holder, later)
+				isComplete, err := r.isArrivalComplete(ctx, holder, later)
 				if isComplete {
 					err = middle.appendRedirect(holder, later)
 				}
@@ -64,15 +64,15 @@ func (p *planner) redirectMiddleNames(ctx context.Context, candidates map[repona
 
 // isArrivalComplete reports whether the copy has a complete version of the repository that later has created in holder.
 // Without one, its later names may end without any, and the middle name has the only version.
-func (p *planner) isArrivalComplete(ctx context.Context, holder *draft, later arrival) (bool, error) {
+func (r *renamePlanner) isArrivalComplete(ctx context.Context, holder *draft, later arrival) (bool, error) {
 	if holder.state.Exists() && holder.state.CreatedSlot == later.slot {
 		return true, nil
 	}
-	created, err := p.replayLog(ctx, holder.listing, later.slot, nil)
+	created, err := r.reader.replayLog(ctx, holder.listing, later.slot, nil)
 	if err != nil || created.state.Slot != later.slot || !created.state.Exists() || created.state.IsIncomplete {
 		return false, err
 	}
-	missingKeys, err := p.inventory.listMissingKeys(ctx, holder.listing, created.state)
+	missingKeys, err := r.reader.inventory.listMissingKeys(ctx, holder.listing, created.state)
 	return err == nil && len(missingKeys) == 0, err
 }
 

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -12,21 +11,31 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// recreateRenameTargets creates each renamed repository whose old name has the redirect and whose new name lacks the creation.
-func (p *planner) recreateRenameTargets(ctx context.Context) error {
-	if err := p.findUndoneArrivals(ctx); err != nil {
+// renamePlanner completes each rename of which the copy has only the old name's half.
+type renamePlanner struct {
+	reader   *logReader
+	drafts   *draftSet
+	versions *versionFinder
+	lag      *lagLimit
+	// discardsMissingLogs is that of Options.
+	discardsMissingLogs bool
+}
+
+// recreateTargets creates each renamed repository whose old name has the redirect and whose new name lacks the creation.
+func (r *renamePlanner) recreateTargets(ctx context.Context) error {
+	if err := r.checkUndoneArrivals(ctx); err != nil {
 		return err
 	}
-	isRecovered, err := p.recreateMiddleNames(ctx)
+	isRecovered, err := r.recreateMiddleNames(ctx)
 	if err != nil {
 		return err
 	}
-	for _, source := range p.listUndamagedDrafts() {
-		for _, rename := range source.departures {
+	for _, source := range r.drafts.listUndamagedDrafts() {
+		for _, rename := range source.listUnresolvedDepartures() {
 			if isRecovered[rename.Rename] {
 				continue
 			}
-			if err := p.recreateTarget(ctx, source, rename); err != nil {
+			if err := r.recreateTarget(ctx, source, rename); err != nil {
 				return fmt.Errorf("recover the rename of %s to %s: %w", rename.Source, rename.Target, err)
 			}
 		}
@@ -34,7 +43,7 @@ func (p *planner) recreateRenameTargets(ctx context.Context) error {
 			continue
 		}
 		// A sweep or a request finishes this rename, after the slot that its freeze has observed.
-		target, err := p.loadDraft(ctx, source.state.RenameTarget)
+		target, err := r.drafts.loadDraft(ctx, source.state.RenameTarget)
 		if err == nil && !target.isDamaged() {
 			err = target.extendTo(source.state.RenameTargetSlot)
 		}
@@ -45,89 +54,74 @@ func (p *planner) recreateRenameTargets(ctx context.Context) error {
 	return nil
 }
 
-// findUndoneArrivals sets undoneArrivals, and drafts the old names, which may have released their pins and be settled.
-func (p *planner) findUndoneArrivals(ctx context.Context) error {
-	for _, target := range p.listUndamagedDrafts() {
-		for _, slot := range target.listUndoneSlots() {
-			record, err := p.readIntactRecord(ctx, target.listing, slot)
+// checkUndoneArrivals marks as damaged each name whose rollback would undo a rename from a damaged one.
+func (r *renamePlanner) checkUndoneArrivals(ctx context.Context) error {
+	for _, target := range r.drafts.listUndamagedDrafts() {
+		for _, created := range target.undoneArrivals {
+			source, err := r.drafts.loadDraft(ctx, created.Settings.RenamedFrom)
+			if err == nil && source.isDamaged() && !target.isDamaged() {
+				err = r.drafts.markDamaged(ctx, target, fmt.Sprintf("a rollback would discard its rename from %s, which is damaged", source.name))
+			}
 			if err != nil {
 				return err
-			} else if record == nil {
-				continue
-			}
-			for _, created := range listArrivals(record) {
-				target.undoneArrivals = append(target.undoneArrivals, created)
-				source, err := p.loadDraft(ctx, created.Settings.RenamedFrom)
-				if err == nil && source.isDamaged() && !target.isDamaged() {
-					err = p.markDamaged(ctx, target, fmt.Sprintf("a rollback would discard its rename from %s, which is damaged", source.name))
-				}
-				if err != nil {
-					return err
-				}
 			}
 		}
 	}
 	return nil
 }
 
-// loadRenamedState returns the state that rename has moved, or nil if the new name has it, or had it long ago.
-// holderSlot is the last slot of the new name that the rename has observed.
-func (p *planner) loadRenamedState(ctx context.Context, source *draft, rename departure) (_ *repostate.State, holderSlot uint64, _ error) {
-	pin, isPinned := rename.FindPin(source.state)
-	if isPinned && !pin.IsLFSOnly && pin.Slot <= rename.redirectSlot {
-		if holder, err := p.loadDraft(ctx, rename.Target); err != nil || repository.IsPinHeld(source.name, pin, holder.state) {
-			return nil, 0, err
-		}
-		pinned, err := p.loadPinnedState(ctx, source, pin)
-		return pinned, max(rename.TargetSlot, pin.HolderSlot), err
-	}
-	if holder := p.drafts[rename.Target]; holder == nil || !hasArrival(holder.undoneArrivals, rename.Rename) {
-		return nil, 0, nil
-	}
-	frozen, err := p.replayLog(ctx, source.listing, rename.redirectSlot-1, nil)
-	if err != nil || !frozen.state.Exists() {
+// loadRenamedState returns the state that rename has moved, or nil if the new name has received it or is damaged. A released
+// pin proves only that the original had it. holderSlot is the last slot of the new name that the rename has observed.
+func (r *renamePlanner) loadRenamedState(ctx context.Context, source *draft, rename departure) (_ *repostate.State, holderSlot uint64, _ error) {
+	target, err := r.drafts.loadDraft(ctx, rename.Target)
+	if err != nil || target.isDamaged() || target.hasReceived(rename, source.state) {
 		return nil, 0, err
 	}
-	return frozen.state, rename.TargetSlot, nil
+	if pin, isComplete := source.findCompletePin(rename); isComplete {
+		pinned, err := r.reader.loadPinnedState(ctx, source.listing, pin)
+		return pinned, max(rename.TargetSlot, pin.HolderSlot), err
+	}
+	frozen, err := r.reader.loadFrozenState(ctx, source.listing, rename)
+	pin, _ := rename.FindPin(source.state)
+	return frozen, max(rename.TargetSlot, pin.HolderSlot), err
 }
 
-func (p *planner) recreateTarget(ctx context.Context, source *draft, rename departure) error {
-	renamed, holderSlot, err := p.loadRenamedState(ctx, source, rename)
+func (r *renamePlanner) recreateTarget(ctx context.Context, source *draft, rename departure) error {
+	renamed, holderSlot, err := r.loadRenamedState(ctx, source, rename)
 	if err != nil || renamed == nil {
 		return err
 	}
-	if hasReturned, err := p.hasReturned(ctx, source, renamed); err != nil || hasReturned {
+	if hasReturned, err := r.hasReturned(ctx, source, renamed); err != nil || hasReturned {
 		return err
 	}
 	// An earlier rename to the same name may hold it only until the rename that has moved the repository on.
-	if occupant := p.drafts[rename.Target]; occupant != nil && occupant.state.Exists() && occupant.lastServedSlot < occupant.state.CreatedSlot {
-		if err := p.redirectMiddleNames(ctx, map[reponame.Name]*draft{rename.Target: occupant}); err != nil {
+	occupant := r.drafts.byName[rename.Target]
+	if occupant.state.Exists() && occupant.lastServedSlot < occupant.state.CreatedSlot {
+		if err := r.redirectMiddleNames(ctx, map[reponame.Name]*draft{rename.Target: occupant}); err != nil {
 			return err
 		}
 	}
-	target, err := p.findFreeName(ctx, rename.Rename)
-	if err != nil || target.isDamaged() || hasArrival(target.arrivals, rename.Rename) {
+	target, err := r.findFreeName(ctx, rename.Rename)
+	if err != nil || hasArrival(target.arrivals, rename.Rename) {
 		return err
+	} else if target.isDamaged() {
+		return r.drafts.markDamaged(ctx, occupant, fmt.Sprintf("its log lacks the rename from %s, and the name %s for that repository is damaged", source.name, target.name))
 	}
-	complete, undone, err := p.findCompleteVersion(ctx, version{source, renamed})
+	complete, undone, err := r.versions.findCompleteVersion(ctx, version{source, renamed})
 	if err != nil {
 		return err
 	}
-	if len(undone) > 0 {
-		oldest := undone[len(undone)-1]
-		first, err := p.findIntactRecord(ctx, oldest.draft.listing, slices.All(oldest.draft.listSlotsAfter(oldest.afterSlot)))
-		if err != nil {
-			return err
-		} else if p.exceedsMaxLag(first.Time.ToTime()) {
-			description := fmt.Sprintf("the slots from %d on of its former name %s", first.Slot, oldest.draft.name)
-			return p.markOldDefect(ctx, p.drafts[rename.Target], defect{description, first.Time.ToTime()})
-		}
-	}
-	if err := p.reportUndoneChanges(ctx, undone, rename); err != nil || complete.state == nil {
+	if err := r.enforceMaxLag(ctx, source, rename, undone); err != nil || occupant.isDamaged() {
 		return err
 	}
+	if err := r.versions.dropUndoneRanges(ctx, undone, rename); err != nil {
+		return err
+	} else if complete.state == nil {
+		occupant.report.addAction("lose the repository that %s has renamed to it in slot %d: the copy has no complete version", source.name, rename.redirectSlot)
+		return nil
+	}
 	// The creation counts only after the slots that the freeze and the pin have observed.
-	if target.name == rename.Target {
+	if target == occupant {
 		if err := target.extendTo(holderSlot); err != nil {
 			return err
 		}
@@ -139,13 +133,30 @@ func (p *planner) recreateTarget(ctx context.Context, source *draft, rename depa
 	return target.appendOperation(repostate.Operation{Create: create})
 }
 
+// enforceMaxLag marks the target of rename as damaged if undone has an old slot. It omits a rename whose
+// pin was released and whose creation is missing, since the old name's packs are then expected to be gone.
+func (r *renamePlanner) enforceMaxLag(ctx context.Context, source *draft, rename departure, undone []undoneRange) error {
+	target := r.drafts.byName[rename.Target]
+	_, isPinned := source.findCompletePin(rename)
+	if len(undone) == 0 || r.discardsMissingLogs && !isPinned && !hasArrival(target.undoneArrivals, rename.Rename) {
+		return nil
+	}
+	oldest := undone[len(undone)-1]
+	first, err := r.reader.findIntactRecord(ctx, oldest.draft.listing, slices.All(oldest.draft.listSlotsAfter(oldest.afterSlot)))
+	if err != nil || !r.lag.isExceeded(first.Time.ToTime()) {
+		return err
+	}
+	description := fmt.Sprintf("the slots from %d on of its former name %s", first.Slot, oldest.draft.name)
+	return r.drafts.markDamaged(ctx, target, r.lag.describeExcess(defect{description, first.Time.ToTime()}))
+}
+
 // findFreeName returns the target of rename, or, if another repository holds that name, the first free one of
 // TARGET-recovered-1, TARGET-recovered-2 and so on. It also stops at a name that is damaged or has the creation.
-func (p *planner) findFreeName(ctx context.Context, rename repository.Rename) (*draft, error) {
+func (r *renamePlanner) findFreeName(ctx context.Context, rename repository.Rename) (*draft, error) {
 	const maxStemLength = 64
 	namespace, stem := path.Split(string(rename.Target))
 	for name, index := rename.Target, 1; ; index++ {
-		candidate, err := p.loadDraft(ctx, name)
+		candidate, err := r.drafts.loadDraft(ctx, name)
 		if err != nil || candidate.isDamaged() || hasArrival(candidate.arrivals, rename) || !candidate.state.Exists() {
 			return candidate, err
 		}
@@ -153,23 +164,11 @@ func (p *planner) findFreeName(ctx context.Context, rename repository.Rename) (*
 	}
 }
 
-func (p *planner) loadPinnedState(ctx context.Context, source *draft, pin repostate.Pin) (*repostate.State, error) {
-	before, err := p.replayLog(ctx, source.listing, pin.Slot-1, nil)
-	if err != nil {
-		return nil, err
-	}
-	record, err := p.readIntactRecord(ctx, source.listing, pin.Slot)
-	if record == nil {
-		return nil, cmp.Or(err, fmt.Errorf("slot %d has vanished: %w", pin.Slot, ErrBucketInUse))
-	}
-	return before.state.ApplyThrough(record, pin.ID), nil
-}
-
 // hasReturned reports whether a later rename has provably brought a complete version of the repository of pinned back to source.
-func (p *planner) hasReturned(ctx context.Context, source *draft, pinned *repostate.State) (bool, error) {
+func (r *renamePlanner) hasReturned(ctx context.Context, source *draft, pinned *repostate.State) (bool, error) {
 	for _, later := range source.arrivals {
 		if later.slot > pinned.Slot && later.continuesRepository(pinned) {
-			if isComplete, err := p.isArrivalComplete(ctx, source, later); err != nil || isComplete {
+			if isComplete, err := r.isArrivalComplete(ctx, source, later); err != nil || isComplete {
 				return isComplete, err
 			}
 		}

@@ -2,6 +2,8 @@ package recovery_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -28,7 +31,7 @@ func TestMiddleNameOfTwoRenamesWithoutALogBecomesARedirect(t *testing.T) {
 		for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
 			runWithFixture(t, fmt.Sprintf("%s, crash after %d writes", description, writeCount), func(t *testing.T, f *fixture) {
 				f.pushBranch(web, "main")
-				f.addLargeObject(web)
+				f.addLFSObject(web)
 				f.renameRepository(web, temporary)
 				for _, branch := range []string{"second", "third", "fourth"} {
 					f.pushBranch(temporary, branch)
@@ -123,5 +126,67 @@ func TestRenameBackToAMiddleNameWithoutALogGetsThatName(t *testing.T) {
 				f.requireBranches(middle, "main", "second", "third")
 			})
 		}
+	}
+}
+
+// renameAndSettle renames web to site, and sweeps until site has released the packs of web. It returns their keys, which are still stored.
+func (f *fixture) renameAndSettle() (packKeys []string) {
+	packKeys = slices.Collect(maps.Keys(repostate.NewKeySet(f.Sync(web).Packs)))
+	contents := f.readBucket()
+	f.renameRepository(web, site)
+	f.pushBranch(site, "later")
+	f.sweepBucket(func() {})
+	require.False(f.t, slices.ContainsFunc(f.Sync(web).Pins, func(pin repostate.Pin) bool { return !pin.IsLFSOnly }))
+	for _, key := range packKeys {
+		require.NoError(f.t, f.store.Put(f.t.Context(), key, objstore.NewBody(contents[key])))
+	}
+	return packKeys
+}
+
+// targetOmissions holds the prefixes of the keys of site that a copy lacks.
+var targetOmissions = map[string][]string{
+	"every key":  {keys.GetPrefix(keys.LogRoot, site), keys.GetPrefix(keys.UploadsRoot, site), keys.GetPrefix(keys.PacksRoot, site), keys.GetPrefix(keys.HintsRoot, site)},
+	"log":        {keys.GetPrefix(keys.LogRoot, site)},
+	"first slot": {keys.GetSlotKey(site, 1), keys.GetCheckpointsPrefix(site), keys.GetLatestKey(site)},
+}
+
+func TestRenameWhosePinWasReleasedIsRestoredFromTheOldName(t *testing.T) {
+	for description, prefixes := range targetOmissions {
+		for _, hasLFSObject := range []bool{false, true} { // It keeps the pin, without the packs.
+			runWithFixture(t, fmt.Sprintf("%s, Git LFS: %t", description, hasLFSObject), func(t *testing.T, f *fixture) {
+				f.pushBranch(web, "main")
+				if time.Sleep(month); hasLFSObject {
+					f.addLFSObject(web)
+				}
+				f.pushBranch(web, "topic")
+				f.renameAndSettle()
+				f.deleteKeys(prefixes...)
+
+				f.requireUnchangedByRecovery(site)
+				require.Contains(t, f.collectForADay(web, site), web)
+				f.discardMissingLogs()
+
+				f.requireSuccessor(web, site)
+				f.requireBranches(site, "main", "topic")
+			})
+		}
+	}
+}
+
+func TestRenameWithoutACompleteVersionIsPrintedAndSaved(t *testing.T) {
+	for description, prefixes := range targetOmissions {
+		runWithFixture(t, description, func(t *testing.T, f *fixture) {
+			firstKey := f.pushBranch(web, "main")
+			time.Sleep(month)
+			secondKey := f.pushBranch(web, "topic")
+			f.renameAndSettle()
+			f.deleteKeys(append(prefixes, firstKey)...)
+
+			f.requireUnchangedByRecovery(site)
+			require.Subset(t, f.discardMissingLogs(), []string{"refs/heads/main", "refs/heads/topic"})
+
+			require.Empty(t, f.collectForADay(web, site))
+			f.requireMoved(secondKey)
+		})
 	}
 }

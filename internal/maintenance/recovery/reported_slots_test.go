@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -94,7 +95,7 @@ func TestPushToTheNameOfAReportedForkDoesNotReleaseItsPin(t *testing.T) {
 }
 
 func TestSlotOfASlowClockDoesNotResolveAReportedForkWithoutPacks(t *testing.T) {
-	for _, evidence := range []string{"pin", "announcement"} {
+	for _, evidence := range []string{"pin", "upload"} {
 		runWithFixture(t, evidence, func(t *testing.T, f *fixture) {
 			f.pushBranch(web, "main")
 			f.Fork(web, site)
@@ -187,10 +188,34 @@ func TestAdviceForSeveralOldMissingSlotsResolvesTheName(t *testing.T) {
 		f.recoverBucket()
 
 		_, err := f.TryCollect(t.Context(), web, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention})
-		require.ErrorContains(t, err, "--discard-missing-logs, and a larger --max-lag")
+		require.ErrorContains(t, err, "--discard-missing-logs")
 
-		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true, MaxLag: 2 * month})
+		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true})
 		require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.LinksRoot))
 		f.requireBranches(web, "main")
 	})
+}
+
+func TestInterruptedRepairOfAReportedSlotResolvesItWhenRepeated(t *testing.T) {
+	for writeCount, isFinished := int64(0), false; !isFinished && !t.Failed(); writeCount++ {
+		runWithFixture(t, fmt.Sprintf("crash after %d writes", writeCount), func(t *testing.T, f *fixture) {
+			f.pushBranch(web, "main")
+			_, restoreLog := f.removeEndOfLog()
+			f.requireUnchangedByRecovery(web)
+			require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.LinksRoot))
+			restoreLog()
+			f.deleteKeys(keys.GetSlotKey(web, 2))
+
+			crashing := maintenancetest.StartInstance(t, maintenancetest.FailWritesAfter(f.store, writeCount))
+			plan, err := repair.NewPlan(t.Context(), crashing.Node.Store, crashing.Node.Logs, web, nil)
+			require.NoError(t, err)
+			isFinished = plan.Execute(t.Context()) == nil
+			f.deleteKeys()
+			f.repairLog(web)
+
+			require.Empty(t, maintenancetest.ListKeys(t, f.store, keys.LinksRoot))
+			require.Empty(t, f.collectForADay(web))
+			f.requireBranches(web, "main", "topic", "later")
+		})
+	}
 }

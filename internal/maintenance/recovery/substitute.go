@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -10,21 +9,27 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// A copy may have the deletion of a repack's inputs without its slot, or that slot without its output.
-// The objects are then in packs that are stored and not live.
+// substituter completes a state whose packs are missing. A copy may have the deletion of a repack's inputs
+// without its slot, or that slot without its output. The objects are then in packs that are stored and not live.
+type substituter struct {
+	store   objstore.Store
+	objects *odb.Cache
+	reader  *logReader
+}
 
 // substitutePacks replaces the missing live packs of d with such packs, if that makes every ref fetchable.
-func (p *planner) substitutePacks(ctx context.Context, d *draft) (isComplete bool, _ error) {
-	missingKeys, err := p.inventory.listMissingKeys(ctx, d.listing, d.state)
+func (s *substituter) substitutePacks(ctx context.Context, d *draft) (isComplete bool, _ error) {
+	missingKeys, err := s.reader.inventory.listMissingKeys(ctx, d.listing, d.state)
 	if err != nil || len(missingKeys) == 0 || slices.ContainsFunc(missingKeys, func(key string) bool { return strings.HasPrefix(key, keys.LFSRoot) }) {
 		return false, err
 	}
-	candidateSets, err := p.listCandidateSets(ctx, d)
+	candidateSets, err := s.listCandidateSets(ctx, d)
 	if err != nil {
 		return false, err
 	}
@@ -36,11 +41,12 @@ func (p *planner) substitutePacks(ctx context.Context, d *draft) (isComplete boo
 		}
 		live := *trial.state
 		live.Retained = nil
-		problems, err := verify.ListObjectProblems(ctx, d.name, &live, verify.Options{Store: p.Store, Logs: p.logs, Objects: p.Objects})
+		problems, err := verify.ListObjectProblems(ctx, d.name, &live, verify.Options{Store: s.store, Logs: s.reader.logs, Objects: s.objects})
 		if err != nil {
 			return false, err
 		} else if len(problems) == 0 {
 			d.substitutedKeys = missingKeys
+			d.undoesLastPruning = slices.ContainsFunc(substitutes, func(pack *repostate.Pack) bool { return pack.Base < d.removals.lastPruning.Slot })
 			d.report.addAction("replace %d missing packs with %d stored ones that hold their objects", len(missingKeys), len(substitutes))
 			return true, d.appendOperations(operations)
 		}
@@ -49,19 +55,20 @@ func (p *planner) substitutePacks(ctx context.Context, d *draft) (isComplete boo
 }
 
 // listCandidateSets returns the sets of packs that may still become live, the empty one first.
-func (p *planner) listCandidateSets(ctx context.Context, d *draft) (sets [][]*repostate.Pack, _ error) {
+func (s *substituter) listCandidateSets(ctx context.Context, d *draft) (sets [][]*repostate.Pack, _ error) {
 	isLive := repostate.NewKeySet(d.state.Packs)
 	var all, outputs, retired []*repostate.Pack
 	for _, key := range slices.Sorted(maps.Keys(d.content)) {
-		if !strings.HasSuffix(key, ".pack") || isLive[key] || p.inventory.isDamaged(key) || parseBaseSlot(key) < d.state.Floor {
+		if !strings.HasSuffix(key, ".pack") || isLive[key] || s.reader.inventory.isDamaged(key) || parseBaseSlot(key) < d.state.Floor {
 			continue
 		}
-		pack, err := p.describePack(ctx, d.content[key])
-		if errors.Is(err, errNoStoredPack) || isUnreadable(err) {
+		pack, err := repository.DescribePack(ctx, s.store, d.content[key], strings.HasPrefix(key, keys.UploadsRoot))
+		if errors.Is(err, repository.ErrNoStoredPack) || isUnreadable(err) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
+		pack.Base = parseBaseSlot(key)
 		if all = append(all, pack); d.isDecided(key) {
 			retired = append(retired, pack)
 		} else if strings.HasPrefix(key, keys.PacksRoot) {
@@ -90,30 +97,4 @@ func listSubstitutions(state *repostate.State, missingKeys []string, substitutes
 			repostate.Operation{Retire: &repostate.Retire{Inputs: missingKeys}})
 	}
 	return operations
-}
-
-var errNoStoredPack = errors.New("the object does not end with the footer of a stored pack")
-
-// describePack returns the description of a stored pack from its footer, which in an upload precedes the manifest.
-func (p *planner) describePack(ctx context.Context, info objstore.ObjectInfo) (*repostate.Pack, error) {
-	const manifestLengthSize = 4
-	size := info.Size
-	if strings.HasPrefix(info.Key, keys.UploadsRoot) && size > manifestLengthSize {
-		length, err := p.Store.Get(ctx, info.Key, objstore.Range{Offset: -manifestLengthSize})
-		if err != nil {
-			return nil, err
-		}
-		size -= manifestLengthSize + int64(binary.BigEndian.Uint32(length))
-	}
-	encoded, err := storedpack.ReadFooter(size, func(offset, length int64) ([]byte, error) {
-		return p.Store.Get(ctx, info.Key, objstore.Range{Offset: offset, Length: length})
-	})
-	if err != nil {
-		return nil, err
-	}
-	summary, err := storedpack.ParseSummary(encoded)
-	if err != nil {
-		return nil, errNoStoredPack
-	}
-	return &repostate.Pack{Key: info.Key, Base: parseBaseSlot(info.Key), Size: size, ObjectCount: summary.ObjectCount, Summary: slices.Clone(encoded)}, nil
 }

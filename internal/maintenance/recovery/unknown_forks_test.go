@@ -40,7 +40,7 @@ func TestCollectionKeepsWhatAForkWithoutALogMayHaveInherited(t *testing.T) {
 					f.pushBranch(other, "main")
 					f.pushBranch(web, "main")
 					f.pushBranch(web, "topic")
-					f.addLargeObject(web)
+					f.addLFSObject(web)
 					f.Fork(web, site)
 					expectedBranches := []string{"main", "topic"}
 					if hasOwnPush {
@@ -48,7 +48,7 @@ func TestCollectionKeepsWhatAForkWithoutALogMayHaveInherited(t *testing.T) {
 						expectedBranches = append(expectedBranches, "own")
 					}
 					restoreForkLog := f.removeLog(site)
-					f.removeSlots(web, firstMissingSlot, 4)
+					f.removeUnprovenEnd(web, firstMissingSlot)
 					damagedNames, _ := f.recoverBucket()
 					require.Equal(t, []reponame.Name{site}, damagedNames)
 
@@ -106,7 +106,7 @@ func TestRepairOfAnotherNameWithoutALogKeepsTheSourceLinked(t *testing.T) {
 		f.pushBranch(web, "topic")
 		f.Fork(web, site)
 		restoreOtherLog, restoreForkLog := f.removeLog(other), f.removeLog(site)
-		f.removeSlots(web, 2, 3)
+		f.removeUnprovenEnd(web, 2)
 		f.recoverBucket()
 
 		restoreOtherLog()
@@ -128,7 +128,7 @@ func TestRepairThatRebuildsAnotherNameKeepsTheSourceLinked(t *testing.T) {
 		f.pushBranch(web, "topic")
 		f.Fork(web, site)
 		restoreOtherLog, restoreForkLog := f.removeLog(other), f.removeLog(site)
-		f.removeSlots(web, 2, 3)
+		f.removeUnprovenEnd(web, 2)
 		f.recoverBucket()
 		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.NewUncheckedLink(web, other).GetKey()))
 

@@ -16,7 +16,7 @@ const objectsPerRecentCommit = 1 << 14
 
 // selectMovableObjects returns as Members the objects that may move, and as Others the default branch's tree.
 // What only recent commits reach stays with them, so that a purge of those rewrites one segment.
-func (p partitioner) selectMovableObjects(ctx context.Context, objects *odb.Snapshot) (reach.Selection, error) {
+func (p partitioner) selectMovableObjects(ctx context.Context, objects *odb.View) (reach.Selection, error) {
 	tips, err := job.ListTips(ctx, p.repository, p.state)
 	if err != nil {
 		return reach.Selection{}, err
@@ -34,7 +34,7 @@ func (p partitioner) selectMovableObjects(ctx context.Context, objects *odb.Snap
 }
 
 // addTreeOfCommit adds nothing for the zero ID.
-func addTreeOfCommit(ctx context.Context, objects *odb.Snapshot, set *reach.Set, commit object.ID) error {
+func addTreeOfCommit(ctx context.Context, objects *odb.View, set *reach.Set, commit object.ID) error {
 	if commit.IsZero() {
 		return nil
 	}
@@ -46,7 +46,7 @@ func addTreeOfCommit(ctx context.Context, objects *odb.Snapshot, set *reach.Set,
 }
 
 // listAncestorsAtDistance returns the first-parent ancestors of the commits among tips.
-func listAncestorsAtDistance(ctx context.Context, objects *odb.Snapshot, tips []object.ID, distance int) (commits []object.ID, _ error) {
+func listAncestorsAtDistance(ctx context.Context, objects *odb.View, tips []object.ID, distance int) (commits []object.ID, _ error) {
 	infos, err := objects.Lookup(ctx, tips)
 	for index, info := range infos {
 		if info.Type == object.TypeCommit {

@@ -102,7 +102,7 @@ func (p partitioner) listMovedBlobs(ctx context.Context, selection reach.Selecti
 	groups := measureGroups(blobs, sortKeys)
 	blobs = slices.DeleteFunc(blobs, func(blob storedBlob) bool {
 		ordinal, _ := selection.Reader.Packs.SplitLocation(blob.at)
-		return !selection.Members.Contains(blob.at) || !groups[sortKeys[blob.familyIndex]].shouldMove() && !odb.IsBlobSegment(selection.Reader.Packs.Ordered[ordinal])
+		return !selection.Members.Contains(blob.at) || !groups[sortKeys[blob.familyIndex]].shouldMove() && !odb.IsBlobSegment(selection.Reader.Packs.GetPack(ordinal))
 	})
 	slices.SortFunc(blobs, func(a, b storedBlob) int {
 		return cmp.Or(cmp.Compare(sortKeys[a.familyIndex], sortKeys[b.familyIndex]), cmp.Compare(a.familyIndex, b.familyIndex), cmp.Compare(a.at, b.at))
@@ -140,11 +140,11 @@ func (g pathGroup) shouldMove() bool {
 // scanBlobs returns the blobs of segments. rootIndexes maps the repack.GetIDPrefix of each whole one to its family.
 func scanBlobs(ctx context.Context, reader *packreader.Reader, segments []*repostate.Pack) (blobs []storedBlob, rootIndexes map[uint64]int32, _ error) {
 	rootIndexes, isScanned := make(map[uint64]int32), job.NewPackMatcher(segments)
-	for ordinal, listed := range reader.Packs.Ordered {
+	for ordinal, listed := range reader.Packs.All() {
 		if !isScanned(listed) {
 			continue
 		}
-		locations, start, familyIndexes := roaring.New(), reader.Packs.Starts[ordinal], make([]int32, listed.ObjectCount)
+		locations, start, familyIndexes := roaring.New(), reader.Packs.GetStart(ordinal), make([]int32, listed.ObjectCount)
 		locations.AddRange(uint64(start), uint64(start+listed.ObjectCount))
 		err := reader.VisitRows(ctx, locations, func(at packlist.Location, row *storedpack.Row) error {
 			if row.Type != object.TypeBlob {

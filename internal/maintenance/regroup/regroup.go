@@ -54,8 +54,8 @@ func hasHistory(pack *repostate.Pack) bool {
 }
 
 // Execute commits the blob segments, and then rewrites each other pack of the plan without the objects that those hold.
-// state is that of the plan. It returns job.ErrSuperseded if another job changes those packs.
-func (p Plan) Execute(ctx context.Context, pruner *pruning.Pruner, queues *buildqueue.Queues, state *repostate.State) error {
+// state is that of the plan. It returns job.ErrSuperseded if another job changes those packs. An error of beforeRewrite ends it too.
+func (p Plan) Execute(ctx context.Context, pruner *pruning.Pruner, queues *buildqueue.Queues, state *repostate.State, beforeRewrite func() error) error {
 	pruner.ReportProgress("grouping the blobs of %d segments by path", len(p.sources)+len(p.replaced))
 	partitioner := partitioner{Plan: p, repository: pruner.Repository, state: state, queues: queues}
 	resumedCount := len(p.finished)
@@ -69,6 +69,9 @@ func (p Plan) Execute(ctx context.Context, pruner *pruning.Pruner, queues *build
 		return job.ClassifyReadError(ctx, pruner.Repository, state, state.Packs, err)
 	}
 	for _, input := range slices.Concat(p.replaced, p.sources) {
+		if err := beforeRewrite(); err != nil {
+			return err
+		}
 		pruner.ReportProgress("removing the moved blobs from a segment with %d objects", input.ObjectCount)
 		if err := pruner.RemoveCopies(ctx, input, p.finished); err != nil {
 			return err

@@ -18,7 +18,7 @@ func GetIDPrefix(id object.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes(
 
 // FindSortKeys sets each zero member of sortKeys whose blob is in a tree of segment to the sort key of its path
 // there. The versions of one file get the same key. indexes maps the GetIDPrefix of each blob to its index in sortKeys.
-func FindSortKeys(ctx context.Context, objects *odb.Snapshot, segment *repostate.Pack, indexes map[uint64]int32, sortKeys []uint64, options Options) error {
+func FindSortKeys(ctx context.Context, objects *odb.View, segment *repostate.Pack, indexes map[uint64]int32, sortKeys []uint64, options Options) error {
 	options.applyDefaults()
 	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
 	defer staging.spool.Close()
@@ -45,7 +45,7 @@ func FindSortKeys(ctx context.Context, objects *odb.Snapshot, segment *repostate
 }
 
 // stageTrees downloads the range of segment that holds its trees, which are adjacent.
-func (s *stagingArea) stageTrees(ctx context.Context, objects *odb.Snapshot, segment *repostate.Pack) (stagedPack, error) {
+func (s *stagingArea) stageTrees(ctx context.Context, objects *odb.View, segment *repostate.Pack) (stagedPack, error) {
 	entries, err := objects.ReadEntries(ctx, segment)
 	if entries = slices.DeleteFunc(entries, func(entry pack.Entry) bool { return entry.Type != object.TypeTree }); len(entries) == 0 {
 		return stagedPack{}, err

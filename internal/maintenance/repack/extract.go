@@ -12,7 +12,7 @@ import (
 )
 
 // extractObjects copies the objects with the given IDs into a local pack, as a clone would.
-func extractObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*pack.IndexedPack, error) {
+func extractObjects(ctx context.Context, objects *odb.View, ids []object.ID, options Options) (*pack.IndexedPack, error) {
 	plan, err := packgen.PlanObjects(ctx, objects, ids)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ type fixture struct {
 	options  repack.Options
 }
 
-type repackFunc func(context.Context, *odb.Snapshot, []*repostate.Pack, repack.Options) (*repack.Result, error)
+type repackFunc func(context.Context, *odb.View, []*repostate.Pack, repack.Options) (*repack.Result, error)
 
 var modes = map[string]repackFunc{"merge": repack.MergePacks, "optimize": repack.OptimizePacks}
 
@@ -42,10 +42,10 @@ func newFixture(t testing.TB, format object.Format) *fixture {
 	return &fixture{t: t, store: store, cache: cache, options: repack.Options{Format: format}}
 }
 
-func (f *fixture) openSnapshot() *odb.Snapshot {
+func (f *fixture) openSnapshot() *odb.View {
 	state := new(repostate.State)
 	state.Format, state.Packs = f.options.Format, f.packs
-	return f.cache.OpenSnapshot(state, nil)
+	return f.cache.OpenView(state, nil)
 }
 
 func (f *fixture) readBases(ctx context.Context, ids []object.ID, yield func(object.ID, object.Type, []byte) error) error {

@@ -13,7 +13,7 @@ import (
 // So the pushed one becomes its forward delta, and passes from each repack to the next.
 
 // readLargeDeltas returns those of packs, which were staged as inputs.
-func readLargeDeltas(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, inputs []stagedPack) (odb.DeltaEntries, error) {
+func readLargeDeltas(ctx context.Context, objects *odb.View, packs []*repostate.Pack, inputs []stagedPack) (odb.DeltaEntries, error) {
 	all := odb.DeltaEntries{}
 	for index, input := range inputs {
 		if !input.wasSearched {

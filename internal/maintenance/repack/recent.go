@@ -31,7 +31,7 @@ func (c *catalog) markRecentHistory(ctx context.Context) (recent []int32, err er
 		if commit, err = w.readFirstParent(commit); err != nil || commit == noNode {
 			return recent, err
 		}
-		marked, err := w.markSnapshot(ctx, commit, tierRecent)
+		marked, err := w.markCommitTree(ctx, commit, tierRecent)
 		if err != nil {
 			return nil, err
 		}

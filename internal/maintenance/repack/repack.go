@@ -80,18 +80,18 @@ func (r *Result) Close() error {
 // MergePacks copies the entries of packs, which are oldest first, without a delta
 // search. A commit keeps its change list, or gets one if its parents are among packs or in
 // objects, which need not include packs and need not be closed.
-func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+func MergePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack, options Options) (*Result, error) {
 	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsMerge: true, Objects: objects})
 }
 
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
 // complete commit graph and bitmaps. packs need not be closed.
-func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+func OptimizePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack, options Options) (*Result, error) {
 	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsSegment: true, Objects: objects})
 }
 
 // OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
-func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*Result, error) {
+func OptimizeObjects(ctx context.Context, objects *odb.View, ids []object.ID, options Options) (*Result, error) {
 	options.applyDefaults()
 	indexed, err := extractObjects(ctx, objects, ids, options)
 	if err != nil {
@@ -108,7 +108,7 @@ func (o *Options) applyDefaults() {
 	o.MemoryLimit = cmp.Or(o.MemoryLimit, defaultMemoryLimit)
 }
 
-func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options, graph *trailer.GraphInput) (*Result, error) {
+func repackStoredPacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack, options Options, graph *trailer.GraphInput) (*Result, error) {
 	options.applyDefaults()
 	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
 	defer staging.spool.Close()

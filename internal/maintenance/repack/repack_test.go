@@ -87,7 +87,7 @@ func TestOptimizeObjectsKeepsExactlyThoseObjects(t *testing.T) {
 		}
 		f.pushPack(builder.BuildPack())
 	}
-	entries := f.replacePacks(func(ctx context.Context, objects *odb.Snapshot, _ []*repostate.Pack, options repack.Options) (*repack.Result, error) {
+	entries := f.replacePacks(func(ctx context.Context, objects *odb.View, _ []*repostate.Pack, options repack.Options) (*repack.Result, error) {
 		return repack.OptimizeObjects(ctx, objects, append(ids, ids[0]), options)
 	}, 0)
 	require.ElementsMatch(t, ids, listIDs(entries))

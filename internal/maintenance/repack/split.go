@@ -32,7 +32,7 @@ type SegmentLimit struct {
 // SplitObjects divides members, a set of objects, into segments, and calls yield with each, the oldest history first.
 // An object belongs to the segment of the first commit that has it; those of no commit are last. An object that
 // exceeds limit.ByteCount does not count towards it. Besides one segment, it keeps 4 bytes per object and 16 per commit in memory.
-func SplitObjects(ctx context.Context, objects *odb.Snapshot, members *reach.Set, limit SegmentLimit, yield func(segment *reach.Set, isLast bool) error) error {
+func SplitObjects(ctx context.Context, objects *odb.View, members *reach.Set, limit SegmentLimit, yield func(segment *reach.Set, isLast bool) error) error {
 	selection, err := members.GetSelection(nil)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func SplitObjects(ctx context.Context, objects *odb.Snapshot, members *reach.Set
 
 // scanRows returns the commits among members, and the delta families of members by location.
 func scanRows(ctx context.Context, reader *packreader.Reader, members *roaring.Bitmap) (commits []packlist.Location, roots rootFinder, _ error) {
-	roots = slices.Repeat(rootFinder{noNode}, int(reader.Packs.Starts[len(reader.Packs.Ordered)]))
+	roots = slices.Repeat(rootFinder{noNode}, int(reader.Packs.GetStart(reader.Packs.CountPacks())))
 	err := reader.VisitRows(ctx, members, func(at packlist.Location, row *storedpack.Row) error {
 		if row.Type == object.TypeCommit {
 			commits = append(commits, at)
@@ -107,7 +107,7 @@ func sortByGeneration(ctx context.Context, reader *packreader.Reader, locations 
 }
 
 // listChanges returns the locations of commits and of their change lists.
-func listChanges(ctx context.Context, objects *odb.Snapshot, commits []packlist.Location) (*roaring.Bitmap, error) {
+func listChanges(ctx context.Context, objects *odb.View, commits []packlist.Location) (*roaring.Bitmap, error) {
 	changes := reach.NewSet(objects)
 	ids, err := objects.GetReader().ListIDs(ctx, packlist.NewBitmap(commits))
 	if err == nil {

@@ -17,7 +17,7 @@ import (
 
 // splitHistory returns the objects of each segment of the history of f.
 func splitHistory(t *testing.T, f *odbtest.Fixture, limit repack.SegmentLimit) (segments [][]object.ID) {
-	objects := f.OpenColdSnapshot()
+	objects := f.OpenColdView()
 	require.NoError(t, repack.SplitObjects(t.Context(), objects, f.SelectHistory(objects, f.Commits, nil), limit, func(segment *reach.Set, _ bool) error {
 		ids, err := segment.ListIDs(t.Context())
 		segments = append(segments, ids)
@@ -28,7 +28,7 @@ func splitHistory(t *testing.T, f *odbtest.Fixture, limit repack.SegmentLimit) (
 
 // replaceWithSegments builds each segment without the others, so it must compute the generations of its parents.
 func replaceWithSegments(t *testing.T, f *odbtest.Fixture, segments [][]object.ID) (packs []*repostate.Pack) {
-	objects := f.OpenColdSnapshot()
+	objects := f.OpenColdView()
 	for _, ids := range segments {
 		result, err := repack.OptimizeObjects(t.Context(), objects, ids, repack.Options{Format: f.Format, Tips: f.Commits[len(f.Commits)-1:]})
 		require.NoError(t, err)
@@ -58,7 +58,7 @@ func TestSegmentsOfRandomHistoriesReachWhatAWalkReaches(t *testing.T) {
 
 		replaceWithSegments(t, f, segments)
 
-		objects, generations := f.OpenColdSnapshot(), map[object.ID]uint32{}
+		objects, generations := f.OpenColdView(), map[object.ID]uint32{}
 		for _, id := range f.Commits {
 			tips := []object.ID{id, odbtest.PickRandom(f.Random, f.Commits)}
 			f.RequireMembers(f.ListReachable(tips), f.SelectHistory(objects, tips, nil))
@@ -101,7 +101,7 @@ func TestLargeSegmentsWithDuplicatesCountEachObjectOnce(t *testing.T) {
 	}
 	replaceWithSegments(t, f, segments)
 
-	objects := f.OpenColdSnapshot()
+	objects := f.OpenColdView()
 	for _, id := range []object.ID{f.Commits[10], tip, f.Commits[10], f.Commits[700]} { // The tip's walk caches the duplicates.
 		f.RequireMembers(f.ListReachable([]object.ID{id}), f.SelectHistory(objects, []object.ID{id}, nil))
 	}
@@ -115,14 +115,14 @@ func TestSubsetOfRandomPacksHoldsExactlyItsObjects(t *testing.T) {
 		tips := []object.ID{odbtest.PickRandom(f.Random, f.Commits)}
 		expected := f.ListReachable(tips)
 
-		result, err := repack.OptimizePacks(t.Context(), f.OpenColdSnapshot(), f.State.Packs, repack.Options{Tips: tips, KeptIDs: expected})
+		result, err := repack.OptimizePacks(t.Context(), f.OpenColdView(), f.State.Packs, repack.Options{Tips: tips, KeptIDs: expected})
 
 		require.NoError(t, err, "seed %d", seed)
 		require.Len(t, expected, int(result.Pack.ObjectCount), "seed %d", seed)
 		f.StorePack(result.Pack, result.NewReader())
 		require.NoError(t, result.Close())
 		f.SetPacks(result.Pack)
-		f.RequirePack(expected, f.WritePack(f.SelectHistory(f.OpenColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}))
+		f.RequirePack(expected, f.WritePack(f.SelectHistory(f.OpenColdView(), tips, nil), packgen.Options{OffsetDeltas: true}))
 	}
 }
 
@@ -131,7 +131,7 @@ func TestLocatedExternalsFollowTheLiveSegments(t *testing.T) {
 		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 		f.AddCompactedPack(f.AddRootCommit(fileCount, 32))
 		expected := f.ListReachable(f.Commits)
-		infos, err := f.OpenColdSnapshot().Lookup(t.Context(), expected)
+		infos, err := f.OpenColdView().Lookup(t.Context(), expected)
 		require.NoError(t, err)
 		byIsBlob := map[bool][]object.ID{}
 		for index, info := range infos {
@@ -143,7 +143,7 @@ func TestLocatedExternalsFollowTheLiveSegments(t *testing.T) {
 		cache := f.NewCache(odb.CacheOptions{})
 		for _, live := range [][]*repostate.Pack{packs[:2], packs[:2], packs[1:], packs[:2]} {
 			f.SetPacks(live...)
-			f.RequireMembers(expected, f.SelectHistory(f.OpenSnapshot(cache), f.Commits, nil))
+			f.RequireMembers(expected, f.SelectHistory(f.OpenView(cache), f.Commits, nil))
 		}
 	}
 }

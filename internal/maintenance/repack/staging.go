@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// Packs of up to smallPackSize bytes cost a round trip each rather than
-	// bandwidth, so downloadConcurrency of them are read at once.
-	smallPackSize       = 256 << 10
-	downloadConcurrency = 128
+	// Packs of up to smallPackSize bytes cost a round trip each rather than bandwidth.
+	smallPackSize = 256 << 10
+	// DownloadConcurrency is the number of such packs that are read at once.
+	DownloadConcurrency = 128
 )
 
 // stagingArea holds local copies of the inputs, followed by rewritten entries.
@@ -54,10 +54,10 @@ type stagedPack struct {
 }
 
 // stagePacks downloads packs, and returns them in the same order.
-func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack) ([]stagedPack, error) {
+func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack) ([]stagedPack, error) {
 	inputs := make([]stagedPack, len(packs))
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(downloadConcurrency)
+	group.SetLimit(DownloadConcurrency)
 	for i, stored := range packs {
 		input := &inputs[i]
 		input.wasSearched = odb.IsOptimized(stored)
@@ -78,7 +78,7 @@ func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.Snapshot, pac
 	return inputs, err
 }
 
-func (s *stagingArea) stageSmallPack(ctx context.Context, objects *odb.Snapshot, stored *repostate.Pack) (offset int64, err error) {
+func (s *stagingArea) stageSmallPack(ctx context.Context, objects *odb.View, stored *repostate.Pack) (offset int64, err error) {
 	reader, err := objects.OpenPack(ctx, stored)
 	if err != nil {
 		return 0, err
@@ -91,7 +91,7 @@ func (s *stagingArea) stageSmallPack(ctx context.Context, objects *odb.Snapshot,
 }
 
 // stageLargePack must be the only user of the staging area.
-func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.Snapshot, stored *repostate.Pack) (offset int64, err error) {
+func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.View, stored *repostate.Pack) (offset int64, err error) {
 	reader, err := objects.OpenPack(ctx, stored)
 	if err != nil {
 		return 0, err
@@ -102,7 +102,7 @@ func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.Snapshot,
 }
 
 // readKnownChanges adds to graph the change lists and changed paths of packs, which were staged as inputs.
-func readKnownChanges(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, inputs []stagedPack, graph *trailer.GraphInput) error {
+func readKnownChanges(ctx context.Context, objects *odb.View, packs []*repostate.Pack, inputs []stagedPack, graph *trailer.GraphInput) error {
 	graph.KnownChanges = odb.ChangeLists{}
 	for index, stored := range packs {
 		lists, err := objects.ReadChangeLists(ctx, stored, inputs[index].entries)

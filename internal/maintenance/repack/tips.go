@@ -18,7 +18,7 @@ func (c *catalog) markTips(ctx context.Context) error {
 		return nil
 	}
 	if head := c.findHead(); head != noNode {
-		if _, err := c.newWorker(1).markSnapshot(ctx, head, tierTip); err != nil {
+		if _, err := c.newWorker(1).markCommitTree(ctx, head, tierTip); err != nil {
 			return err
 		}
 		if err := c.saveLargeDeltas(); err != nil {
@@ -74,10 +74,10 @@ func (c *catalog) findHead() int32 {
 	return c.findCommit(c.options.Tips[0])
 }
 
-// markSnapshot raises to target the commit head, its parents, its trees and its blobs,
+// markCommitTree raises to target the commit head, its parents, its trees and its blobs,
 // and returns the raised nodes. It does not descend into trees that the catalog
 // lacks: those are in older packs, and so are their entries.
-func (w *worker) markSnapshot(ctx context.Context, head int32, target tier) (marked []int32, err error) {
+func (w *worker) markCommitTree(ctx context.Context, head int32, target tier) (marked []int32, err error) {
 	pending := []int32{head}
 	mark := func(index int32) {
 		if current := &w.nodes[index]; current.tier < target {

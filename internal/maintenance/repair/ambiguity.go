@@ -39,7 +39,7 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 		}
 	}
 	slots = slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return isChecked[slot] })
-	return uploadIDs, append(slots, t.listSlotsWithUnprovenFence(result, isChecked)...)
+	return append(uploadIDs, t.listUnorderedCondemnations(result)...), append(slots, t.listSlotsWithUnprovenFence(result, isChecked)...)
 }
 
 // listSlotsWithUnprovenFence returns the slots in which the search added a fence, except those that alone explain a checkpoint's floor.
@@ -76,7 +76,7 @@ func (t *tail) findCheckedSlots(result outcome) map[uint64]bool {
 		})
 	}
 	if t.isProvenByDigests(result) && !slices.ContainsFunc(t.candidates, func(c *candidate) bool { return c.Operation.Delete != nil && result.isAccepted(c) }) {
-		for _, slot := range t.unknownSlots { // Only a deletion gives the same operations different results in another order.
+		for _, slot := range t.unknownSlots { // Only a deletion and a Git LFS removal give the same operations different results in another order.
 			isChecked[slot] = true
 		}
 	}
@@ -91,16 +91,14 @@ func (t *tail) isProvenByDigests(result outcome) bool {
 
 // findLastUnprovenSlot returns the last unknown slot, or 0 if the digests or a later checkpoint show that result has the lost history's packs.
 func (t *tail) findLastUnprovenSlot(result outcome) uint64 {
-	if t.isProvenByDigests(result) {
+	if t.isProvenByDigests(result) || t.hasCheckpointFrom(slices.Max(t.unknownSlots)) {
 		return 0
 	}
-	lastSlot := slices.Max(t.unknownSlots)
-	for slot := range t.checkpoints {
-		if slot >= lastSlot {
-			return 0
-		}
-	}
-	return lastSlot
+	return slices.Max(t.unknownSlots)
+}
+
+func (t *tail) hasCheckpointFrom(firstSlot uint64) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t.checkpoints)), func(slot uint64) bool { return slot >= firstSlot })
 }
 
 // listSlotsWithoutUpload assigns a candidate to as many unknown slots as possible, and returns the others. Each slot held some operation.
@@ -152,14 +150,27 @@ func canReject(earlier, later *candidate) bool {
 		return operation.Delete == nil || operation.Delete.RedirectTo == "" || cause.Freeze.Target == ""
 	case cause.Condemn != nil && len(cause.Condemn.Inputs) > 0:
 		return operation.Push != nil
+	case operation.Merges != nil && supersedesMerges(cause):
+		return true
+	case raisesLFSFloor(cause):
+		return operation.Push != nil || operation.AddLFSObjects != nil
 	}
 	return conflictsWithPush(cause, operation) || changesDependency(cause, operation) ||
-		!operation.CheckRecord(&repostate.Record{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
+		!operation.CheckRecord(&repostate.SlotRecord{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
 }
 
-// changesDependency reports whether cause changes the settings or a required ref, on which operation relies.
+// supersedesMerges reports whether cause sets State.EmptyMergeSlot.
+func supersedesMerges(cause *repostate.Operation) bool {
+	return cause.SupersedeMerges != nil ||
+		cause.Merges != nil && slices.ContainsFunc(listUpdates(cause), func(update repostate.RefUpdate) bool { return update.Old == update.New })
+}
+
+// changesDependency reports whether cause changes the settings, a trusted branch or a required ref, on which operation relies.
 func changesDependency(cause, operation *repostate.Operation) bool {
 	if cause.GetConfigure() != nil && operation.Push != nil && operation.Push.DependsOnSettings {
+		return true
+	}
+	if operation.Push != nil && operation.Push.TrustedBranches.MayBeRevokedBy(cause, operation.Push.Updates) {
 		return true
 	}
 	return operation.Merges != nil && slices.ContainsFunc(operation.Merges.RequiredRefs, func(required repostate.RequiredRef) bool {

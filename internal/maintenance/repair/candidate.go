@@ -46,7 +46,7 @@ func newAcceptedCandidate(operation *repostate.Operation, slot uint64) *candidat
 func describeEffect(operation *repostate.Operation) string {
 	if len(listUpdates(operation)) == 0 {
 		return fmt.Sprint(operation.GetKind(), getPackIdentity(operation), operation.GetConfigure(),
-			operation.Create, operation.Delete, operation.Freeze, operation.AddLargeObjects, operation.AddPin)
+			operation.Create, operation.Delete, operation.Freeze, operation.AddLFSObjects, operation.AddPin, operation.RetireLFSObjects)
 	}
 	effect := fmt.Append(nil, operation.Push.Configure, cmp.Or(operation.Merges, &repostate.MergeBatch{}).Outcomes)
 	for _, update := range operation.Push.Updates {
@@ -92,7 +92,7 @@ func (c *candidate) changesUserData() bool {
 	if operation.Push != nil && operation.Push.Configure == nil && operation.Pack == nil {
 		return slices.ContainsFunc(operation.Push.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
 	}
-	return logevent.IsUserKind(operation.GetKind()) || operation.AddLargeObjects != nil
+	return logevent.IsUserKind(operation.GetKind()) || operation.AddLFSObjects != nil
 }
 
 // confirmOneOf takes the proof that a slot up to lastSlot accepted exactly one of group.

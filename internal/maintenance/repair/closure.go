@@ -50,7 +50,7 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 
 // hasPackDecision reports whether Records has a decision on an operation with a pack that matches.
 func (p *Plan) hasPackDecision(matches func(repostate.Decision) bool) bool {
-	return slices.ContainsFunc(p.Records, func(record *repostate.Record) bool {
+	return slices.ContainsFunc(p.Records, func(record *repostate.SlotRecord) bool {
 		return slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return decision.Operation.Pack != nil && matches(decision) })
 	})
 }

@@ -120,7 +120,7 @@ func (p *Plan) findDiscardedRecords(ctx context.Context, logs *repolog.Client, p
 			return err
 		}
 		kept = append(slices.Clone(kept), replacement)
-		if index := slices.IndexFunc(lost.Records, func(record *repostate.Record) bool { return record.Slot == slot }); index >= 0 {
+		if index := slices.IndexFunc(lost.Records, func(record *repostate.SlotRecord) bool { return record.Slot == slot }); index >= 0 {
 			plan.addDiscardedRecord(lost.Records[index], kept)
 		}
 	}
@@ -135,7 +135,7 @@ func (p *Plan) findDiscardedRecords(ctx context.Context, logs *repolog.Client, p
 }
 
 // addDiscardedRecord adds the operations that record accepts, and no record of kept does.
-func (p *Plan) addDiscardedRecord(record *repostate.Record, kept []*repostate.Record) {
+func (p *Plan) addDiscardedRecord(record *repostate.SlotRecord, kept []*repostate.SlotRecord) {
 	isKept := map[repostate.UploadID]bool{}
 	for _, other := range kept {
 		for _, decision := range other.Decisions {
@@ -145,5 +145,5 @@ func (p *Plan) addDiscardedRecord(record *repostate.Record, kept []*repostate.Re
 	decisions := slices.DeleteFunc(slices.Clone(record.Decisions), func(decision repostate.Decision) bool {
 		return !decision.Verdict.IsAccepted() || isKept[decision.ID]
 	})
-	p.DiscardedRecords = append(p.DiscardedRecords, &repostate.Record{Slot: record.Slot, Stamp: record.Stamp, Decisions: decisions})
+	p.DiscardedRecords = append(p.DiscardedRecords, &repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp, Decisions: decisions})
 }

@@ -116,7 +116,7 @@ func TestRepairReportsAForkWithADamagedLog(t *testing.T) {
 	})
 }
 
-func TestRepairReplacesUnpinsWhoseAnnouncementsWereCollected(t *testing.T) {
+func TestRepairReplacesUnpinsWhoseUploadsWereCollected(t *testing.T) {
 	for _, pinGroups := range [][][]uint64{{{2}}, {{2, 3}}, {{2}, {3}}} {
 		runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
 			g.commitToBranches("main")

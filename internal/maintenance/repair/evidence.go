@@ -21,6 +21,7 @@ func (t *tail) applyEvidence(ctx context.Context, preferredIDs []string) error {
 		for previous := []uint64(nil); !slices.Equal(previous, t.describeConclusions()); {
 			previous = t.describeConclusions()
 			t.applyDigests()
+			t.applyLFSFloorProofs()
 			packs.drawConclusions()
 			for _, history := range histories {
 				if err := history.drawConclusions(ctx); err != nil {
@@ -72,7 +73,7 @@ func (t *tail) checkPreferences(ctx context.Context, preferences []string) error
 	if len(unmatched) == 0 {
 		return nil
 	}
-	err := t.visitRecords(ctx, func(_ uint64, record *repostate.Record, readErr error) error {
+	err := t.visitRecords(ctx, func(_ uint64, record *repostate.SlotRecord, readErr error) error {
 		for index := 0; readErr == nil && index < len(record.Decisions); index++ {
 			removeMatches(record.Decisions[index].Operation)
 		}

@@ -138,12 +138,12 @@ func (e *packEvidence) listOrigins(packs []*repostate.Pack) map[string]bool {
 	return origins
 }
 
-// isRetired reports whether a pruning may have removed the pack, or a replacement of it, and left no pack in its place.
+// isRetired reports whether a pruning or a Replace with Holders may have removed the pack, or a replacement of it, and left no pack in its place.
 func (e *packEvidence) isRetired(identity string) bool {
 	isVisited := map[string]bool{}
 	for pending := []string{identity}; len(pending) > 0; pending = pending[1:] {
 		for _, consumer := range e.consumers[pending[0]] {
-			if output := getPackIdentity(consumer.Operation); consumer.Operation.Replace == nil {
+			if output := getPackIdentity(consumer.Operation); consumer.Operation.Replace == nil || output == "" {
 				return true
 			} else if !isVisited[output] {
 				isVisited[output], pending = true, append(pending, output)

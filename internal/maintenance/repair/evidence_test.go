@@ -75,7 +75,7 @@ func TestRepairReportsAPushThatAnotherOperationMayHaveRejected(t *testing.T) {
 	}
 }
 
-func TestRepairReplacesAFenceWhoseAnnouncementWasCollected(t *testing.T) {
+func TestRepairReplacesAFenceWhoseUploadWasCollected(t *testing.T) {
 	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
 		g.commitToBranches("main", "main")
 		fence := g.storeUpload(repostate.Operation{Fence: &repostate.Fence{Floor: 2}})

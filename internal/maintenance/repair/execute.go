@@ -79,7 +79,7 @@ func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute
 		if isAbsent {
 			content := original
 			if isRestored = original != nil; !isRestored {
-				content = (&repostate.Record{Slot: record.Slot, IsPlaceholder: true, LastResetSlot: p.stored.lastReset.Slot}).Encode()
+				content = (&repostate.SlotRecord{Slot: record.Slot, IsPlaceholder: true, LastResetSlot: p.stored.lastReset.Slot}).Encode()
 			}
 			if isStored, err := p.createSlot(ctx, record.Slot, content); err != nil {
 				return nil, err

@@ -21,7 +21,7 @@ type generatedLog struct {
 	t       *testing.T
 	store   objstore.Store
 	state   *repostate.State
-	records []*repostate.Record
+	records []*repostate.SlotRecord
 	// uploadKeys holds the key of each upload.
 	uploadKeys  map[repostate.UploadID]string
 	commitCount int
@@ -37,11 +37,11 @@ func (g *generatedLog) putKey(key string, content []byte) {
 	require.NoError(g.t, g.store.Put(g.t.Context(), key, objstore.NewBody(content)))
 }
 
-func (g *generatedLog) storeRecord(record *repostate.Record) {
+func (g *generatedLog) storeRecord(record *repostate.SlotRecord) {
 	g.putKey(keys.GetSlotKey(project, record.Slot), record.Encode())
 }
 
-// storeUpload announces operation, whose ValidatedAt is set, at the head.
+// storeUpload uploads operation, whose ValidatedAt is set, at the head.
 func (g *generatedLog) storeUpload(operation repostate.Operation) repostate.Proposal {
 	manifest := repostate.Manifest{Operation: new(operation)}
 	if g.hasDigests {
@@ -151,6 +151,9 @@ func describeRefsAndSettings(state *repostate.State) map[string]string {
 	values := map[string]string{"protected": fmt.Sprint(state.Status, state.Protected)}
 	for ref := range state.MustViewRefs().All() {
 		values[ref.Name] = ref.ID.String()
+	}
+	for lfsObject := range state.LFSObjects.All() {
+		values[lfsObject.OID] = lfsObject.LFSPrefix
 	}
 	return values
 }

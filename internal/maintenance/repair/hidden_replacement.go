@@ -14,7 +14,7 @@ const maxHiddenReplacementCount = 4
 
 // findHiddenReplacements looks for replacements that are followed by a gap of t, so that no hash exposes them. The uploads then do not match the
 // digests around the gap, but do match those around the gap and the replacements. It returns them together with t.replacements, or else nil.
-func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client, t *tail) (_ map[uint64]*repostate.Record, err error) {
+func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client, t *tail) (_ map[uint64]*repostate.SlotRecord, err error) {
 	if replacements, err := t.findReplacementsBeforeCopies(ctx); err != nil || len(replacements) > 0 {
 		return replacements, err
 	}
@@ -40,8 +40,8 @@ func (p *Plan) findHiddenReplacements(ctx context.Context, logs *repolog.Client,
 }
 
 // findReplacementsBeforeCopies returns the stored slots on which the copy of their missing successor was not written.
-func (t *tail) findReplacementsBeforeCopies(ctx context.Context) (map[uint64]*repostate.Record, error) {
-	replacements := map[uint64]*repostate.Record{}
+func (t *tail) findReplacementsBeforeCopies(ctx context.Context) (map[uint64]*repostate.SlotRecord, error) {
+	replacements := map[uint64]*repostate.SlotRecord{}
 	for _, slot := range t.missingSlots {
 		if t.records[slot] == nil || slot == 1 || t.isMissing(slot-1) || t.lastReset.InterruptsChainAt(slot) {
 			continue
@@ -55,7 +55,7 @@ func (t *tail) findReplacementsBeforeCopies(ctx context.Context) (map[uint64]*re
 	return replacements, nil
 }
 
-func (p *Plan) loadReplacedTail(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.Record) (*tail, error) {
+func (p *Plan) loadReplacedTail(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.SlotRecord) (*tail, error) {
 	t, err := loadTail(ctx, p.store, logs, p.name, p.stored.withReplacements(replacements), nil)
 	if err != nil {
 		return nil, p.explainReadError(ctx, err)

@@ -34,7 +34,7 @@ type inventory struct {
 	// checkpoints holds the readable checkpoints, by slot.
 	checkpoints map[uint64]*checkpointSummary
 	// replacements holds the stored records of those missingSlots that have one.
-	replacements map[uint64]*repostate.Record
+	replacements map[uint64]*repostate.SlotRecord
 }
 
 // checkpointSummary is what every replay needs of a checkpoint.
@@ -151,9 +151,9 @@ func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, lo
 
 // scanSlots sets damagedSlots, which include those that isUnreadable selects.
 // It returns the replacements by slot, except those despite which instances serve the log.
-func (i *inventory) scanSlots(ctx context.Context, isUnreadable func(context.Context, uint64, error) bool) (map[uint64]*repostate.Record, error) {
-	replacements, previous := map[uint64]*repostate.Record{}, &repostate.Record{}
-	err := i.visitRecords(ctx, func(slot uint64, record *repostate.Record, readErr error) error {
+func (i *inventory) scanSlots(ctx context.Context, isUnreadable func(context.Context, uint64, error) bool) (map[uint64]*repostate.SlotRecord, error) {
+	replacements, previous := map[uint64]*repostate.SlotRecord{}, &repostate.SlotRecord{}
+	err := i.visitRecords(ctx, func(slot uint64, record *repostate.SlotRecord, readErr error) error {
 		if errors.Is(readErr, repostate.ErrDamaged) || isUnreadable(ctx, slot, readErr) {
 			i.damagedSlots = append(i.damagedSlots, slot)
 			return nil
@@ -183,7 +183,7 @@ func (i *inventory) withoutSlots(slots []uint64) *inventory {
 }
 
 // visitRecords calls visit for each slot that is not missing, oldest first.
-func (i *inventory) visitRecords(ctx context.Context, visit func(slot uint64, record *repostate.Record, readErr error) error) error {
+func (i *inventory) visitRecords(ctx context.Context, visit func(slot uint64, record *repostate.SlotRecord, readErr error) error) error {
 	slot := uint64(1)
 	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
 		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.

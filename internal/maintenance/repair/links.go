@@ -84,10 +84,11 @@ func (s *holderSearch) wasBlocked(name reponame.Name) bool {
 	return slices.Contains(s.links[name], keys.NewUncheckedLink(name, name))
 }
 
-// deleteReportedSlots deletes the link of each reported slot that p has rebuilt, and sets p.UnresolvedSlot. Only recover resolves any other.
+// deleteReportedSlots deletes the link of each reported slot that p or an earlier repair has rebuilt, and sets p.UnresolvedSlot. Only recover resolves any other.
 func (s *holderSearch) deleteReportedSlots(ctx context.Context, p *Plan) error {
 	for _, link := range s.links.ListReportedSlots(p.name) {
-		if !slices.ContainsFunc(p.Records, func(record *repostate.Record) bool { return record.Slot == link.MissingSlot }) {
+		isRebuilt := slices.ContainsFunc(p.Records, func(record *repostate.SlotRecord) bool { return record.Slot == link.MissingSlot })
+		if !isRebuilt && !p.stored.lastReset.SupersedesSlot(link.MissingSlot) { // A repair may have crashed after its Reset.
 			p.UnresolvedSlot = link.MissingSlot
 			continue
 		}

@@ -31,7 +31,7 @@ func (p *Plan) reportLostHistory(t *tail, cause error) error {
 	plan := *p
 	plan.state, plan.UnexplainedSlots, plan.Records, plan.copies = state, t.missingSlots, nil, nil
 	for _, slot := range t.missingSlots {
-		plan.Records = append(plan.Records, &repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: t.getLatestTime(slot)}, IsLost: true})
+		plan.Records = append(plan.Records, &repostate.SlotRecord{Slot: slot, Stamp: repostate.Stamp{Time: t.getLatestTime(slot)}, IsLost: true})
 	}
 	return &LostHistoryError{Plan: &plan}
 }

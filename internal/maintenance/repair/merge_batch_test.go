@@ -29,3 +29,16 @@ func TestChangeOfARequiredRefOrOfTheSettingsCanRejectAPush(t *testing.T) {
 	merge.Operation.Push.DependsOnSettings = true
 	assert.True(t, canReject(configure, merge))
 }
+
+func TestOnlyARewindOfTheDefaultBranchCanRejectAPushThatTrustsIt(t *testing.T) {
+	push := newPushCandidate("refs/heads/task", nil)
+	push.Operation.Push.TrustedBranches = &repostate.TrustedBranches{Head: "refs/heads/main"}
+	for _, ref := range []string{"refs/heads/main", "refs/heads/other"} {
+		for _, ancestry := range []repostate.Ancestry{repostate.FastForward, repostate.Forced} {
+			cause := newPushCandidate(ref, nil)
+			update := &cause.Operation.Push.Updates[0]
+			update.Old, update.Ancestry = object.SHA1.HashObject(object.TypeTree, nil), ancestry
+			assert.Equal(t, ref == "refs/heads/main" && ancestry == repostate.Forced, canReject(cause, push), "%s, ancestry %d", ref, ancestry)
+		}
+	}
+}

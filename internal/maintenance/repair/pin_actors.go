@@ -77,7 +77,7 @@ func RemovePinActors(ctx context.Context, store objstore.Store, logs *repolog.Cl
 	return nil
 }
 
-// deleteCopiesOfPins deletes the tail, and the announcements that isPinUpload selects.
+// deleteCopiesOfPins deletes the tail, and the uploads that isPinUpload selects.
 func (p *Plan) deleteCopiesOfPins(ctx context.Context, isPinUpload map[repostate.UploadID]bool) error {
 	storeKeys := []string{keys.GetTailKey(p.name)}
 	for info, err := range objstore.ListAll(ctx, p.store, objstore.ListQuery{Prefix: keys.GetUploadsPrefix(p.name, 0)}) {
@@ -92,7 +92,7 @@ func (p *Plan) deleteCopiesOfPins(ctx context.Context, isPinUpload map[repostate
 }
 
 // EncodeWithoutPinActors returns the frame with which RemovePinActors overwrites the slot of record.
-func EncodeWithoutPinActors(record *repostate.Record) []byte {
+func EncodeWithoutPinActors(record *repostate.SlotRecord) []byte {
 	redacted := *record
 	redacted.Decisions, redacted.OriginalHash = slices.Clone(record.Decisions), record.GetPosition().Hash
 	for index, decision := range record.Decisions {

@@ -17,7 +17,7 @@ import (
 )
 
 // generateReplacement returns a slot of another history. It leaves the state, so the next slot has the same number.
-func (r *randomLog) generateReplacement(maxArrivalCount int) *repostate.Record {
+func (r *randomLog) generateReplacement(maxArrivalCount int) *repostate.SlotRecord {
 	state, pending := r.state, slices.Clone(r.pending)
 	r.generateSlot(maxArrivalCount)
 	replacement := *r.records[state.Slot]
@@ -27,7 +27,7 @@ func (r *randomLog) generateReplacement(maxArrivalCount int) *repostate.Record {
 }
 
 // followRemedies repairs the log as an operator would. It fails the test if a printed remedy leads to a refusal without one.
-func (r *randomLog) followRemedies(replacements []*repostate.Record) (result string) {
+func (r *randomLog) followRemedies(replacements []*repostate.SlotRecord) (result string) {
 	result = "rebuilt"
 	for range 8 {
 		plan, err := r.planRepair()
@@ -57,11 +57,11 @@ func (r *randomLog) followRemedies(replacements []*repostate.Record) (result str
 }
 
 // checkBothHistories requires that the repaired log has each change that a rebuilt slot accepted in either history.
-func (r *randomLog) checkBothHistories(plan *repair.Plan, replacements []*repostate.Record) {
-	repaired, original := slices.Clone(r.records), []*repostate.Record{}
+func (r *randomLog) checkBothHistories(plan *repair.Plan, replacements []*repostate.SlotRecord) {
+	repaired, original := slices.Clone(r.records), []*repostate.SlotRecord{}
 	for _, record := range plan.Records {
 		repaired[record.Slot-1], original = record, append(original, r.records[record.Slot-1])
-		if index := slices.IndexFunc(replacements, func(replacement *repostate.Record) bool { return replacement.Slot == record.Slot }); index >= 0 {
+		if index := slices.IndexFunc(replacements, func(replacement *repostate.SlotRecord) bool { return replacement.Slot == record.Slot }); index >= 0 {
 			original = append(original, replacements[index])
 		}
 	}
@@ -73,8 +73,8 @@ func (r *randomLog) checkBothHistories(plan *repair.Plan, replacements []*repost
 }
 
 func repairRandomReplacements(t *testing.T, seed uint64) (result string) {
-	r := &randomLog{generatedLog: newGeneratedLog(t), random: rand.New(rand.NewPCG(seed, 1)), states: []*repostate.State{{}}}
-	maxArrivalCount, replacements := 1+r.random.IntN(3), []*repostate.Record{}
+	r := newRandomLog(t, rand.NewPCG(seed, 1))
+	maxArrivalCount, replacements := 1+r.random.IntN(3), []*repostate.SlotRecord{}
 	generateSlots := func(count int) {
 		for range count {
 			r.generateSlot(maxArrivalCount)
@@ -90,7 +90,7 @@ func repairRandomReplacements(t *testing.T, seed uint64) (result string) {
 	}
 	lostSlot := 1 + r.random.Uint64N(r.state.Slot-1)
 	// Only a replacement together with its successor shows that the log had two histories.
-	if r.random.IntN(4) == 0 && !slices.ContainsFunc(replacements, func(replacement *repostate.Record) bool {
+	if r.random.IntN(4) == 0 && !slices.ContainsFunc(replacements, func(replacement *repostate.SlotRecord) bool {
 		return lostSlot == replacement.Slot || lostSlot == replacement.Slot+1
 	}) {
 		r.loseSlotRange(lostSlot, lostSlot)

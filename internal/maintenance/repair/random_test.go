@@ -23,6 +23,8 @@ type randomLog struct {
 	// states holds the state after each slot, from slot 0 on.
 	states  []*repostate.State
 	pending []repostate.Proposal
+	// generate returns the next operation.
+	generate func(*randomLog) repostate.Operation
 }
 
 func (r *randomLog) generateOperation() repostate.Operation {
@@ -55,7 +57,7 @@ func (r *randomLog) generateOperation() repostate.Operation {
 func (r *randomLog) generateSlot(maxArrivalCount int) {
 	r.pending = slices.DeleteFunc(r.pending, func(proposal repostate.Proposal) bool { return !r.state.NeedsDecision(proposal.UploadWindow) })
 	for count := r.random.IntN(maxArrivalCount + 1); count > 0 || len(r.pending) == 0; count-- {
-		if operation := r.generateOperation(); r.states[operation.ValidatedAt].EvaluateOperation(&operation).IsAccepted() {
+		if operation := r.generate(r); r.states[operation.ValidatedAt].EvaluateOperation(&operation).IsAccepted() {
 			if r.random.IntN(2) == 0 {
 				operation.SetObservedSlot(r.state.Slot)
 			}
@@ -71,7 +73,7 @@ func (r *randomLog) generateSlot(maxArrivalCount int) {
 }
 
 // countEffects returns how often records accept each change of refs or settings, and whether they reject it for good.
-func countEffects(records []*repostate.Record) (acceptedCounts map[string]int, isRejected map[string]bool) {
+func countEffects(records []*repostate.SlotRecord) (acceptedCounts map[string]int, isRejected map[string]bool) {
 	acceptedCounts, isRejected = map[string]int{}, map[string]bool{}
 	for _, record := range records {
 		for _, decision := range record.Decisions {
@@ -88,6 +90,9 @@ func countEffects(records []*repostate.Record) (acceptedCounts map[string]int, i
 }
 
 func formatEffect(operation *repostate.Operation) string {
+	if operation.AddLFSObjects != nil {
+		return fmt.Sprint(*operation.AddLFSObjects)
+	}
 	if push := operation.Push; operation.Configure == nil && (push == nil || push.Updates[0].Old == push.Updates[0].New) {
 		return ""
 	}
@@ -96,7 +101,7 @@ func formatEffect(operation *repostate.Operation) string {
 
 // checkVerdicts compares a plan without ambiguity with the original slots.
 func (r *randomLog) checkVerdicts(plan *repair.Plan, checkpointSlot uint64) {
-	var original, rebuilt []*repostate.Record
+	var original, rebuilt []*repostate.SlotRecord
 	for _, record := range plan.Records {
 		if record.Slot > checkpointSlot {
 			original, rebuilt = append(original, r.records[record.Slot-1]), append(rebuilt, record)
@@ -119,10 +124,19 @@ func (r *randomLog) checkVerdicts(plan *repair.Plan, checkpointSlot uint64) {
 	}
 }
 
+func newRandomLog(t *testing.T, source rand.Source) *randomLog {
+	return &randomLog{generatedLog: newGeneratedLog(t), random: rand.New(source), states: []*repostate.State{{}}, generate: (*randomLog).generateOperation}
+}
+
 func repairRandomLog(t *testing.T, seed uint64, hasDigests bool) (result string) {
-	r := &randomLog{generatedLog: newGeneratedLog(t), random: rand.New(rand.NewPCG(seed, 0)), states: []*repostate.State{{}}}
+	r := newRandomLog(t, rand.NewPCG(seed, 0))
 	r.hasDigests = hasDigests
-	firstLostSlot, maxArrivalCount := 1+r.random.Uint64N(10), 1+r.random.IntN(5)
+	return r.loseAndRepairSlots()
+}
+
+// loseAndRepairSlots continues the log, and then loses a range of the new slots.
+func (r *randomLog) loseAndRepairSlots() (result string) {
+	firstLostSlot, maxArrivalCount := r.state.Slot+1+r.random.Uint64N(10), 1+r.random.IntN(5)
 	lastLostSlot := firstLostSlot + r.random.Uint64N(6)
 	head := lastLostSlot + 1 + r.random.Uint64N(8)
 	checkpointSlot := r.random.Uint64N(2) * r.random.Uint64N(head+1)
@@ -134,7 +148,7 @@ func repairRandomLog(t *testing.T, seed uint64, hasDigests bool) (result string)
 	r.loseSlotRange(firstLostSlot, lastLostSlot)
 	plan, err := r.planRepair()
 	if err != nil {
-		require.ErrorIs(t, err, repair.ErrUnrepairable)
+		require.ErrorIs(r.t, err, repair.ErrUnrepairable)
 		return "refused"
 	}
 	if r.applyPlan(plan); plan.IsAmbiguous() {
@@ -167,21 +181,24 @@ func (r *randomLog) checkSlotRanges(plan *repair.Plan) {
 	}
 }
 
-func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) { repairRandomLogs(t, false) }
-
-func TestRepairOfRandomLogsWithDigestsAgreesWithTheOriginalSlots(t *testing.T) {
-	repairRandomLogs(t, true)
+func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
+	repairRandomLogs(t, 10_000, func(t *testing.T, seed uint64) string { return repairRandomLog(t, seed, false) })
 }
 
-func repairRandomLogs(t *testing.T, hasDigests bool) {
+func TestRepairOfRandomLogsWithDigestsAgreesWithTheOriginalSlots(t *testing.T) {
+	repairRandomLogs(t, 10_000, func(t *testing.T, seed uint64) string { return repairRandomLog(t, seed, true) })
+}
+
+// repairRandomLogs runs 400 seeds, or longSeedCount with TEST_LONG.
+func repairRandomLogs(t *testing.T, longSeedCount int, repairLog func(t *testing.T, seed uint64) (result string)) {
 	seedCount, seedsByResult := 400, map[string][]uint64{}
 	if os.Getenv("TEST_LONG") != "" {
-		seedCount = 10_000
+		seedCount = longSeedCount
 	}
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				result := repairRandomLog(t, seed, hasDigests)
+				result := repairLog(t, seed)
 				seedsByResult[result] = append(seedsByResult[result], seed)
 			})
 		})

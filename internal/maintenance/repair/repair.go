@@ -26,7 +26,7 @@ var errUnexplained = errors.New("the uploads that remain do not explain the late
 // Plan is the repair of one log.
 type Plan struct {
 	// Records holds the rebuilt slots, oldest first. It is empty if the log has no gap.
-	Records []*repostate.Record
+	Records []*repostate.SlotRecord
 	// Ambiguous holds the operations whose verdict in the lost slots may have differed from that in Records.
 	Ambiguous []repostate.UploadID
 	// UnexplainedSlots holds the slots that may have held an operation which Records lacks.
@@ -38,7 +38,7 @@ type Plan struct {
 	// UnreadableSlots holds the slots of Records whose reads the store fails. They may be intact.
 	UnreadableSlots []uint64
 	// DiscardedRecords holds the accepted operations that the Plan of a ConflictError drops, by their former slots.
-	DiscardedRecords []*repostate.Record
+	DiscardedRecords []*repostate.SlotRecord
 	// LogOptions configures the client with which Execute writes, which shares no cache with that of NewPlan.
 	LogOptions repolog.Options
 	// ResetSlot is set by Execute, unless no Reset was needed.

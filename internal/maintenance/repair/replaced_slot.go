@@ -15,7 +15,7 @@ import (
 // of both may be acknowledged, so the rebuilt slot holds both. See journal/bugs/repair-ignores-replaced-slot.md.
 
 // rebuildReplacedSlots plans the repair of a log that has replacements, and perhaps gaps.
-func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.Record, preferredIDs []string) error {
+func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.SlotRecord, preferredIDs []string) error {
 	p.replacedSlots = slices.Sorted(maps.Keys(replacements))
 	if p.stored.isMissing(p.stored.head) {
 		return p.newRestoreError("the newest slot is missing")
@@ -36,15 +36,15 @@ func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, r
 }
 
 // withReplacements returns the inventory in which replacements count as missing.
-func (i *inventory) withReplacements(replacements map[uint64]*repostate.Record) *inventory {
+func (i *inventory) withReplacements(replacements map[uint64]*repostate.SlotRecord) *inventory {
 	remaining := i.withoutSlots(slices.Collect(maps.Keys(replacements)))
 	remaining.replacements, remaining.checkpoints = replacements, nil // Each checkpoint holds only one of the histories.
 	return remaining
 }
 
-// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged the same packs.
+// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged or promoted the same packs.
 func mustKeep(decision repostate.Decision) bool {
-	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil
+	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil && decision.Operation.Promote == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.

@@ -16,7 +16,7 @@ type placement struct {
 // outcome is the result of rebuilding the missing slots from placements.
 type outcome struct {
 	placements []placement
-	rebuilt    []*repostate.Record
+	rebuilt    []*repostate.SlotRecord
 	// state is that after the head.
 	state *repostate.State
 	// acceptedSlots holds the slot of each accepted candidate.
@@ -34,7 +34,7 @@ func (t *tail) replay(placements []placement, maxContradictionCount int) outcome
 	for slot := t.start.Slot + 1; slot <= t.head; slot++ {
 		record := t.records[slot]
 		if record == nil {
-			record = result.decideSlot(state, repostate.Stamp{Time: t.getLatestTime(slot)})
+			record = result.decideSlot(state, repostate.Stamp{Time: t.estimateTime(slot, state.Time)})
 		} else {
 			result.contradictionCount += state.CountContradictions(record)
 		}
@@ -71,13 +71,18 @@ func (t *tail) countFinalContradictions(state *repostate.State, result outcome) 
 			count++
 		}
 	}
+	for _, proof := range t.lfsFloorProofs {
+		if proof.isViolatedBy(result) {
+			count++
+		}
+	}
 	return count
 }
 
 func (o *outcome) isAccepted(c *candidate) bool { return o.acceptedSlots[c] != 0 }
 
 // decideSlot accepts each candidate in the first slot that can, and rejects it only in the last slot of its window.
-func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *repostate.Record {
+func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *repostate.SlotRecord {
 	slot := state.Slot + 1
 	var pending, expiring []*candidate
 	for _, placed := range o.placements {
@@ -137,15 +142,17 @@ func (o *outcome) evaluateAfter(state *repostate.State, accepted []repostate.Pro
 // operations only the pin IDs matter, because forks have stored them.
 func describeContent(state *repostate.State) map[string]bool {
 	facts := state.GetProtectedKeys()
-	facts[fmt.Sprint("settings ", state.Status, state.Settings)] = true
+	settings := state.Settings
+	settings.RefRulesChangedAt = 0 // A rebuilt slot has lost its time.
+	facts[fmt.Sprint("settings ", state.Status, settings)] = true
 	for _, pin := range state.Pins {
 		facts[fmt.Sprint("pin ", pin.ID, " ", pin.Holder)] = true
 	}
 	for ref := range state.MustViewRefs().All() {
 		facts[ref.Name+" "+ref.ID.String()] = true
 	}
-	for largeObject := range state.LargeObjects.All() {
-		facts["lfs "+largeObject.OID] = true
+	for lfsObject := range state.LFSObjects.All() {
+		facts["lfs "+lfsObject.GetStoreKey()] = true
 	}
 	return facts
 }

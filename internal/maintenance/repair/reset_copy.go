@@ -53,12 +53,21 @@ func (p *Plan) addResetCopy(ctx context.Context, slot uint64) error {
 	return nil
 }
 
-// isInHistory reports whether a checkpoint or the next slot has the hash of record.
-func (i *inventory) isInHistory(ctx context.Context, record *repostate.Record) (bool, error) {
-	if record.Slot == i.head || i.isMissing(record.Slot+1) {
-		checkpoint := i.checkpoints[record.Slot]
-		return checkpoint != nil && checkpoint.state.GetPosition() == record.GetPosition(), nil
+// isInHistory reports whether the first checkpoint or intact slot from record on follows that Reset. The copy may be of
+// a history that the store has lost. Only a direct successor has its hash, but each later one names the slot of the last Reset.
+func (i *inventory) isInHistory(ctx context.Context, record *repostate.SlotRecord) (bool, error) {
+	for slot := record.Slot; slot <= i.head; slot++ {
+		if !i.isMissing(slot) {
+			next, err := i.log.History.ReadRecord(ctx, slot)
+			if err == nil && slot == record.Slot+1 {
+				return next.PredecessorHash == record.GetPosition().Hash, nil
+			}
+			return err == nil && next.LastResetSlot == record.Slot, err
+		} else if checkpoint := i.checkpoints[slot]; checkpoint != nil && slot == record.Slot {
+			return checkpoint.state.GetPosition() == record.GetPosition(), nil
+		} else if checkpoint != nil {
+			return checkpoint.state.LastReset.Slot == record.Slot, nil
+		}
 	}
-	next, err := i.log.History.ReadRecord(ctx, record.Slot+1)
-	return err == nil && next.PredecessorHash == record.GetPosition().Hash, err
+	return false, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -75,6 +76,78 @@ func TestRepairRebuildsALostReset(t *testing.T) {
 	}
 }
 
+// slotDamages holds the ways in which a store can lose slots.
+var slotDamages = map[string]func(*fixture, ...uint64){
+	"lost": (*fixture).loseSlots,
+	"corrupt": func(f *fixture, slots ...uint64) {
+		for _, slot := range slots {
+			require.NoError(f.t, f.store.Put(f.t.Context(), keys.GetSlotKey(project, slot), objstore.NewBody([]byte("damaged"))))
+		}
+	},
+}
+
+// Only the copy of the second Reset has the slot that the first one rebuilt, since its upload is gone.
+func TestRepairUsesTheCopyOfAResetWhoseSuccessorsAreDamagedToo(t *testing.T) {
+	for kind, damageSlots := range slotDamages {
+		for successorCount := range uint64(4) {
+			for _, evidence := range []string{"slots and checkpoints", "slots", "checkpoints"} {
+				runOnFixture(t, fmt.Sprintf("%s with %d successors, later %s", kind, successorCount, evidence), func(t *testing.T, f *fixture) {
+					f.pushCommits(5)
+					damageSlots(f, 3)
+					f.forceRepair()
+					time.Sleep(24 * time.Hour)
+					f.RequireCollect(project, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+					f.pushCommits(3)
+					damageSlots(f, f.Sync(project).Slot-1)
+					f.forceRepair()
+					resetSlot := f.readColdState().LastReset.Slot
+					if f.pushCommits(max(int(successorCount), 1)); evidence != "checkpoints" {
+						f.pushCommits(2)
+					}
+					require.NoError(t, f.Open(project).Log.Settle(t.Context()))
+					expected := f.readColdState()
+					f.Stop()
+					require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project), keys.Checkpoint{Slot: resetSlot}.GetKey(project)))
+					if evidence == "slots" {
+						f.deleteCheckpoints()
+					}
+					for slot := resetSlot; slot <= resetSlot+successorCount; slot++ {
+						damageSlots(f, slot)
+					}
+
+					plan, err := f.planRepair()
+					require.NoError(t, err)
+					require.False(t, plan.IsAmbiguous())
+					require.NoError(t, plan.Execute(t.Context()))
+
+					maintenancetest.RequireIntact(t, f.store, project)
+					cold := maintenancetest.StartInstance(t, f.store)
+					assert.Equal(t, describeRefsAndSettings(expected), describeRefsAndSettings(cold.Sync(project)))
+					state, err := cold.Open(project).Log.History.LoadStateAt(t.Context(), 3)
+					require.NoError(t, err)
+					assert.Equal(t, f.commits[3].ID, state.GetHeadID())
+				})
+			}
+		}
+	}
+}
+
+func TestRepairIgnoresTheCopyOfAResetWhoseSlotWasUsedAgain(t *testing.T) {
+	for laterCount := range 3 {
+		runOnFixture(t, fmt.Sprint(laterCount, " later slots"), func(t *testing.T, f *fixture) {
+			f.pushCommits(3)
+			reset := (&repostate.Reset{State: f.Sync(project).NewCheckpoint(0)}).NewRecord("repair", repostate.Stamp{WriterID: 1})
+			require.NoError(t, f.store.Create(t.Context(), keys.GetDerivedKey(project, keys.ResetCopy, "4"), reset.Encode()))
+			f.pushCommits(2 + laterCount)
+			f.Stop()
+			require.NoError(t, f.store.Delete(t.Context(), keys.GetTailKey(project)))
+			slotDamages["corrupt"](f, 4, 5)
+
+			assert.Len(t, f.requireRepaired(2).Packs, 5+laterCount)
+		})
+	}
+}
+
 func TestPushWhoseUploadARebuiltSlotDecidesEnds(t *testing.T) {
 	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
 		f.pushCommits(1)
@@ -90,7 +163,7 @@ func TestPushWhoseUploadARebuiltSlotDecidesEnds(t *testing.T) {
 		require.NoError(t, err)
 		stored, rebuilt := state.Decide(nil, repostate.Stamp{WriterID: 1}), state.Decide(proposals, repostate.Stamp{})
 		reset := &repostate.Reset{State: state.Apply(rebuilt).NewCheckpoint(0), Substitutes: []repostate.Substitute{{Slot: 2, Frame: rebuilt.Encode()}}}
-		for _, record := range []*repostate.Record{stored, reset.NewRecord("repair", repostate.Stamp{WriterID: 2})} {
+		for _, record := range []*repostate.SlotRecord{stored, reset.NewRecord("repair", repostate.Stamp{WriterID: 2})} {
 			require.NoError(t, f.store.Create(t.Context(), keys.GetSlotKey(project, record.Slot), record.Encode()))
 		}
 		write.Resume()

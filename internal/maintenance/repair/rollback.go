@@ -81,9 +81,9 @@ func planRollback(ctx context.Context, store objstore.Store, logs *repolog.Clien
 	plan.state = stored.findRollbackStart(ctx, defectSlots)
 	lostCount, _ := slices.BinarySearch(defectSlots, plan.state.Slot+1)
 	for _, slot := range defectSlots[:lostCount] {
-		plan.Records = append(plan.Records, &repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: plan.state.Time}, IsLost: true})
+		plan.Records = append(plan.Records, &repostate.SlotRecord{Slot: slot, Stamp: repostate.Stamp{Time: plan.state.Time}, IsLost: true})
 	}
-	err = stored.visitRecords(ctx, func(slot uint64, record *repostate.Record, readErr error) error {
+	err = stored.visitRecords(ctx, func(slot uint64, record *repostate.SlotRecord, readErr error) error {
 		if readErr == nil && slot >= defectSlots[lostCount] {
 			plan.addDiscardedRecord(record, nil)
 		} else if readErr == nil && slot > plan.state.Slot {

@@ -218,7 +218,7 @@ func (s *search) tryEarlier(ctx context.Context, c *candidate) {
 	}
 }
 
-// addCollectedOperations tries an Unpin or a Fence in each unknown slot. Collection deletes the announcements
+// addCollectedOperations tries an Unpin or a Fence in each unknown slot. Collection deletes the uploads
 // of its own operations at once, and yet they count towards the IDs of later pins.
 func (s *search) addCollectedOperations(ctx context.Context) {
 	for _, slot := range slices.Backward(s.unknownSlots) {

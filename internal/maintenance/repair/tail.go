@@ -23,12 +23,14 @@ type tail struct {
 	// start is the state before that slot.
 	start *repostate.State
 	// records holds the later slots that remain, and the missing ones that have a copy.
-	records map[uint64]*repostate.Record
+	records map[uint64]*repostate.SlotRecord
 	// positions holds the position of each stored slot.
 	positions map[uint64]repostate.Position
 	// digests holds the Record.AcceptedDigest of each stored slot that has one.
 	digests map[uint64]repostate.UploadDigest
 	gaps    []gap
+	// lfsFloorProofs holds what later operations show about the steps of Git LFS removals.
+	lfsFloorProofs []lfsFloorProof
 	// unknownSlots holds the other missing slots, oldest first.
 	unknownSlots []uint64
 	// candidates are the uploads that an unknown slot may have held, oldest first.
@@ -48,7 +50,7 @@ type tail struct {
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
 func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, stored *inventory, copies map[uint64][]byte) (t *tail, err error) {
 	log := logs.Open(name)
-	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, positions: map[uint64]repostate.Position{}}
+	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.SlotRecord{}, positions: map[uint64]repostate.Position{}}
 	t.digests = map[uint64]repostate.UploadDigest{0: {}}
 	if err := t.readRecords(ctx); err != nil {
 		return nil, err
@@ -71,7 +73,7 @@ func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, n
 }
 
 func (t *tail) readRecords(ctx context.Context) error {
-	return t.visitRecords(ctx, func(slot uint64, record *repostate.Record, readErr error) error {
+	return t.visitRecords(ctx, func(slot uint64, record *repostate.SlotRecord, readErr error) error {
 		switch {
 		case errors.Is(readErr, repostate.ErrDamaged):
 			return fmt.Errorf("slot %d is %w, but was intact at the first read; run repair again", slot, repostate.ErrDamaged)
@@ -82,7 +84,7 @@ func (t *tail) readRecords(ctx context.Context) error {
 		default:
 			t.records[record.Slot] = record
 		}
-		if record.WriterID != 0 && record.LegacyVersion == 0 {
+		if record.WriterID != 0 && !record.IsLegacy() {
 			t.digests[slot] = record.AcceptedDigest
 		}
 		if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
@@ -184,6 +186,16 @@ func (t *tail) listWindow(window repostate.UploadWindow) []uint64 {
 	start, _ := slices.BinarySearch(t.unknownSlots, base+1)
 	end, _ := slices.BinarySearch(t.unknownSlots, expiry+1)
 	return t.unknownSlots[start:max(start, end)]
+}
+
+// estimateTime returns the time of a lost slot whose predecessor has previousTime. It is exact if a checkpoint shows that the slot has changed the ref rules.
+func (t *tail) estimateTime(slot uint64, previousTime repostate.Timestamp) repostate.Timestamp {
+	for _, checkpoint := range t.checkpoints {
+		if checkpoint.state.ConfiguredSlot == slot && checkpoint.state.RefRulesChangedAt > previousTime {
+			return checkpoint.state.RefRulesChangedAt
+		}
+	}
+	return t.getLatestTime(slot)
 }
 
 // getLatestTime returns the time of the first record or checkpoint from slot on, or else the current time. Retention and

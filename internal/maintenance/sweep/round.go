@@ -26,6 +26,8 @@ type sweepRound struct {
 	*Sweeper
 	start    time.Time
 	interval time.Duration
+	// followedNotices holds the keys of the backlog notices that this instance has read.
+	followedNotices map[string]bool
 }
 
 // unclaimedPage is the start of a page. previousClaimAt is read from the store's clock, and is zero for the first page.
@@ -37,12 +39,19 @@ type unclaimedPage struct {
 
 func (r sweepRound) hasEnded() bool { return r.Clock.ReadTime().Sub(r.start) >= r.interval }
 
-// findNextPage returns the first unclaimed page.
+// findNextPage returns the first unclaimed page. It also follows the backlog notices, which precede the claims.
 func (r sweepRound) findNextPage(ctx context.Context) (unclaimedPage, error) {
 	query := objstore.ListQuery{Prefix: keys.GetSweepPrefix(r.start), MaxKeys: 1}
 	for info, err := range objstore.ListAll(ctx, r.Store, query) {
 		if err != nil {
 			return unclaimedPage{}, err
+		}
+		if keys.IsBacklogNoticeKey(info.Key) {
+			if !r.followedNotices[info.Key] {
+				r.followedNotices[info.Key] = true
+				r.followBacklogNotice(ctx, info.Key)
+			}
+			continue
 		}
 		data, err := r.Store.Get(ctx, info.Key, objstore.Range{})
 		if errors.Is(err, objstore.ErrNotFound) {
@@ -137,7 +146,7 @@ func (r sweepRound) deleteOldClaims(ctx context.Context) error {
 		if info.Key >= firstKept {
 			break
 		}
-		if keys.IsSweepClaimKey(info.Key) {
+		if keys.IsSweepClaimKey(info.Key) || keys.IsBacklogNoticeKey(info.Key) {
 			storeKeys = append(storeKeys, info.Key)
 		}
 	}

@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/maintenance/collection"
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -24,13 +26,14 @@ import (
 type Sweeper struct {
 	*job.Environment
 	collector *collection.Collector
+	compactor *compaction.Compactor
 	// nonce tells this process's claims from those of others.
 	nonce uint64
 }
 
-// NewSweeper returns a Sweeper that passes repositories to collector.
-func NewSweeper(collector *collection.Collector) *Sweeper {
-	return &Sweeper{collector.Environment, collector, rand.Uint64()}
+// NewSweeper returns a Sweeper that passes repositories to collector, and the backlogs that other instances find to compactor.
+func NewSweeper(collector *collection.Collector, compactor *compaction.Compactor) *Sweeper {
+	return &Sweeper{collector.Environment, collector, compactor, rand.Uint64()}
 }
 
 // lostClaimBackoff is the wait after a lost claim, as a multiple of the wasted time. Without
@@ -39,7 +42,7 @@ const lostClaimBackoff = 10
 
 // RunSweeps joins the shared sweep of each interval, at a random time, until ctx is canceled.
 func (s *Sweeper) RunSweeps(ctx context.Context, policy job.Policy, interval time.Duration) {
-	ctx = objstore.WithSweepPriority(ctx)
+	ctx = objstore.WithSweepPriority(trace.WithCause(ctx, trace.CauseCollection))
 	// If every clock is behind at start-up, only the earlier sweeps show it.
 	if starts, _ := s.listSweepStarts(ctx); len(starts) > 0 { // The first sweep reports a persistent error.
 		s.Clock.ObservePastTime(starts[len(starts)-1])
@@ -56,8 +59,13 @@ func (s *Sweeper) RunSweeps(ctx context.Context, policy job.Policy, interval tim
 // claims pages of due/ and uploads/ until none is left, and collects the
 // repositories there that have work due. It logs their errors.
 func (s *Sweeper) Sweep(ctx context.Context, policy job.Policy, interval time.Duration) error {
-	round := sweepRound{Sweeper: s, start: s.Clock.ReadTime().Truncate(interval), interval: interval}
-	observer := job.Observer{OnReport: func(report job.Report, err error) { s.LogFailure(ctx, "collection failed", report.Repository, err) }}
+	round := sweepRound{Sweeper: s, start: s.Clock.ReadTime().Truncate(interval), interval: interval, followedNotices: map[string]bool{}}
+	observer := job.Observer{
+		OnReport: func(report job.Report, err error) { s.LogFailure(ctx, "collection failed", report.Repository, err) },
+		OnBacklog: func(name reponame.Name) {
+			s.LogFailure(ctx, "storing a backlog notice failed", name, round.putBacklogNotice(ctx, name))
+		},
+	}
 	for minPageIndex := uint64(0); ; {
 		next, err := round.findNextPage(ctx)
 		// The index decreases if a much later sweep has deleted this one's claims.

@@ -19,7 +19,7 @@ import (
 
 func TestDamageIsReportedWhileMaintenanceDeletesOtherPacks(t *testing.T) {
 	runOnFixture(t, func(t *testing.T, f *fixture) {
-		lostKey, branchCount := f.addLargeObject(), 0
+		lostKey, branchCount := f.addLFSObject(), 0
 		// Each attempt lists the Git LFS objects first, and then finds its packs replaced and deleted.
 		store := objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Kind == objstore.KindList && request.Key == keys.GetLFSPrefix(project, 1) {
@@ -36,9 +36,9 @@ func TestDamageIsReportedWhileMaintenanceDeletesOtherPacks(t *testing.T) {
 	})
 }
 
-func TestLargeObjectsOfADeletedRepositoryAreCheckedWhileItCanBeRestored(t *testing.T) {
+func TestLFSObjectsOfADeletedRepositoryAreCheckedWhileItCanBeRestored(t *testing.T) {
 	runOnFixture(t, func(t *testing.T, f *fixture) {
-		key := f.addLargeObject()
+		key := f.addLFSObject()
 		f.writeKey(key, []byte("data"))
 		deletion := f.Submit(project, repostate.Operation{Delete: &repostate.Delete{}})
 		f.Push(project, "main", noCommit, baseCommit)

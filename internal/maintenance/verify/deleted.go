@@ -8,7 +8,7 @@ import (
 )
 
 // trackDeletions updates deletedStates after record, which followed previous.
-func (c *checker) trackDeletions(previous *repostate.State, record *repostate.Record) {
+func (c *checker) trackDeletions(previous *repostate.State, record *repostate.SlotRecord) {
 	maps.DeleteFunc(c.deletedStates, func(pinID uint64, _ *repostate.State) bool {
 		_, isRestorable := c.state.GetPin(pinID)
 		return !isRestorable
@@ -23,12 +23,12 @@ func (c *checker) trackDeletions(previous *repostate.State, record *repostate.Re
 	}
 }
 
-// checkDeletedLargeObjects checks the Git LFS objects of each deleted repository that can still be restored.
-func (c *checker) checkDeletedLargeObjects(ctx context.Context) error {
+// checkDeletedLFSObjects checks the Git LFS objects of each deleted repository that can still be restored.
+func (c *checker) checkDeletedLFSObjects(ctx context.Context) error {
 	for _, state := range c.deletedStates {
 		deleted := newChecker(c.name, c.Options)
 		deleted.state = state
-		if err := deleted.checkLargeObjects(ctx); err != nil {
+		if err := deleted.checkLFSObjects(ctx); err != nil {
 			return err
 		}
 		for _, problem := range deleted.report.Problems {

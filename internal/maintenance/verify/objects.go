@@ -22,7 +22,7 @@ func (c *checker) checkObjects(ctx context.Context) error {
 	for _, stored := range c.state.Packs {
 		maxObjectCount += int(stored.ObjectCount)
 	}
-	objects, graph := c.Objects.OpenSnapshot(c.state, nil), newObjectGraph(maxObjectCount, c.SpoolDirectory)
+	objects, graph := c.Objects.OpenView(c.state, nil), newObjectGraph(maxObjectCount, c.SpoolDirectory)
 	defer graph.references.Close()
 	problemCount := len(c.report.Problems)
 	digests, err := c.readIndexes(ctx, objects, graph)
@@ -56,7 +56,7 @@ func (c *checker) checkRetainedPacks(ctx context.Context) error {
 }
 
 // readIndexes adds the live objects to graph, and returns the hashEntries of each pack.
-func (c *checker) readIndexes(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) ([]uint64, error) {
+func (c *checker) readIndexes(ctx context.Context, objects *odb.View, graph *objectGraph) ([]uint64, error) {
 	digests := make([]uint64, len(c.state.Packs))
 	for index, stored := range c.state.Packs {
 		entries, err := objects.ReadEntries(ctx, stored)
@@ -78,7 +78,7 @@ func isDamage(err error) bool {
 }
 
 // checkRefs also compares the walk that serves clones with the parsed graph.
-func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) (err error) {
+func (c *checker) checkRefs(ctx context.Context, objects *odb.View, graph *objectGraph) (err error) {
 	var roots []object.ID
 	var rootIndexes []uint32
 	for ref := range c.state.MustViewRefs().All() {

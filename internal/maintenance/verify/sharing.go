@@ -54,20 +54,20 @@ func (c *checker) checkRenameTarget(ctx context.Context) error {
 	return err
 }
 
-// checkLargeObjects checks that each Git LFS object is stored with its size.
-func (c *checker) checkLargeObjects(ctx context.Context) error {
+// checkLFSObjects checks that each Git LFS object is stored with its size.
+func (c *checker) checkLFSObjects(ctx context.Context) error {
 	storedSizes := make(map[string]int64)
 	for _, lfsPrefix := range c.state.LFSPrefixes {
 		if err := c.listSizes(ctx, lfsPrefix.Key, storedSizes); err != nil {
 			return err
 		}
 	}
-	for largeObject := range c.state.LargeObjects.All() {
-		key := largeObject.LFSPrefix + largeObject.OID
+	for lfsObject := range c.state.LFSObjects.All() {
+		key := lfsObject.LFSPrefix + lfsObject.OID
 		if size, found := storedSizes[key]; !found {
 			c.addProblem("lfs", key, "missing")
-		} else if size != largeObject.Size {
-			c.addProblem("lfs", key, "has %d bytes, expected %d", size, largeObject.Size)
+		} else if size != lfsObject.Size {
+			c.addProblem("lfs", key, "has %d bytes, expected %d", size, lfsObject.Size)
 		}
 	}
 	return nil

@@ -6,8 +6,8 @@ package verify
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -51,7 +51,7 @@ type Report struct {
 	RefCount             int    `json:"refs"`
 	ObjectCount          int    `json:"objects"`
 	ReachableObjectCount int    `json:"reachable_objects"`
-	LargeObjectCount     int    `json:"lfs_objects"`
+	LFSObjectCount       int    `json:"lfs_objects"`
 	// Problems holds the first 100 problems.
 	Problems []Problem `json:"problems"`
 	// UncheckedLinks holds the links that would stop the collection of each source that lacks a pin.
@@ -103,7 +103,7 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 		err = c.checkPurgeRecords(ctx)
 	}
 	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
-	c.report.RefCount, c.report.LargeObjectCount = c.state.Refs.Len(), c.state.LargeObjects.Len()
+	c.report.RefCount, c.report.LFSObjectCount = c.state.Refs.Len(), c.state.LFSObjects.Len()
 	return c.report, err
 }
 
@@ -111,11 +111,12 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 // has released meanwhile: collection may have deleted what was missing.
 func (c *checker) checkCurrentContent(ctx context.Context) error {
 	for range maxContentAttempts {
-		checked, logProblemCount := c.state, len(c.report.Problems)
+		logProblemCount := len(c.report.Problems)
 		err := c.checkContent(ctx)
 		if err == nil && len(c.report.Problems) == logProblemCount {
 			return nil
 		}
+		checked := c.listDependencies()
 		if isReplayed, replayErr := c.replayNewSlots(ctx, nil); replayErr != nil || !isReplayed {
 			return replayErr
 		}
@@ -123,7 +124,7 @@ func (c *checker) checkCurrentContent(ctx context.Context) error {
 		if len(isReleased) == 0 {
 			return err
 		}
-		c.report.Problems = slices.DeleteFunc(c.report.Problems, func(problem Problem) bool { return isReleased[problem.getDependency()] })
+		c.report.Problems = slices.DeleteFunc(c.report.Problems, func(problem Problem) bool { return isReleased[problem.Subject] })
 		if len(c.report.Problems) > logProblemCount {
 			return nil
 		}
@@ -135,10 +136,10 @@ func (c *checker) checkContent(ctx context.Context) error {
 	if err := c.checkSources(ctx); err != nil {
 		return err
 	}
-	if err := c.checkLargeObjects(ctx); err != nil {
+	if err := c.checkLFSObjects(ctx); err != nil {
 		return err
 	}
-	if err := c.checkDeletedLargeObjects(ctx); err != nil {
+	if err := c.checkDeletedLFSObjects(ctx); err != nil {
 		return err
 	}
 	if c.Quick {
@@ -147,35 +148,32 @@ func (c *checker) checkContent(ctx context.Context) error {
 	return c.checkObjects(ctx)
 }
 
-// findReleasedDependencies returns the packs, LFS prefixes and sources that earlier needs and the current state
-// does not. If there is one, the set also has the repository's name, which is the subject of the checks that read all packs.
-func (c *checker) findReleasedDependencies(earlier *repostate.State) map[string]bool {
-	isReleased := listDependencies(earlier)
-	for dependency := range listDependencies(c.state) {
-		delete(isReleased, dependency)
+// findReleasedDependencies removes from earlier, a result of listDependencies, what the current state needs, and returns it.
+// If something remains, the set also has the repository's name, which is the subject of the checks that read all packs.
+func (c *checker) findReleasedDependencies(earlier map[string]bool) map[string]bool {
+	for dependency := range c.listDependencies() {
+		delete(earlier, dependency)
 	}
-	if len(isReleased) > 0 {
-		isReleased[string(c.name)] = true
+	if len(earlier) > 0 {
+		earlier[string(c.name)] = true
 	}
-	return isReleased
+	return earlier
 }
 
-func listDependencies(state *repostate.State) map[string]bool {
-	dependencies := state.GetProtectedKeys()
-	for _, source := range state.Sources {
-		if state.NeedsSource(source) {
+// listDependencies returns the keys of the packs and Git LFS objects, and the names of the sources, that the state needs.
+func (c *checker) listDependencies() map[string]bool {
+	dependencies := c.state.GetProtectedKeys()
+	for _, source := range c.state.Sources {
+		if c.state.NeedsSource(source) {
 			dependencies[string(source.Name)] = true
 		}
 	}
-	return dependencies
-}
-
-// getDependency returns the element of listDependencies whose release would explain the problem.
-func (p Problem) getDependency() string {
-	if p.Kind == "lfs" {
-		return p.Subject[:strings.LastIndexByte(p.Subject, '/')+1]
+	for _, state := range append(slices.Collect(maps.Values(c.deletedStates)), c.state) {
+		for lfsObject := range state.LFSObjects.All() {
+			dependencies[lfsObject.GetStoreKey()] = true
+		}
 	}
-	return p.Subject
+	return dependencies
 }
 
 func (c *checker) addProblem(kind, subject, format string, arguments ...any) {

@@ -75,7 +75,7 @@ func (f *fixture) flipBit(key string, offset int) {
 func (f *fixture) forgeSlot(operation repostate.Operation) {
 	slot := f.Sync(project).Slot + 1
 	operation.ValidatedAt = slot - 1
-	record := repostate.Record{Slot: slot, Decisions: []repostate.Decision{{ID: repostate.UploadID{byte(slot)}, Expiry: slot, Operation: &operation}}}
+	record := repostate.SlotRecord{Slot: slot, Decisions: []repostate.Decision{{ID: repostate.UploadID{byte(slot)}, Expiry: slot, Operation: &operation}}}
 	record.PredecessorHash = f.Sync(project).Hash
 	f.writeKey(keys.GetSlotKey(project, slot), record.Encode())
 }
@@ -84,10 +84,10 @@ func (f *fixture) forgeUpdate(update repostate.RefUpdate) {
 	f.forgeSlot(repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{update}}})
 }
 
-func (f *fixture) addLargeObject() (key string) {
-	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, LFSPrefix: keys.GetLFSPrefix(project, 1)}
-	f.Submit(project, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
-	return largeObject.LFSPrefix + largeObject.OID
+func (f *fixture) addLFSObject() (key string) {
+	lfsObject := repostate.LFSObject{OID: strings.Repeat("ab", 32), Size: 4, LFSPrefix: keys.GetLFSPrefix(project, 1)}
+	f.Submit(project, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}})
+	return lfsObject.LFSPrefix + lfsObject.OID
 }
 
 func (f *fixture) requireProblemKind(name reponame.Name, expectedKind string) {
@@ -103,10 +103,10 @@ func (f *fixture) requireProblemKind(name reponame.Name, expectedKind string) {
 
 func TestIntactRepository(t *testing.T) {
 	runOnFixture(t, func(t *testing.T, f *fixture) {
-		f.writeKey(f.addLargeObject(), []byte("data"))
+		f.writeKey(f.addLFSObject(), []byte("data"))
 		assert.Equal(t, verify.Report{
 			Repository: project, Status: "active", Slot: 6, CheckpointCount: 1, PackCount: 2, RefCount: 1,
-			ObjectCount: 6, ReachableObjectCount: 3, LargeObjectCount: 1, Problems: []verify.Problem{},
+			ObjectCount: 6, ReachableObjectCount: 3, LFSObjectCount: 1, Problems: []verify.Problem{},
 		}, maintenancetest.RequireIntact(t, f.store, project))
 
 		_, err := f.Verify("team/unknown")
@@ -147,8 +147,8 @@ func TestDamageIsFound(t *testing.T) {
 		"ref/wrong peeled value": func(f *fixture) {
 			f.forgeUpdate(repostate.RefUpdate{Name: "refs/tags/new", New: baseCommit.ID, Peeled: topicCommit.ID})
 		},
-		"lfs/missing":    func(f *fixture) { f.addLargeObject() },
-		"lfs/wrong size": func(f *fixture) { f.writeKey(f.addLargeObject(), []byte("dat")) },
+		"lfs/missing":    func(f *fixture) { f.addLFSObject() },
+		"lfs/wrong size": func(f *fixture) { f.writeKey(f.addLFSObject(), []byte("dat")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnFixture(t, func(_ *testing.T, f *fixture) {

@@ -27,7 +27,7 @@ type responseError struct {
 
 // hintsByCode names the usual cause of the errors that come from configuration.
 var hintsByCode = map[string]string{
-	"AccessDenied":                 "packlog needs GetObject, PutObject, DeleteObject and ListBucket; without ListBucket an absent key is 403; a bucket policy may also require --s3-encryption",
+	"AccessDenied":                 "packlog needs GetObject, PutObject, DeleteObject and ListBucket; without ListBucket an absent key is 403; SSE-KMS needs kms:GenerateDataKey and kms:Decrypt; a bucket policy may also require --s3-encryption",
 	"AuthorizationHeaderMalformed": "check AWS_REGION",
 	"InvalidAccessKeyId":           "check AWS_ACCESS_KEY_ID",
 	"NoSuchBucket":                 "create the bucket or check the store URL",
@@ -49,6 +49,11 @@ func (e *responseError) Error() string {
 }
 
 func (e *responseError) Unwrap() error { return e.class }
+
+// Is reports objstore.ErrDenied also for a denial whose class is objstore.ErrTransient.
+func (e *responseError) Is(target error) bool {
+	return target == objstore.ErrDenied && e.code == "AccessDenied"
+}
 
 func hasErrorCode(err error, code string) bool {
 	responseErr, found := errors.AsType[*responseError](err)
@@ -85,7 +90,7 @@ func (c *client) classifyResponse(method string, result response) error {
 		err.class = objstore.ErrConflict
 	case isTransient(method, err) && err.status >= http.StatusInternalServerError:
 		err.class = objstore.ErrServerFailure
-	case isTransient(method, err):
+	case isTransient(method, err), err.code == "AccessDenied" && method == http.MethodPut && c.GetProfile().MayDenyValidWrites:
 		err.class = objstore.ErrTransient
 	}
 	return err
@@ -104,7 +109,7 @@ func isTransient(method string, err *responseError) bool {
 		return true
 	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch":
 		return true
-	case "AccessDenied", "NoSuchKey":
+	case "NoSuchKey":
 		// File-backed stores fail a PUT this way while its siblings are deleted.
 		return method == http.MethodPut
 	}

@@ -57,6 +57,23 @@ func TestContentOfAnotherKeyIsAFailureOfTheStore(t *testing.T) {
 	}
 }
 
+func TestMultipartUploadNamesItsKey(t *testing.T) {
+	digests := make(chan string, 1)
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		response.Header().Set("ETag", "tag")
+		switch request.URL.RawQuery {
+		case "uploads=":
+			digests <- request.Header.Get(keyDigestHeader)
+			fmt.Fprint(response, initiateResult)
+		case "uploadId=id":
+			fmt.Fprint(response, completeResult)
+		}
+	})
+	require.NoError(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))))
+	assert.Equal(t, getKeyDigest("key"), <-digests)
+}
+
 func formatContents(key, etag string, size int) string {
 	return fmt.Sprintf("<Contents><Key>git/%s</Key><ETag>%q</ETag><Size>%d</Size><LastModified>2025-01-20T00:00:00Z</LastModified></Contents>", key, etag, size)
 }

@@ -48,7 +48,7 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 		method:  http.MethodPost,
 		key:     key,
 		query:   url.Values{"uploads": {""}},
-		header:  c.encryptionHeader,
+		header:  c.addKeyDigest(c.encryptionHeader, key),
 		confirm: expectDocument("InitiateMultipartUploadResult"),
 	})
 	if err != nil {
@@ -177,7 +177,7 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filte
 		}
 		isAborted[upload] = true
 	}
-	return len(isAborted), cmp.Or(c.Delete(ctx, recorded.recordKeys...), recorded.unreadableErr)
+	return len(isAborted), cmp.Or(c.retrier.Wrap(c).Delete(ctx, recorded.recordKeys...), recorded.unreadableErr)
 }
 
 // listMultipartUploads lists the uploads of the whole bucket, because MinIO takes a prefix for an exact key.

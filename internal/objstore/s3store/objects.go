@@ -2,23 +2,14 @@ package s3store
 
 import (
 	"context"
-	"crypto/md5"
-	"encoding/base64"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
-	"net/url"
-	"slices"
-	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 )
-
-// deleteTimePerKey extends the timeout of a batch delete.
-const deleteTimePerKey = 20 * time.Millisecond
 
 // Get implements objstore.Store.
 func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) ([]byte, error) {
@@ -54,7 +45,6 @@ func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) 
 	if result.header.Get("X-Amz-Replication-Status") == "REPLICA" {
 		objstore.ReportReplica(ctx)
 	}
-	reportOriginalTime(ctx, result.header)
 	data, err := extractRange(result, byteRange)
 	if err != nil {
 		return nil, c.describeError(r, err)
@@ -91,52 +81,4 @@ func (c *client) sendObject(ctx context.Context, key string, header http.Header,
 		c.guard.ObserveWrite(versionID != "" && versionID != "null") // "null" is the ID while versioning is suspended.
 	}
 	return err
-}
-
-// Delete implements objstore.Store.
-func (c *client) Delete(ctx context.Context, keys ...string) error {
-	for batch := range slices.Chunk(keys, objstore.MaxPageKeys) {
-		if err := c.deleteBatch(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type deleteRequest struct {
-	XMLName xml.Name `xml:"Delete"`
-	Quiet   bool
-	Objects []deletedObject `xml:"Object"`
-}
-
-type deletedObject struct{ Key string }
-
-func (c *client) deleteBatch(ctx context.Context, keys []string) error {
-	document := deleteRequest{Quiet: true}
-	for _, key := range keys {
-		document.Objects = append(document.Objects, deletedObject{c.keyPrefix + key})
-	}
-	body, err := xml.Marshal(document)
-	if err != nil {
-		return err
-	}
-	checksum := md5.Sum(body)
-	result, err := c.send(ctx, request{
-		method:         http.MethodPost,
-		query:          url.Values{"delete": {""}},
-		header:         http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(checksum[:])}},
-		body:           objstore.NewBody(body),
-		processingTime: time.Duration(len(keys)) * deleteTimePerKey,
-		confirm:        expectDocument("DeleteResult"),
-	})
-	if err != nil {
-		return err
-	}
-	// The store reports the keys that it failed to delete inside a 200 response.
-	for result.body = range findElements(result.body, "Error") {
-		if err := c.classifyResponse(http.MethodDelete, result); !hasErrorCode(err, "NoSuchKey") {
-			return fmt.Errorf("DELETE %s: %w", findText(result.body, "Key"), err)
-		}
-	}
-	return nil
 }

@@ -7,11 +7,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const defaultRegion = "us-east-1"
@@ -105,7 +105,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent:        []string{userAgent},
 		encryptionHeader: encryptionHeader,
 		credentials:      awsConfig.Credentials,
-		transport:        priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
+		transport:        newPriorityTransport(awsConfig, bucketURL, net.DefaultResolver.LookupNetIP),
 		stallTimeout:     defaultStallTimeout,
 		confirmedObjects: newConfirmedObjectCache(),
 		clock:            cmp.Or(options.Clock, new(objstore.Clock)),

@@ -20,6 +20,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/connpool"
+	"github.com/veltrane/packlog/internal/process/hostdial"
 	"github.com/veltrane/packlog/internal/process/rawsocket"
 )
 
@@ -98,15 +99,19 @@ type directTransport struct {
 	standard standardTransport
 }
 
-// newTransport returns the transport for requests to the host of bucketURL.
-func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
+// newPriorityTransport returns the transport for requests to the host of bucketURL, whose addresses lookUpHost returns.
+func newPriorityTransport(awsConfig aws.Config, bucketURL *url.URL, lookUpHost hostdial.LookupFunc) priorityTransport {
+	// The timeouts of requests and of idle connections are shorter than that of TCP's keepalive.
+	dialer := hostdial.New(hostdial.Options{LookupNetIP: lookUpHost, DialContext: (&net.Dialer{KeepAlive: -1}).DialContext, Timeout: defaultStallTimeout})
+	return priorityTransport{admission.High: newTransport(awsConfig, bucketURL, dialer), admission.Low: newTransport(awsConfig, bucketURL, dialer)}
+}
+
+func newTransport(awsConfig aws.Config, bucketURL *url.URL, dialer *hostdial.Dialer) http.RoundTripper {
 	tlsConfig := &tls.Config{}
 	if sdkClient, found := awsConfig.HTTPClient.(*awshttp.BuildableClient); found { // Honors AWS_CA_BUNDLE.
 		tlsConfig = sdkClient.GetTransport().TLSClientConfig.Clone()
 	}
 	tlsConfig.NextProtos = nil // Both transports speak only HTTP/1.1.
-	// The timeouts of requests and of idle connections are shorter than that of TCP's keepalive.
-	dialer := &net.Dialer{Timeout: defaultStallTimeout, KeepAlive: -1}
 	standard := standardTransport{&http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         dialer.DialContext,
@@ -178,10 +183,13 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 // discardResponse saves the connection of a canceled probe or hedge, if its response is prompt and cheaper than a handshake.
 func (t *directTransport) discardResponse(used *connection) {
 	_ = used.socket.SetReadDeadline(time.Now().Add(maxDiscardTime)) // The read reports a closed socket.
-	response, err := http.ReadResponse(used.reader, nil)
-	isReusable := err == nil && !response.Close && response.ContentLength >= 0 && response.ContentLength <= maxDiscardedBody &&
+	response, err := http.ReadResponse(used.reader, nil)            //nolint:bodyclose // Close would read a body of any size.
+	isReusable := err == nil && !response.Close && response.ContentLength <= maxDiscardedBody &&
 		(response.StatusCode/100 == 2 || response.StatusCode == http.StatusNotFound)
-	if isReusable && response.Body.Close() == nil && used.socket.SetReadDeadline(time.Time{}) == nil { // Close reads the body to its end.
+	if isReusable { // S3 sends errors and listings in chunks, without a length.
+		_, err = io.CopyN(io.Discard, response.Body, maxDiscardedBody+1)
+	}
+	if isReusable && errors.Is(err, io.EOF) && used.socket.SetReadDeadline(time.Time{}) == nil {
 		t.connections.ReleaseConnection(used)
 	} else {
 		used.Close()

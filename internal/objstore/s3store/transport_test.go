@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -89,6 +91,50 @@ func TestResponseToACanceledRequestNeverReachesAnother(t *testing.T) {
 	data, err := store.Get(t.Context(), "second", objstore.Range{})
 	require.NoError(t, err)
 	require.Equal(t, "second", string(data))
+}
+
+func TestCanceledRequestKeepsItsConnectionAfterASmallResponse(t *testing.T) {
+	for response, isKept := range map[string]bool{
+		"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nxx":                                                                         true,
+		"HTTP/1.1 404 Not Found\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxx\r\n0\r\n\r\n":                                       true,
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxx\r\n":                                                       false,
+		"HTTP/1.1 200 OK\r\n\r\nxx":                                                                                              false,
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + strings.Repeat("1\r\nx\r\n", maxDiscardedBody+1) + "0\r\n\r\n": false,
+	} {
+		store, _ := startTLSStore(t, func(http.ResponseWriter, *http.Request) {})
+		transport := store.transport.(priorityTransport)[admission.High].(*directTransport)
+		used, err := transport.connections.AcquireConnection(t.Context())
+		require.NoError(t, err)
+		used.reader.Reset(strings.NewReader(response))
+		transport.discardResponse(used)
+		next, err := transport.connections.AcquireConnection(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isKept, next == used, "%.80q", response)
+		next.Close()
+	}
+}
+
+func TestBothPrioritiesAndLargeBodiesShareOneLookup(t *testing.T) {
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		response.Header().Set("ETag", "tag")
+		response.Header().Set("Connection", "close")
+	})
+	var lookupCount atomic.Int64
+	serverAddress := netip.MustParseAddrPort(store.bucketURL.Host)
+	store.bucketURL.Host = "localhost:" + store.bucketURL.Port()
+	store.transport = newPriorityTransport(aws.Config{}, &store.bucketURL, func(context.Context, string, string) ([]netip.Addr, error) {
+		lookupCount.Add(1)
+		return []netip.Addr{serverAddress.Addr()}, nil
+	})
+	start := time.Now()
+	for _, priority := range []admission.Priority{admission.High, admission.Low} {
+		for _, bodySize := range []int{0, 0, maxBufferedBody + 1} {
+			require.NoError(t, store.Create(admission.WithPriority(t.Context(), priority), "key", make([]byte, bodySize)))
+		}
+	}
+	refreshCount := int64(time.Since(start) / time.Second)
+	require.InDelta(t, 1, lookupCount.Load(), float64(refreshCount))
 }
 
 func TestIdleConnectionThatTheStoreClosedIsNotUsed(t *testing.T) {

@@ -67,9 +67,12 @@ func GetPriority(ctx context.Context) Priority {
 	}
 }
 
+// IsClientRequest reports whether a client waits for ctx's work.
+func IsClientRequest(ctx context.Context) bool { return getClass(ctx).repository != "" }
+
 // IsBackground reports whether ctx is that of the process's own work of priority Low, for which no client waits.
 func IsBackground(ctx context.Context) bool {
-	return getClass(ctx).repository == "" && GetPriority(ctx) == Low
+	return !IsClientRequest(ctx) && GetPriority(ctx) == Low
 }
 
 // Promotion prevents priority inversion in work that several requests share.

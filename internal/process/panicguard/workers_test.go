@@ -36,11 +36,11 @@ func TestPanicOfReadWorkerFailsOneRead(t *testing.T) {
 	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 	f.AddCompactedPack(f.AddRootCommit(1, 1))
 
-	err := reach.ComputeChanges(f.Context, f.OpenColdSnapshot().GetReader(), []packlist.Location{0}, func(int, reach.ChangeList) error { panic("injected") })
+	err := reach.ComputeChanges(f.Context, f.OpenColdView().GetReader(), []packlist.Location{0}, func(int, reach.ChangeList) error { panic("injected") })
 	require.ErrorIs(t, err, panicguard.ErrPanic)
 
 	f.Recorder = storetest.NewRecorder(objstore.Intercept(f.Bucket, func(context.Context, objstore.Request, objstore.Sender) (objstore.Response, error) {
 		panic("injected")
 	}), 0)
-	require.ErrorIs(t, odbtest.CloneAll(f, f.OpenColdSnapshot(), io.Discard), panicguard.ErrPanic)
+	require.ErrorIs(t, odbtest.CloneAll(f, f.OpenColdView(), io.Discard), panicguard.ErrPanic)
 }

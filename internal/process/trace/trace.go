@@ -1,5 +1,5 @@
-// Package trace records where one request spent its time, for its log line.
-// The functions that take a context do nothing if it has no Trace.
+// Package trace records where one request spent its time, for its log line, and the cause of each
+// store request. The functions that change a Trace do nothing if their context has none.
 package trace
 
 import (
@@ -19,6 +19,7 @@ const (
 	PhaseReceive   Phase = "receive"
 	PhaseQueue     Phase = "queue"
 	PhaseSync      Phase = "sync"
+	PhaseRead      Phase = "read"
 	PhaseIndex     Phase = "index"
 	PhaseValidate  Phase = "validate"
 	PhaseCommit    Phase = "commit"

@@ -17,6 +17,8 @@ type Upload struct {
 	StoredPack *io.SectionReader
 	// IsDurable stores them under packs/, where they may stay for good.
 	IsDurable bool
+	// KeepsPack means that StoredPack is that of the last validation, and need not be stored again.
+	KeepsPack bool
 	// isFinal makes Revalidate a final verdict.
 	isFinal bool
 }
@@ -30,23 +32,22 @@ type PrepareFunc func(ctx context.Context, minState *repostate.State) (Upload, e
 // most once. Each repetition follows a slot that another write has committed, so the log as a whole makes progress.
 func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result, error) {
 	var (
-		upload     Upload
-		operation  repostate.Operation
-		submission *logwriter.Submission // It is nil while the operation needs a validation.
-		minState   *repostate.State
+		upload      Upload
+		operation   repostate.Operation
+		submission  *logwriter.Submission
+		isValidated bool
+		minState    *repostate.State
 		// No slot after the observed one and up to verifiedSlot conflicts with the operation.
 		verifiedSlot uint64
 	)
 	for {
 		// 1. Validate. A crash here, or in steps 2 and 3, leaves nothing that can apply.
-		if submission == nil {
+		if !isValidated {
 			var err error
 			if upload, err = prepare(ctx, minState); err != nil {
 				return repolog.Result{}, err
 			}
-			operation, submission = upload.Operation, w.log.Writer.NewSubmission(logwriter.SubmissionOptions{
-				StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess,
-			})
+			operation, submission, isValidated = upload.Operation, w.prepareSubmission(upload, submission), true
 			operation.Actor, operation.RequestID = w.request.Actor, w.request.ID
 			if verdict, err := w.checkRequest(ctx, &operation); err != nil || !verdict.IsAccepted() {
 				return repolog.Result{Verdict: verdict}, err
@@ -73,7 +74,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 		// 4. Store the upload, and wait until some instance has decided it in a slot. A crash before that slot leaves
 		// an upload that another instance commits, or that is collected. One after it leaves a verdict without a reply.
 		endAttempt := w.request.Precondition.startAttempt()
-		result, err := submission.Attempt(ctx, operation)
+		result, err := submission.SubmitOperation(ctx, operation)
 		endAttempt(result.Slot)
 
 		// 5. Repeat if the outcome concerns only this attempt.
@@ -91,8 +92,8 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			if earlier, err := w.replayDuplicate(ctx, &operation, result); !errors.Is(err, errNoEarlierCopy) {
 				return earlier, err
 			}
-		case verdict.Code == repostate.Revalidate && !upload.isFinal: // A pruning, deletion or protection intervened.
-			submission, minState = nil, result.State
+		case verdict.Code == repostate.Revalidate && !upload.isFinal: // A pruning, deletion, protection or rollback intervened.
+			isValidated, minState = false, result.State
 		case verdict.Code == repostate.Unverified: // The state has forgotten changes, which the slots still hold.
 			afterSlot := max(observedSlot, w.GetObservedSlot())
 			if result.Verdict, err = w.verifyPreconditions(ctx, &operation, afterSlot, result.State); err != nil {
@@ -107,6 +108,15 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			return result, nil
 		}
 	}
+}
+
+// prepareSubmission returns the submission of upload. previous is that of the last validation, or nil.
+func (w *Write) prepareSubmission(upload Upload, previous *logwriter.Submission) *logwriter.Submission {
+	if upload.KeepsPack {
+		previous.KeepPack()
+		return previous
+	}
+	return w.log.Writer.NewSubmission(logwriter.SubmissionOptions{StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess})
 }
 
 // CommitOnce is Commit for a write that cannot be validated again. Its verdict may be Revalidate.

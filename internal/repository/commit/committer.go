@@ -35,7 +35,7 @@ func NewCommitter(log *repolog.Log, openLog func(reponame.Name) *repolog.Log) *C
 		log: log, openLog: openLog,
 		requests: newSlotIndex(log, appendRequestID), effects: newSlotIndex(log, appendEffectHashes),
 	}
-	log.SetRecordHandler(func(record *repostate.Record) {
+	log.SetRecordHandler(func(record *repostate.SlotRecord) {
 		cutoff := record.Time.ToTime().Add(-maxSearchedAge)
 		c.requests.addRecord(record)
 		c.requests.evictEntries(cutoff)
@@ -71,7 +71,7 @@ type Write struct {
 
 // StartWrite sends no store request. ctx must end with the request.
 func (c *Committer) StartWrite(ctx context.Context, request Request) *Write {
-	request.Precondition = c.Observe(ctx, request.Precondition)
+	request.Precondition = c.BindPrecondition(ctx, request.Precondition)
 	return &Write{committer: c, log: c.log, request: request}
 }
 

@@ -45,7 +45,7 @@ func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.
 		return repolog.Result{}, errNoEarlierCopy
 	}
 	address, err := w.findCopyUnderFormerName(ctx, state, operation.RequestID)
-	var record *repostate.Record
+	var record *repostate.SlotRecord
 	if address != nil {
 		record, err = w.committer.openLog(address.name).History.ReadRecord(ctx, address.slot)
 	}
@@ -159,7 +159,7 @@ func (c *Committer) searchFormerNames(
 }
 
 // addRecord takes the record of f.next.
-func (f *formerRequests) addRecord(record *repostate.Record) {
+func (f *formerRequests) addRecord(record *repostate.SlotRecord) {
 	address := f.next
 	f.next.slot, f.slotCount = record.Slot-1, f.slotCount+1
 	for _, decision := range slices.Backward(record.Decisions) {

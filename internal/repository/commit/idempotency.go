@@ -24,10 +24,10 @@ var (
 	errNoEarlierCopy = errors.New("request has no unexpired copy")
 )
 
-// Refuse returns the result of a write that this instance rejects on fresh state. With a request
+// RecordRejection returns the result of a write that this instance rejects on fresh state. With a request
 // ID it returns that of an earlier copy, or else makes the rejection that of every later one.
 // An Invalid verdict is not recorded, because a copy may carry the objects that this one lacked.
-func (w *Write) Refuse(ctx context.Context, refusal *repostate.Refusal) (repolog.Result, error) {
+func (w *Write) RecordRejection(ctx context.Context, refusal *repostate.Refusal) (repolog.Result, error) {
 	if w.request.ID == 0 {
 		return repolog.Result{Verdict: refusal.Verdict}, nil
 	}
@@ -47,7 +47,7 @@ func (w *Write) ReplayLateWrite(ctx context.Context) (repolog.Result, error) {
 	if _, err := w.ReadState(ctx); err != nil {
 		return repolog.Result{}, markOutcomeUnknown(err)
 	}
-	result, err := w.Refuse(ctx, repostate.NewRefusal(repostate.Verdict{Code: repostate.Invalid}, nil))
+	result, err := w.RecordRejection(ctx, repostate.NewRefusal(repostate.Verdict{Code: repostate.Invalid}, nil))
 	if err == nil && !result.IsReplayed() {
 		return repolog.Result{}, markOutcomeUnknown(ErrUnorderedChange)
 	}
@@ -147,7 +147,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 	if slot == 0 {
 		return repolog.Result{}, errNoEarlierCopy
 	}
-	var record *repostate.Record
+	var record *repostate.SlotRecord
 	var readErr error
 	var read sync.WaitGroup
 	read.Go(func() { record, readErr = w.log.History.ReadRecord(ctx, slot) })
@@ -180,7 +180,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 }
 
 // findFinalDecision returns the index in record of the decision that ends the request with id, or -1.
-func findFinalDecision(record *repostate.Record, id repostate.RequestID) int {
+func findFinalDecision(record *repostate.SlotRecord, id repostate.RequestID) int {
 	return slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
 		return decision.Operation.RequestID == id && decision.EndsRequest()
 	})
@@ -202,12 +202,12 @@ func (w *Write) getArrivalTime() time.Time {
 }
 
 // isExpired counts the age of record until this copy arrived, so that a pause does not make the copy a new request.
-func (w *Write) isExpired(record *repostate.Record) bool {
+func (w *Write) isExpired(record *repostate.SlotRecord) bool {
 	return w.log.StoreClock.IsBefore(getRecordTime(w.log, record), w.getArrivalTime().Add(-RequestLifetime))
 }
 
 // getRecordTime returns the latest time at which record may have been written, by the clock of log. It ignores a LatestTime in the future.
-func getRecordTime(log *repolog.Log, record *repostate.Record) time.Time {
+func getRecordTime(log *repolog.Log, record *repostate.SlotRecord) time.Time {
 	return record.GetLatestTime(log.Runtime.ReadWallClock().Add(2 * objstore.MaxClockSkew))
 }
 

@@ -142,7 +142,7 @@ func hasDeletionPin(current *repostate.State, slot uint64) bool {
 // CheckRecords is CheckOrder for a dependency that needs git objects, as that of a merge does. It calls isConflict,
 // newest first, for the slots up to lastSlot that follow the stated slot or, for a late write, that are
 // up to the first head and do not provably precede the arrival. Only a stated slot gives a rejection.
-func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.Record) (bool, error)) (repostate.Verdict, error) {
+func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.SlotRecord) (bool, error)) (repostate.Verdict, error) {
 	afterSlot, isStated := w.GetObservedSlot(), w.request.Precondition.ObservedSlot != nil
 	if verdict, err := w.CheckStatedSlot(ctx); err != nil || !verdict.IsAccepted() {
 		return verdict, err
@@ -190,7 +190,7 @@ func (w *Write) findEarlierSlot(ctx context.Context, lastSlot uint64) (uint64, e
 
 // CheckLaterRecords is CheckRecords for a change that is no rollback of a copy, and that a client often makes just before its request. It covers
 // the slots up to lastSlot that follow the observed slot and, for a late write, those that the clocks place after the arrival.
-func (w *Write) CheckLaterRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.Record) (bool, error)) (repostate.Verdict, error) {
+func (w *Write) CheckLaterRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.SlotRecord) (bool, error)) (repostate.Verdict, error) {
 	observedSlot := w.GetObservedSlot()
 	earlierSlot, err := w.findEarlierSlot(ctx, min(lastSlot, observedSlot))
 	if err != nil {
@@ -221,7 +221,7 @@ func (w *Write) CheckLaterRecords(ctx context.Context, lastSlot uint64, isConfli
 	return repostate.Verdict{}, nil
 }
 
-func rejectConflict(record *repostate.Record) repostate.Verdict {
+func rejectConflict(record *repostate.SlotRecord) repostate.Verdict {
 	return repostate.Verdict{Code: repostate.Stale, ChangedSlot: record.Slot, Message: "stale info: a conflicting change follows the observed slot"}
 }
 
@@ -232,7 +232,7 @@ func (w *Write) isLate(maxDelay time.Duration) bool {
 }
 
 func getMaxDelay(operation *repostate.Operation) time.Duration {
-	if operation.Push != nil || operation.AddLargeObjects != nil || operation.Configure != nil {
+	if operation.Push != nil || operation.AddLFSObjects != nil || operation.Configure != nil {
 		return maxWriteDelay
 	}
 	return maxLifecycleDelay

@@ -123,7 +123,7 @@ var (
 	unprotection = newConfigure(repostate.Configure{Unprotect: []string{"refs/heads/1"}})
 	creation     = repostate.Operation{Create: &repostate.Create{}}
 	deletion     = repostate.Operation{Delete: &repostate.Delete{}}
-	lfsUpload    = repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{{OID: "a", LFSPrefix: "lfs/"}}}}
+	lfsUpload    = repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{{OID: "a", LFSPrefix: "lfs/"}}}}
 )
 
 // forEachRollback runs test on each kind of write, with an operation that undoes it.
@@ -328,7 +328,7 @@ func TestWaitDoesNotMakeAWriteLate(t *testing.T) {
 			syncLog(t, committer)
 			push, rollback := newPush(2, 1, 0, 2), newPush(2, 1, 2, 0)
 			requireCommits(t, writer, push, rollback)
-			precondition := committer.Observe(t.Context(), Precondition{})
+			precondition := committer.BindPrecondition(t.Context(), Precondition{})
 			stop := precondition.WatchWait()
 			time.Sleep(test.queueDelay)
 			if stop(); test.isRollbackLater {

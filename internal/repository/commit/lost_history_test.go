@@ -14,7 +14,7 @@ import (
 func TestLostHistoryIsAConflictOnlyAfterAStatedSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, committer := newHistory(t, 2)
-		lost, push := &repostate.Record{Slot: 3, IsLost: true}, newPush(3, 1, 0, 3)
+		lost, push := &repostate.SlotRecord{Slot: 3, IsLost: true}, newPush(3, 1, 0, 3)
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, lost.Slot), lost.Encode()))
 
 		_, err := committer.StartWrite(t.Context(), Request{}).findConflict(t.Context(), &push, 2, lost.Slot)

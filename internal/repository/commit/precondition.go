@@ -22,7 +22,7 @@ type Precondition struct {
 	// SentAt, unless zero, replaces ArrivedAt for a request that waited during that pause. A later change follows the request.
 	SentAt time.Time
 
-	// head is set by Committer.Observe, unless ObservedSlot is.
+	// head is set by Committer.BindPrecondition, unless ObservedSlot is.
 	head *firstHead
 }
 
@@ -38,10 +38,10 @@ func ParseObservedSlot(text string) (*uint64, error) {
 	return &slot, nil
 }
 
-// Observe binds precondition to the repository, and records the first head that its log reads from now until ctx
+// BindPrecondition binds precondition to the repository, and records the first head that its log reads from now until ctx
 // ends. It sends no store request. The earlier it is called, the fewer slots are of unproven order.
 // If precondition was bound to another repository, as before a redirect, the result keeps its arrival.
-func (c *Committer) Observe(ctx context.Context, precondition Precondition) Precondition {
+func (c *Committer) BindPrecondition(ctx context.Context, precondition Precondition) Precondition {
 	isArriving := precondition.ArrivedAt.IsZero()
 	if isArriving {
 		precondition.ArrivedAt = time.Now()
@@ -54,7 +54,7 @@ func (c *Committer) Observe(ctx context.Context, precondition Precondition) Prec
 	return precondition
 }
 
-// WithFreshState returns p, whose first head is then final. The caller has read state after Committer.Observe.
+// WithFreshState returns p, whose first head is then final. The caller has read state after Committer.BindPrecondition.
 func (p Precondition) WithFreshState(state *repostate.State) Precondition {
 	if p.head != nil {
 		p.head.advance(state.Slot, true)

@@ -62,7 +62,7 @@ func (x *slotIndex) hasSlot(slot uint64) bool {
 	return found
 }
 
-func (x *slotIndex) addRecord(record *repostate.Record) {
+func (x *slotIndex) addRecord(record *repostate.SlotRecord) {
 	entry := slotIndexEntry{slot: record.Slot, time: getRecordTime(x.log, record)}
 	for _, decision := range record.Decisions {
 		if decision.Verdict.IsAccepted() {

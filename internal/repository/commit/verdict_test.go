@@ -18,7 +18,7 @@ import (
 // contendedStore lets another writer win the first slot that is created through it.
 type contendedStore struct {
 	objstore.Store
-	buildWinner func(loser *repostate.Record) *repostate.Record
+	buildWinner func(loser *repostate.SlotRecord) *repostate.SlotRecord
 	hasLost     atomic.Bool
 }
 
@@ -39,7 +39,7 @@ func (s *contendedStore) Create(ctx context.Context, key string, data []byte) er
 // gives its upload the verdict code, and accepts laterOperations in the same slot.
 func openLosingCommitter(t *testing.T, memory objstore.Store, code repostate.VerdictCode, laterOperations ...repostate.Operation) *Committer {
 	state := syncLog(t, openCommitter(t, memory, repolog.Options{}))
-	return openCommitter(t, &contendedStore{Store: memory, buildWinner: func(loser *repostate.Record) *repostate.Record {
+	return openCommitter(t, &contendedStore{Store: memory, buildWinner: func(loser *repostate.SlotRecord) *repostate.SlotRecord {
 		decisions := repostate.DecisionList{loser.Decisions[0]}
 		decisions[0].Verdict = repostate.Verdict{Code: code}
 		for index, operation := range laterOperations {
@@ -84,7 +84,7 @@ func TestRefusalThatAResetFencesKeepsItsVerdict(t *testing.T) {
 		verdict := repostate.Verdict{Code: repostate.Stale, Message: "stale info"}
 		for _, committer := range []*Committer{openLosingCommitter(t, memory, repostate.Fenced), writer} {
 			syncLog(t, committer)
-			result, err := committer.StartWrite(t.Context(), Request{ID: 1}).Refuse(t.Context(), repostate.NewRefusal(verdict, nil))
+			result, err := committer.StartWrite(t.Context(), Request{ID: 1}).RecordRejection(t.Context(), repostate.NewRefusal(verdict, nil))
 			require.NoError(t, err)
 			require.Equal(t, verdict, result.Verdict)
 		}

@@ -57,9 +57,9 @@ func (c *challenger) chooseAction(s *step) *Action {
 
 func (*challenger) handleResult(*Action, Result) {}
 
-// dropFutileExtension ignores the TimeoutExtension of a takeover once takeovers have led to no batch for MaxBatchWait of the
+// dropIneffectiveExtension ignores the TimeoutExtension of a takeover once takeovers have led to no batch for MaxBatchWait of the
 // backlog. Their winners probably cannot list, so each instance must win a slot itself. See journal/bugs/takeovers-delay-pushes.md.
-func (s *step) dropFutileExtension() {
+func (s *step) dropIneffectiveExtension() {
 	switch {
 	case s.Log.isBatch():
 		s.firstTakeoverAt = time.Time{}

@@ -44,7 +44,7 @@ func NewCooperative(tuning *Tuning) *Cooperative {
 // ChooseAction implements Policy.
 func (c *Cooperative) ChooseAction(observation *Observation) *Action {
 	s := &step{Observation: observation, Cooperative: c}
-	s.dropFutileExtension()
+	s.dropIneffectiveExtension()
 	for successor := c.role.chooseSuccessor(s); successor != nil; successor = c.role.chooseSuccessor(s) {
 		c.role = successor
 	}

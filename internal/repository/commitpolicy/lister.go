@@ -81,7 +81,7 @@ func (l *lister) isBacklogged(s *step) bool {
 
 // countWindowSlots returns the number of newest slots whose uploads a listing of the window includes. Under a backlog it
 // omits those that the last one covered, because their decided uploads would delay the slots that expire them. An upload
-// that is stored too late for that is found once slots stop, or is announced again with an expiry that every listing includes.
+// that is stored too late for that is found once slots stop, or is uploaded again with an expiry that every listing includes.
 func (l *lister) countWindowSlots(s *step) uint64 {
 	if !l.isBacklogged(s) || !l.hasListedWindow || s.Log.Slot < l.listedSlot {
 		return WindowLength

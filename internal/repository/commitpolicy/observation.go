@@ -13,6 +13,8 @@ type Observation struct {
 	ProbesDelayWrites bool
 	// ListingsAreSerial is true on a store that reads one listed key at a time, over all listings.
 	ListingsAreSerial bool
+	// IsStoreOverloaded is true for some seconds after the store has throttled or stalled a read of any repository. No probe is then repeated or speculative.
+	IsStoreOverloaded bool
 	// ReadBackDuration is how long a Write waits after the slot before it was applied, on a store that may overwrite that slot.
 	ReadBackDuration time.Duration
 	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.

@@ -36,7 +36,7 @@ func (p *prober) chooseProbe(s *step) *Action {
 
 func (s *step) repeatsProbes() bool {
 	isEarly := s.isCombinerActive() && s.isWithin(s.tuning.EarlyWait, s.Backlog.Since)
-	return s.Log.Mark.SlotInterval == 0 && !s.isCrowded() && !isEarly
+	return s.Log.Mark.SlotInterval == 0 && !s.isCrowded() && !isEarly && !s.IsStoreOverloaded
 }
 
 // needsAnotherProbe reports whether the verdict probably waits for slot, and the probes in flight may have been too early for it.
@@ -122,9 +122,14 @@ func (s *step) estimateNextSlotTime() time.Time {
 // estimateHead returns the last slot that a probe may find, if the next one was due at dueAt.
 func (s *step) estimateHead(dueAt time.Time) uint64 {
 	dueSlot := s.Log.Slot + 1 + uint64(s.Now.Sub(dueAt)/s.getSlotPeriod())
+	hasSparseSlots := s.Log.Mark.SlotInterval == 0 && s.Log.Mark.ListingInterval > s.Latency.ToDuration(s.tuning.MaxProbeInterval)
 	switch {
+	case s.isCombinerActive() && hasSparseSlots && dueSlot <= s.Log.Head+1+s.tuning.SpeculativeProbeCount: // Few uploads arrive, so a due slot is often not written.
+		return min(max(s.Log.Head, dueSlot), s.Log.Head+1)
 	case s.isCombinerActive():
 		return max(s.Log.Head, dueSlot)
+	case s.IsStoreOverloaded:
+		return max(s.Log.Head, s.Log.Slot+1)
 	case s.Log.isBehind() || s.Queue.FoundCount > 0 || s.Backlog.Since.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.BackToBackAge):
 		// Other instances have uploads too, so one of them may have begun to combine.
 		return min(max(s.Log.Head+1, dueSlot), s.Log.Head+1+s.tuning.SpeculativeProbeCount)

@@ -2,7 +2,7 @@ package commitpolicy
 
 import "time"
 
-// WindowLength is the number of slots in which Cooperative expects a first announcement to be decidable.
+// WindowLength is the number of slots in which Cooperative expects a first upload to be decidable.
 const WindowLength = 16
 
 // Tuning holds every parameter of the policies. journal/commit-redesign.md has the measurements.
@@ -121,7 +121,7 @@ func NewDefaultTuning() *Tuning {
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
 		SlotIntervalLimit: 180 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
-		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, OnsetSlotCount: 32, DuplicatedWriteTime: 0.85,
+		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, OnsetSlotCount: 24, DuplicatedWriteTime: 0.85,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second, YieldPeriod: 64, YieldDuration: 6,
 	}

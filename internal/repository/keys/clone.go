@@ -16,6 +16,8 @@ const (
 	CloneDemand CloneFileType = "demand"
 	// CloneClaim selects the instance that writes a pack.
 	CloneClaim CloneFileType = "claim"
+	// CloneCheck selects the instance that verifies the CloneContent with the same ID.
+	CloneCheck CloneFileType = "check"
 	// CloneContent is a plain git pack.
 	CloneContent CloneFileType = "pack"
 	// CloneTips lists the commits whose history or tree the CloneContent with the same ID holds. It is written last.

@@ -47,7 +47,7 @@ const LFSWrite DerivedKind = "lfs-write"
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
-// RepackClaim marks a period in which an instance repacks the repository.
+// RepackClaim marks a period in which an instance repacks the repository, or one group of its packs, or promotes its default branch.
 const RepackClaim DerivedKind = "repack"
 
 // UnpinnedPacks lists the packs whose grace period began with the release of a pin.
@@ -55,7 +55,7 @@ const UnpinnedPacks DerivedKind = "unpinned"
 
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
-	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|pack|tips)$`),
+	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|check|pack|tips)$`),
 	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-aged-[0-9a-f]{1,16}|0-clock-[0-9a-f]{1,16}(-[0-9a-f]{16})?)$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
@@ -64,7 +64,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	MergeSourceNotice:    regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{40,64}-[0-9a-f]{16}$`),
 	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
-	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}$`),
+	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}(-promotion|-[0-9a-f]{16})?$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 
@@ -132,7 +132,7 @@ func ParseDerivedKey(key string) (kind DerivedKind, name string, ok bool) {
 // HintKind is the name of a key under HintsRoot.
 type HintKind string
 
-// The hints are copies of blocks of the default branch's snapshot.
+// The hints are copies of blocks of the default branch's tree cache.
 const (
 	// TipHint holds blocks of its base.
 	TipHint HintKind = "tip"

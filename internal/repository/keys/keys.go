@@ -6,7 +6,7 @@
 //	log/<repository>/slots/<inverted slot>
 //	uploads/<repository>[~<shard>]/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack
-//	lfs/<repository>/<created slot>/<sha256>
+//	lfs/<repository>/<created slot>/[<floor>-]<sha256>
 //	derived/<repository>/<kind>/<name>
 //	hints/<repository>/<kind>
 //	purges/<repository>/<sha256>
@@ -21,9 +21,7 @@ package keys
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -82,14 +80,11 @@ func ParseLFSKey(key string) (createdSlot uint64, ok bool) {
 
 // IsContentKey reports whether key is that of an upload, a pack, a Git LFS object or a derived copy.
 func IsContentKey(key string) bool {
-	repository, rest, _ := splitKey(key)
 	_, isUpload := ParseUploadKey(key)
 	_, isPack := ParsePackKey(key)
 	_, _, isDerived := ParseDerivedKey(key)
-	createdSlot, _ := ParseLFSKey(key)
-	hash, _ := hex.DecodeString(path.Base(rest))
-	isLargeObject := len(hash) == sha256.Size && key == GetLFSPrefix(reponame.Name(repository), createdSlot)+hex.EncodeToString(hash)
-	return isUpload || isPack || isDerived || isLargeObject
+	_, isLFSObject := ParseLFSObjectKey(key)
+	return isUpload || isPack || isDerived || isLFSObject
 }
 
 // GetPurgeKey returns the key of the record of an unfinished purge with the given content.

@@ -1,9 +1,13 @@
 package keys
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // SweepsRoot is the prefix of the claims with which instances divide a sweep.
@@ -33,3 +37,14 @@ func IsSweepClaimKey(key string) bool {
 	_, err := fmt.Sscanf(key, SweepsRoot+"%x/%x", &startMilliseconds, &invertedIndex)
 	return err == nil && key == GetSweepClaimKey(time.UnixMilli(startMilliseconds), maxSlot-invertedIndex)
 }
+
+// GetBacklogNoticeKey returns the key by which the sweep that starts at startAt reports a backlog of repository. It sorts before every claim.
+func GetBacklogNoticeKey(startAt time.Time, repository reponame.Name) string {
+	digest := sha256.Sum256([]byte(repository))
+	return fmt.Sprintf("%s-%x", GetSweepPrefix(startAt), digest[:8])
+}
+
+var backlogNoticeSyntax = regexp.MustCompile(`^` + SweepsRoot + `[0-9a-f]{12}/-[0-9a-f]{16}$`)
+
+// IsBacklogNoticeKey reports whether GetBacklogNoticeKey can return key.
+func IsBacklogNoticeKey(key string) bool { return backlogNoticeSyntax.MatchString(key) }

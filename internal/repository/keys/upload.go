@@ -18,7 +18,7 @@ const (
 	version1InlineExtension = "inline/"
 )
 
-// Upload names an announcement, which may be decided in slots Base+1 through Expiry.
+// Upload names an upload, which may be decided in slots Base+1 through Expiry.
 type Upload struct {
 	Shard  int
 	Expiry uint64
@@ -51,6 +51,9 @@ func (u Upload) GetKeyWithManifest(repository reponame.Name, manifest []byte) st
 	}
 	return shortKey
 }
+
+// GetShortHash returns the first 16 digits of the hash in the key of u, which identify u in log lines.
+func (u Upload) GetShortHash() string { return hex.EncodeToString(u.Hash[:8]) }
 
 // ParseUploadKey is the inverse of Upload.GetKey and Upload.GetKeyWithManifest.
 func ParseUploadKey(key string) (Upload, bool) {

@@ -68,7 +68,7 @@ type Merge struct {
 }
 
 // ListEvents returns the decisions of record, in order.
-func ListEvents(record *repostate.Record) []Event {
+func ListEvents(record *repostate.SlotRecord) []Event {
 	events := make([]Event, len(record.Decisions))
 	for index, decision := range record.Decisions {
 		operation := decision.Operation

@@ -27,7 +27,7 @@ func listExampleEvents() []logevent.Event {
 		},
 	}}
 	fork := &repostate.Operation{Create: &repostate.Create{Refs: []repostate.Ref{{Name: "refs/heads/main", ID: newID(0x33)}}}}
-	return logevent.ListEvents(&repostate.Record{Slot: 5, Decisions: []repostate.Decision{
+	return logevent.ListEvents(&repostate.SlotRecord{Slot: 5, Decisions: []repostate.Decision{
 		{Operation: push},
 		{Operation: fork, Verdict: repostate.Verdict{Code: repostate.AlreadyExists, Message: "repository already exists"}},
 		{Operation: &repostate.Operation{Actor: "maintenance", Fence: &repostate.Fence{}}},
@@ -54,7 +54,7 @@ slot 5  1970-01-01T00:00:00Z  maintenance  fence
 
 func TestFormatTextShowsChangedSettings(t *testing.T) {
 	configure := &repostate.Configure{Head: "refs/heads/trunk", Protect: []string{"refs/tags/*"}, Unprotect: []string{"refs/heads/main"}}
-	events := logevent.ListEvents(&repostate.Record{Slot: 6, Decisions: []repostate.Decision{{Operation: &repostate.Operation{Actor: "cli", Configure: configure}}}})
+	events := logevent.ListEvents(&repostate.SlotRecord{Slot: 6, Decisions: []repostate.Decision{{Operation: &repostate.Operation{Actor: "cli", Configure: configure}}}})
 	assert.Equal(t, `slot 6  1970-01-01T00:00:00Z  cli  configure
     default branch trunk
     protect refs/tags/*

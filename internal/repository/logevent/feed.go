@@ -122,7 +122,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 }
 
 // ListFeedEvents returns the user changes of record, in order.
-func ListFeedEvents(record *repostate.Record) (events []FeedEvent) {
+func ListFeedEvents(record *repostate.SlotRecord) (events []FeedEvent) {
 	for _, event := range ListEvents(record) {
 		if event.IsUserChange() {
 			event.Pack = "" // Store keys are for operators.

@@ -15,7 +15,7 @@ import (
 )
 
 func encodeVersion1Record(slot uint64, operation *repostate.Operation) []byte {
-	frame := (&repostate.Record{Slot: slot, Decisions: repostate.DecisionList{{ID: repostate.UploadID{byte(slot)}, Operation: operation}}}).Encode()
+	frame := (&repostate.SlotRecord{Slot: slot, Decisions: repostate.DecisionList{{ID: repostate.UploadID{byte(slot)}, Operation: operation}}}).Encode()
 	frame = frame[:len(frame)-crc32.Size]
 	frame[len("PLSL")] = 1
 	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli)))

@@ -11,7 +11,7 @@ import (
 
 // A store may lose slots without failing a request. A slot that is then written on a lost one is detached. The
 // writer of slot n first proves that n-MaxDetachedSlotCount is not, so at most that many are. A verdict
-// therefore counts only if as many slots before it were in the store after its announcement began.
+// therefore counts only if as many slots before it were in the store after its upload began.
 // See journal/bugs/lost-slots-under-busy-instance.md.
 
 // MaxDetachedSlotCount bounds the slots that are written on a lost one.
@@ -26,6 +26,8 @@ type slotEvidence struct {
 	appliedAt, receivedAt time.Time
 	// successorEpoch starts when the next slot is applied, suspectEpoch when the slot becomes suspect, and readBackEpoch once the racing writes have ended.
 	successorEpoch, suspectEpoch, readBackEpoch Epoch
+	// checkpointEpoch starts when a stored checkpoint supplies the slot, and is otherwise 0. The writer of that has waited for the racing writes.
+	checkpointEpoch Epoch
 	// listedETag is empty until a listing shows the slot.
 	listedETag string
 	// pendingRead is the newest read in flight, or nil.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -17,5 +18,16 @@ func (c *VerdictChecks) AwaitFinalSlot(ctx context.Context, slot uint64, stamp r
 	if applied := (appliedSlot{slot: slot, stamp: stamp}); evidence == nil || evidence.slot != slot || evidence.stamp != stamp {
 		evidence = &slotEvidence{appliedSlot: applied, appliedAt: time.Now()}
 	}
+	defer trace.StartWait(ctx, trace.PhaseSync)()
+	if evidence.checkpointEpoch > 0 && c.log.getProfile().MayOverwrite {
+		return c.evidence.startConfirmation(evidence.checkpointEpoch, evidence)(ctx)
+	}
 	return c.evidence.readBack(ctx, evidence)
+}
+
+// StartReadBack sends the read of AwaitFinalSlot in advance, if slot is the last applied one and that of a stored checkpoint.
+func (c *ReadChecks) StartReadBack(slot uint64) {
+	if last := c.evidence.findSlotToReadBack(slot); last != nil && last.checkpointEpoch > 0 {
+		c.evidence.startConfirmation(last.checkpointEpoch, last)
+	}
 }

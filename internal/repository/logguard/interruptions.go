@@ -19,13 +19,16 @@ type Interruptions struct {
 // expectedDamageKey marks the context of a read whose server errors are no interruptions.
 type expectedDamageKey struct{}
 
-// WrapBucket returns a store whose failed attempts count. A store that throttles is running.
-func (i *Interruptions) WrapBucket(bucket objstore.Store) objstore.Store {
-	return objstore.Intercept(bucket, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+// WrapBucket returns a store whose failed attempts count. A store that throttles is running, so such a read only calls onThrottledRead.
+func (i *Interruptions) WrapBucket(bucket objstore.Store, onThrottledRead func()) objstore.Store {
+	return objstore.Intercept(bucket, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		return send(objstore.WithFailureHook(ctx, func(err error) {
 			isExpected := ctx.Value(expectedDamageKey{}) != nil && bucket.GetProfile().MayReportCorruption(err)
 			if errors.Is(err, objstore.ErrTransient) && !errors.Is(err, objstore.ErrThrottled) && !isExpected {
 				i.count.Add(1)
+			}
+			if errors.Is(err, objstore.ErrThrottled) && (request.Kind == objstore.KindGet || request.Kind == objstore.KindList) {
+				onThrottledRead()
 			}
 		}))
 	})

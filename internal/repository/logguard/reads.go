@@ -57,7 +57,12 @@ func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromChec
 	if !isFromCheckpoint {
 		c.damage.addSlot(state.Slot)
 	}
-	c.evidence.addSlot(&slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, appliedAt: time.Now(), receivedAt: time.Now()}, state.LastReset.Slot == state.Slot)
+	added := &slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, appliedAt: time.Now(), receivedAt: time.Now()}
+	isReset := state.LastReset.Slot == state.Slot
+	if isFromCheckpoint && !isReset { // A reader also applies a Reset like a checkpoint, although nobody has read it back.
+		added.checkpointEpoch = c.log.startEpoch()
+	}
+	c.evidence.addSlot(added, isReset)
 }
 
 // HandleHead takes a slot that no later one followed at freshAt.
@@ -100,7 +105,7 @@ func (c *ReadChecks) ConfirmState(ctx context.Context, state *repostate.State) e
 }
 
 // ConfirmRecord reads the slot of record again, whose verdicts count although it is not applied.
-func (c *ReadChecks) ConfirmRecord(ctx context.Context, record *repostate.Record) error {
+func (c *ReadChecks) ConfirmRecord(ctx context.Context, record *repostate.SlotRecord) error {
 	return c.evidence.verifier.confirmSlot(ctx, appliedSlot{slot: record.Slot, stamp: record.Stamp})
 }
 

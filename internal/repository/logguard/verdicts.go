@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -37,13 +38,23 @@ func (g *Guard) NewVerdictChecks(owner VerdictLog) *VerdictChecks {
 // GetInterruptionCount implements logwriter.Guard.
 func (c *VerdictChecks) GetInterruptionCount() uint64 { return c.log.interruptions.count.Load() }
 
+// WatchRestart implements logwriter.Guard. Within logruntime.MaxProbeAge, only a failed request indicates a restart.
+// The round trip of this call bounds that period too, because a store is often slow after its restart.
+func (c *VerdictChecks) WatchRestart() (mayHaveRestarted func() bool) {
+	runtime := c.log.runtime
+	startedAt, maxAge, interruptionCount := time.Now(), runtime.ToDuration(logruntime.MaxProbeAge), c.GetInterruptionCount()
+	return func() bool {
+		return c.GetInterruptionCount() != interruptionCount || time.Since(startedAt) > min(maxAge, runtime.ToDuration(logruntime.MaxProbeAge))
+	}
+}
+
 // MayPrecedeRestart implements logwriter.Guard.
 func (c *VerdictChecks) MayPrecedeRestart(storedAt time.Time, anchor *repostate.Position) bool {
 	return c.evidence.mayPrecedeRestart(storedAt, anchor)
 }
 
 // ConfirmRecord returns nil only if a verdict in record, which the caller has just read, may be sent to a client.
-func (c *VerdictChecks) ConfirmRecord(ctx context.Context, record *repostate.Record) error {
+func (c *VerdictChecks) ConfirmRecord(ctx context.Context, record *repostate.SlotRecord) error {
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}

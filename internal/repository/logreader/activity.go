@@ -57,6 +57,8 @@ func (a *Activity) observeRead() {
 		readAt := time.Now()
 		if a.isUrgent(*current) {
 			readAt, current.pushReadAt = current.pushReadAt, readAt
+		} else {
+			current.FetchAt = readAt
 		}
 		if readAt.After(current.ReadAt) {
 			current.ReadAt = readAt

@@ -30,13 +30,13 @@ type appliedLog struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied map[uint64]receivedRecord
 	// recordsDuringReload holds the records that were applied while isReloading.
-	recordsDuringReload []*repostate.Record
+	recordsDuringReload []*repostate.SlotRecord
 	isReloading         bool
 }
 
 // receivedRecord is a record with the epoch of the request that showed it in its slot, or 0.
 type receivedRecord struct {
-	record *repostate.Record
+	record *repostate.SlotRecord
 	epoch  logguard.Epoch
 }
 
@@ -99,13 +99,13 @@ func (a *appliedLog) hasRecordLocked(slot uint64) bool {
 }
 
 // publishRecord applies a record of the log as soon as its predecessors are applied.
-func (a *appliedLog) publishRecord(record *repostate.Record, epoch logguard.Epoch) {
+func (a *appliedLog) publishRecord(record *repostate.SlotRecord, epoch logguard.Epoch) {
 	a.mutex.Lock()
 	a.addRecordLocked(record, epoch)
 	a.applyRecordsAndUnlock()
 }
 
-func (a *appliedLog) addRecordLocked(record *repostate.Record, epoch logguard.Epoch) {
+func (a *appliedLog) addRecordLocked(record *repostate.SlotRecord, epoch logguard.Epoch) {
 	if record.Slot > a.current.State.Slot {
 		a.unapplied[record.Slot] = receivedRecord{record, epoch}
 		a.current.raiseHead(record.Slot)
@@ -117,7 +117,7 @@ func (a *appliedLog) publishFrame(slot uint64, frame []byte, epoch logguard.Epoc
 	if a.hasRecord(slot) {
 		return nil
 	}
-	decodeRecord := sync.OnceValues(func() (*repostate.Record, error) { return repostate.DecodeRecord(frame, slot) })
+	decodeRecord := sync.OnceValues(func() (*repostate.SlotRecord, error) { return repostate.DecodeRecord(frame, slot) })
 	if len(frame) <= maxConcurrentDecodeSize {
 		_, _ = decodeRecord()
 	}
@@ -135,7 +135,7 @@ func (a *appliedLog) publishFrame(slot uint64, frame []byte, epoch logguard.Epoc
 }
 
 // publishCheckpoint skips ahead to the last of checkpoints. If the skipped slots could hold
-// a verdict that an announcement waits for, it instead returns the last such
+// a verdict that an upload waits for, it instead returns the last such
 // slot, which the caller must read before it tries again.
 func (a *appliedLog) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {
 	a.mutex.Lock()
@@ -161,8 +161,8 @@ func (a *appliedLog) applyCheckpointLocked(checkpoint *repostate.Checkpoint) {
 
 // applyRecordsAndUnlock applies the records that follow the state without a
 // gap, and runs the listener's follow-ups after it releases the mutex.
-// It stops at a record that needs unloaded blocks, and returns them.
-func (a *appliedLog) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
+// It stops at a record that needs unloaded blocks.
+func (a *appliedLog) applyRecordsAndUnlock() {
 	var followUps []func()
 	for {
 		previous := a.current.State
@@ -171,8 +171,8 @@ func (a *appliedLog) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		if record == nil || !record.FollowsState(previous) {
 			break
 		}
-		var state *repostate.State
-		if state, missing = previous.TryApply(record); state == nil {
+		state := previous.TryApply(record)
+		if state == nil {
 			break
 		}
 		delete(a.unapplied, record.Slot)
@@ -193,7 +193,6 @@ func (a *appliedLog) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 	for _, followUp := range followUps {
 		followUp()
 	}
-	return missing
 }
 
 // setStateLocked advances the state. The slot's own timestamp is trusted only
@@ -213,19 +212,29 @@ func (a *appliedLog) setStateLocked(state *repostate.State, slotInterval time.Du
 }
 
 // countDecisions returns the decisionCount after record, which follows the state of current.
-func (a *appliedLog) countDecisions(current Position, record *repostate.Record) float64 {
+func (a *appliedLog) countDecisions(current Position, record *repostate.SlotRecord) float64 {
 	elapsed := a.runtime.ToRoundTrips(max(record.Time.ToTime().Sub(current.State.Time.ToTime()), 0))
 	return current.decisionCount*math.Exp(-float64(elapsed/decisionCountPeriod)) + float64(len(record.Decisions))
 }
 
-// applyRecords returns the unloaded blocks that the next record needs.
-func (a *appliedLog) applyRecords() []*repostate.RefBlock {
+// applyRecords returns the state, and the published records that directly follow it but need unloaded blocks.
+func (a *appliedLog) applyRecords() (state *repostate.State, blocked []*repostate.SlotRecord) {
 	a.mutex.Lock()
-	return a.applyRecordsAndUnlock()
+	a.applyRecordsAndUnlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	state = a.current.State
+	if next := a.unapplied[state.Slot+1].record; next == nil || !next.FollowsState(state) {
+		return state, nil
+	}
+	for slot := state.Slot + 1; a.unapplied[slot].record != nil; slot++ {
+		blocked = append(blocked, a.unapplied[slot].record)
+	}
+	return state, blocked
 }
 
 // getNextRecord returns the state, and the published record of the slot after it or nil.
-func (a *appliedLog) getNextRecord() (*repostate.State, *repostate.Record) {
+func (a *appliedLog) getNextRecord() (*repostate.State, *repostate.SlotRecord) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.current.State, a.unapplied[a.current.State.Slot+1].record
@@ -249,7 +258,7 @@ func (a *appliedLog) endReload(state *repostate.State) {
 		if state == nil || record.Slot != state.Slot+1 {
 			return
 		}
-		state, _ = state.TryApply(record)
+		state = state.TryApply(record)
 	}
 	if state != nil && state.Slot == a.current.State.Slot && state.Stamp == a.current.State.Stamp {
 		a.replaceStateLocked(state)

@@ -22,13 +22,14 @@ type recordApplier struct {
 	reads        singleflight.Group
 }
 
-// applyBlockedRecords loads the refs that the next records need. Most records need none.
+// applyBlockedRecords loads the refs that the published records need, all in one round trip. Only slots before format version 4 need any.
 func (a *recordApplier) applyBlockedRecords(ctx context.Context) error {
 	for {
-		missing := a.applied.applyRecords()
-		if len(missing) == 0 {
+		state, blocked := a.applied.applyRecords()
+		if len(blocked) == 0 {
 			return a.checkNextRecord(ctx)
 		}
+		missing := state.ReadRefs(func(refs repostate.RefView) { refs.ApplyRecords(blocked) })
 		err := a.history.Checkpoints.LoadBlocks(ctx, missing)
 		if lost, isLost := errors.AsType[*logstore.LostTableError](err); isLost {
 			err = a.skipLostTable(ctx, lost.Slot)
@@ -130,7 +131,7 @@ func (a *recordApplier) skipToReset(ctx context.Context, blockedSlot uint64) (bo
 }
 
 // findResetAfter returns the record of the last Reset if that follows slot, and otherwise nil.
-func (a *recordApplier) findResetAfter(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (a *recordApplier) findResetAfter(ctx context.Context, slot uint64) (*repostate.SlotRecord, error) {
 	listing, err := a.checks.ListLog(ctx)
 	if err != nil {
 		return nil, err

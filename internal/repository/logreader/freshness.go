@@ -145,5 +145,5 @@ func (c *Cursor) readStateSince(ctx context.Context, instant time.Time) (*repost
 		return current.State, nil
 	}
 	defer trace.StartWait(ctx, trace.PhaseSync)()
-	return r.awaitRound(ctx, r.rounds.joinRoundAfter(c.earlierRoundCount, r.activity.canDeferSync(current)))
+	return r.awaitRound(ctx, r.rounds.joinRoundAfter(c.earlierRoundCount))
 }

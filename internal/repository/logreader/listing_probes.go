@@ -22,7 +22,7 @@ const (
 
 // startEarlyProbes reads the slots after each copy for a push, if the listing is slower than that copy.
 func (s *listingSync) startEarlyProbes() {
-	if !s.isUrgent {
+	if !s.isUrgent || s.runtime.IsStoreOverloaded() {
 		return
 	}
 	s.runtime.StartTask(func(ctx context.Context) {

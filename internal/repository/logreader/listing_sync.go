@@ -73,6 +73,7 @@ func (s *listingSync) readToHead(ctx context.Context) error {
 			if err := s.publishLatest(ctx); err != nil { // A push validates on it while the later slots load.
 				return err
 			}
+			s.checks.StartReadBack(listing.Head) // It overlaps the probes that prove the head.
 		}
 		if !provesHead {
 			if len(listing.Slots) > 0 {
@@ -144,7 +145,20 @@ func (s *listingSync) publishTail(ctx context.Context, listing logstore.Listing)
 			s.applied.publishRecord(record, 0)
 		}
 	}
+	s.cacheFramesBefore(tail, records[0].Slot)
 	return s.closeGapBefore(ctx, records[0].Slot, len(records))
+}
+
+// cacheFramesBefore keeps the slots of tail that a checkpoint has skipped, as far as the hash chain of provenSlot covers them. Otherwise
+// the next tail that this instance writes would lack them, and cost each reader behind that checkpoint two round trips.
+func (s *listingSync) cacheFramesBefore(tail *logstore.Tail, provenSlot uint64) {
+	state := s.applied.getState()
+	if state.Slot < provenSlot || s.store.Frames.GetFrame(provenSlot-1) != nil {
+		return
+	}
+	for _, record := range tail.DecodeChain(state.LastReset.Slot+1, provenSlot) {
+		s.store.Frames.AddFrame(record.Slot, bytes.Clone(tail.GetFrame(record.Slot)))
+	}
 }
 
 // findProvenSlot returns the newest slot of tail that the log holds with the same content, or 0.

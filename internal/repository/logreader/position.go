@@ -30,16 +30,16 @@ type Position struct {
 	WrittenAt time.Time
 	// SlotInterval is the interval that the record of State.Slot states, if that was read.
 	SlotInterval time.Duration
-	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
-	ReadAt, pushReadAt time.Time
+	// pushReadAt is when a push last asked for a fresh state, and ReadAt when any other request did. FetchAt also omits the earlier pushes.
+	ReadAt, FetchAt, pushReadAt time.Time
 	// decisionCount counts the applied decisions, and decays exponentially with the time constant decisionCountPeriod.
 	decisionCount float64
 	// SharedAt is the time of the last applied slot for which IsSharedLog was true.
 	SharedAt time.Time
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
-	// uploadAt is the time of the last ExpectUpload, and creationAt that of the last Cursor.AssumeAbsence.
-	uploadAt, creationAt time.Time
+	// creationAt is the time of the last Cursor.AssumeAbsence.
+	creationAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
 }
@@ -95,7 +95,7 @@ func (p *Position) ExpectsTail() bool {
 }
 
 // IsSharedLog reports whether record and the stamp of the slot before it show that pushes reach several instances.
-func IsSharedLog(previous repostate.Stamp, record *repostate.Record) bool {
+func IsSharedLog(previous repostate.Stamp, record *repostate.SlotRecord) bool {
 	hasPush := slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return decision.Operation.Push != nil })
 	return record.Combining || hasPush && record.WriterID != previous.WriterID && record.Time.ToTime().Sub(previous.Time.ToTime()) < SharingPeriod
 }

@@ -2,6 +2,7 @@ package logreader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logstore"
@@ -12,7 +13,7 @@ const (
 	busyAge logruntime.RoundTrips = 4
 	// A listing and the tail replace the probes from minTailAge on, where both cost about the same. From
 	// minTailDecisionCount on, the slots are large, and minBurstTailAge applies. See journal/log-tail.md.
-	minTailAge, minBurstTailAge logruntime.RoundTrips = 6, 3
+	minTailAge, minBurstTailAge logruntime.RoundTrips = 6, 3.5
 	minTailDecisionCount                              = 5
 	// probeMargin covers the error of a round trip that was measured on few requests.
 	probeMargin = 1.25
@@ -22,6 +23,13 @@ const (
 	overdueAge logruntime.RoundTrips = 1.5
 	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
 	widenedProbeCount = 6
+)
+
+// The syncs of a Reader start minRoundInterval apart. On a busy log, they keep rateLimitedRoundInterval
+// after repeated throttling, and at most roundsPerPacedSlot start in the interval of a paced slot.
+const (
+	minRoundInterval, rateLimitedRoundInterval logruntime.RoundTrips = 0.125, 2
+	roundsPerPacedSlot                                               = 2
 )
 
 // isOverdue reports whether slot exists, or should by the recent rate.
@@ -77,8 +85,16 @@ func (a *Activity) prefersTail(current Position, age logruntime.RoundTrips) bool
 	}
 }
 
-// canDeferSync reports whether readers should wait to share a round: the store throttles the busy log, and no push is in progress here.
-func (a *Activity) canDeferSync(current Position) bool {
-	client := a.runtime
-	return a.isBusy(current) && a.isRateLimited() && !a.isUrgent(current) && client.GetAge(current.uploadAt) > logruntime.MaxBaseAge
+// getRoundInterval returns the least time between two syncs. Each needs a read that finds no slot, so with
+// one for each request a busy log would exceed the rate of its prefix. See journal/syncs-per-slot.md.
+func (a *Activity) getRoundInterval() time.Duration {
+	current, _ := a.applied.watchPosition()
+	interval := a.runtime.ToDuration(minRoundInterval)
+	if !a.isBusy(current) {
+		return interval
+	}
+	if a.isRateLimited() {
+		interval = a.runtime.ToDuration(rateLimitedRoundInterval)
+	}
+	return max(interval, current.SlotInterval/roundsPerPacedSlot)
 }

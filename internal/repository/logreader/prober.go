@@ -39,7 +39,7 @@ func (p *Prober) RequestSlot(ctx context.Context, slot uint64) error {
 
 // PublishRecord applies a record whose slot a request of epoch has created.
 // If the Reader has read another record in that slot, the store has replaced that one, and the log fails.
-func (p *Prober) PublishRecord(record *repostate.Record, epoch logguard.Epoch) {
+func (p *Prober) PublishRecord(record *repostate.SlotRecord, epoch logguard.Epoch) {
 	if anchor, isCached := p.reader.history.FindAnchor(record.Slot); isCached && anchor != record.GetPosition() {
 		_ = p.reader.applier.reportReplacedSlot(record.Slot) // Every later request returns it.
 		return
@@ -56,7 +56,7 @@ func (p *Prober) ObserveHead(head uint64, freshAt time.Time) {
 func (p *Prober) StartLookAhead() {
 	r := p.reader
 	current, _ := r.applied.watchPosition()
-	if current.IsPaced() {
+	if current.IsPaced() || r.runtime.IsStoreOverloaded() {
 		return
 	}
 	if current.Head > current.State.Slot { // The round in flight ends at that head.
@@ -91,6 +91,6 @@ func (p *Prober) ProbeSlot(ctx context.Context, slot uint64) error {
 }
 
 // PublishReset applies a stored record that holds a Reset, without the slots before it.
-func (p *Prober) PublishReset(record *repostate.Record) {
+func (p *Prober) PublishReset(record *repostate.SlotRecord) {
 	p.reader.applied.publishCheckpoint(new(repostate.State).Apply(record).NewCheckpoint(0))
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/logstore"
@@ -30,12 +31,12 @@ const pollInterval logruntime.RoundTrips = 2
 type Listener interface {
 	// HandleRecord receives each applied record in order, under the Reader's mutex.
 	// The Reader calls followUp, which may be nil, after it has released the mutex.
-	HandleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func())
+	HandleRecord(previous *repostate.State, record *repostate.SlotRecord, state *repostate.State) (followUp func())
 	// FindLastRequiredSlot returns the last slot between state and target that
 	// must be read and not skipped, or 0. It runs under the Reader's mutex.
 	FindLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) uint64
 	// HandleSkippedRecord receives, in order, each required record that the applied checkpoint of state covers. It runs under the Reader's mutex.
-	HandleSkippedRecord(record *repostate.Record, state *repostate.State)
+	HandleSkippedRecord(record *repostate.SlotRecord, state *repostate.State)
 	// ExpectsSlotAfter is false if this process wrote the slot of state and has no more to write.
 	ExpectsSlotAfter(state *repostate.State) bool
 	// HandleLongReplay receives a state that is logstore.MaxReplayLength slots or more after the last checkpoint.
@@ -79,7 +80,7 @@ func (c *Client) NewReader(guard *logguard.Guard, listener Listener) (*Reader, *
 	applier := &recordApplier{dependencies: shared, applied: applied, reloadPermit: semaphore.NewWeighted(1)}
 	fetcher := &slotFetcher{dependencies: shared, applied: applied, activity: activity, applier: applier}
 	syncer := &syncer{dependencies: shared, applied: applied, activity: activity, applier: applier, fetcher: fetcher}
-	rounds := &roundScheduler{runtime: c.Runtime, findHead: syncer.syncToHead, permits: make(chan struct{}, maxConcurrentRounds)}
+	rounds := &roundScheduler{runtime: c.Runtime, findHead: syncer.syncToHead, getInterval: activity.getRoundInterval, permits: make(chan struct{}, maxConcurrentRounds)}
 	applied.completedRoundNumber = &rounds.completedRoundNumber
 	return &Reader{shared, applied, activity, applier, fetcher, rounds}, activity
 }
@@ -103,7 +104,6 @@ func (r *Reader) StartSync() { r.rounds.scheduleRound() }
 
 // ExpectUpload starts a sync for the request with the pack, which waits for it only if the head is too old for a base.
 func (r *Reader) ExpectUpload() {
-	r.applied.withPosition(func(current *Position) { current.uploadAt = time.Now() })
 	if current, _ := r.applied.watchPosition(); !current.hasRecentHead(r.runtime.ToDuration(logruntime.MaxBaseAge)) {
 		r.activity.ExpectPush()
 	} else if current.IsPaced() { // The log's rate has no room for a second probe per push.
@@ -154,6 +154,7 @@ func (r *Reader) waitForPosition(ctx context.Context, isSufficient func(Position
 		}
 		if round == nil {
 			round = r.rounds.joinAnyRound()
+			defer trace.StartWait(ctx, trace.PhaseSync)()
 		}
 		select {
 		case <-changed:

@@ -99,7 +99,7 @@ func (r *Refs) LoadAllRefs(ctx context.Context, state *repostate.State) (reposta
 }
 
 // ApplyRecord is State.Apply for a state of this log, whose refs need not be loaded.
-func (r *Refs) ApplyRecord(ctx context.Context, state *repostate.State, record *repostate.Record) (next *repostate.State, err error) {
+func (r *Refs) ApplyRecord(ctx context.Context, state *repostate.State, record *repostate.SlotRecord) (next *repostate.State, err error) {
 	if _, err = r.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) { next = refs.Apply(record) }); err != nil {
 		return nil, err
 	}

@@ -12,11 +12,8 @@ import (
 )
 
 const (
-	// maxConcurrentRounds and minRoundInterval bound the requests of one Reader, however many callers sync.
-	maxConcurrentRounds                       = 8
-	minRoundInterval    logruntime.RoundTrips = 0.125
-	// deferredRoundInterval replaces minRoundInterval while every caller of the next round can wait.
-	deferredRoundInterval logruntime.RoundTrips = 4
+	// maxConcurrentRounds and Activity.getRoundInterval bound the requests of one Reader, however many callers sync.
+	maxConcurrentRounds = 8
 	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
 	backgroundSyncInterval logruntime.RoundTrips = 0.5
 )
@@ -25,10 +22,8 @@ const (
 type syncRound struct {
 	// number counts the rounds of the Reader in the order of their start.
 	number uint64
-	// isDeferred is true until a caller that cannot wait joins the round, and closes expedited.
-	isDeferred      bool
-	expedited, done chan struct{}
-	err             error
+	done   chan struct{}
+	err    error
 }
 
 // roundScheduler lets concurrent callers share the rounds of a Reader. It is safe for concurrent use.
@@ -36,6 +31,8 @@ type roundScheduler struct {
 	runtime *logruntime.Runtime
 	// findHead is the work of one round.
 	findHead func(context.Context) error
+	// getInterval returns the least time between the starts of two rounds.
+	getInterval func() time.Duration
 	// permits bounds the rounds in flight.
 	permits chan struct{}
 	// completedRoundNumber is the highest number of a round that succeeded.
@@ -49,36 +46,26 @@ type roundScheduler struct {
 
 // joinAnyRound returns a round in flight, or else a new one. It suits callers
 // that want newer slots but need no proof that they have the newest.
-func (s *roundScheduler) joinAnyRound() *syncRound { return s.joinRoundAfter(0, false) }
+func (s *roundScheduler) joinAnyRound() *syncRound { return s.joinRoundAfter(0) }
 
 // scheduleRound starts a round that sends its first request after this call.
-func (s *roundScheduler) scheduleRound() { s.joinRoundAfter(math.MaxUint64, false) }
+func (s *roundScheduler) scheduleRound() { s.joinRoundAfter(math.MaxUint64) }
 
 // joinRoundAfter returns the round in flight if that follows the first roundCount, and otherwise the next one.
 // The reply to an earlier round may predate a push that the caller knows of.
-func (s *roundScheduler) joinRoundAfter(roundCount uint64, canWait bool) *syncRound {
+func (s *roundScheduler) joinRoundAfter(roundCount uint64) *syncRound {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.running != nil && s.running.number > roundCount {
 		return s.running
 	}
 	if s.next == nil {
-		round, lastStartAt := &syncRound{isDeferred: canWait, expedited: make(chan struct{}), done: make(chan struct{})}, s.lastStartAt
+		round, lastStartAt := &syncRound{done: make(chan struct{})}, s.lastStartAt
 		s.next = round
 		s.runtime.StartTask(func(ctx context.Context) {
-			if canWait {
-				select {
-				case <-time.After(s.runtime.ToDuration(deferredRoundInterval) - time.Since(lastStartAt)):
-				case <-round.expedited:
-				case <-ctx.Done():
-				}
-			}
-			ctxtime.Sleep(ctx, s.runtime.ToDuration(minRoundInterval)-time.Since(lastStartAt))
+			ctxtime.SleepUntil(ctx, lastStartAt.Add(s.getInterval()))
 			s.runRound(ctx, round)
 		})
-	} else if s.next.isDeferred && !canWait {
-		s.next.isDeferred = false
-		close(s.next.expedited)
 	}
 	return s.next
 }

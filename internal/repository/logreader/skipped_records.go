@@ -19,7 +19,7 @@ func (a *recordApplier) skipRequiredSlots(ctx context.Context, checkpoint *repos
 	if state.Slot <= maxReplayedSlotCount {
 		return
 	}
-	var records []*repostate.Record
+	var records []*repostate.SlotRecord
 	previous := state.GetPosition()
 	for record, err := range a.history.ReadCachedRecords(ctx, state.Slot+1, lastRequiredSlot) {
 		if err != nil || record.PredecessorHash != previous.Hash {
@@ -37,7 +37,7 @@ func (a *recordApplier) skipRequiredSlots(ctx context.Context, checkpoint *repos
 }
 
 // skipRecords is publishCheckpoint for a full checkpoint, if records holds every required slot after the state.
-func (a *appliedLog) skipRecords(records []*repostate.Record, checkpoint *repostate.Checkpoint) {
+func (a *appliedLog) skipRecords(records []*repostate.SlotRecord, checkpoint *repostate.Checkpoint) {
 	a.mutex.Lock()
 	defer a.applyRecordsAndUnlock()
 	state := a.current.State

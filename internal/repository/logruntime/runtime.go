@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/growstack"
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // Runtime is safe for concurrent use.
@@ -17,6 +19,8 @@ type Runtime struct {
 	// ReadWallClock gives the timestamps of slots and the age of uploads.
 	ReadWallClock func() time.Time
 	latency       latencyMeter
+	// overloadedAt is nil until ObserveOverload.
+	overloadedAt atomic.Pointer[time.Time]
 
 	ctx    context.Context //nolint:containedctx // It is the lifetime of the Runtime, not of a call.
 	cancel context.CancelFunc
@@ -29,7 +33,7 @@ type Runtime struct {
 // New returns a Runtime whose random numbers follow from seed.
 func New(logger *slog.Logger, readWallClock func() time.Time, seed [32]byte) *Runtime {
 	r := &Runtime{Logger: logger, ReadWallClock: readWallClock, random: rand.NewChaCha8(seed)}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx, r.cancel = context.WithCancel(trace.WithCause(context.Background(), trace.CauseLog))
 	return r
 }
 

@@ -47,7 +47,7 @@ func (h *History) LoadAnchor(slot uint64) (repostate.Position, error) {
 	defer h.mutex.Unlock()
 	index := slot % anchorCacheSize
 	if h.anchors[index].Slot != slot { // A slot that was applied during the read has precedence.
-		h.anchors[index] = record.(*repostate.Record).GetPosition()
+		h.anchors[index] = record.(*repostate.SlotRecord).GetPosition()
 	}
 	return h.anchors[index], nil
 }

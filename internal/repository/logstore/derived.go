@@ -51,7 +51,7 @@ func (s *Store) isUnreadableKey(key string) bool {
 }
 
 // ReadPossiblyDamagedRecord is ReadRecord, but returns repostate.ErrDamaged if the retry period ends with isolated server errors.
-func (s *Store) ReadPossiblyDamagedRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (s *Store) ReadPossiblyDamagedRecord(ctx context.Context, slot uint64) (*repostate.SlotRecord, error) {
 	frame, err := s.ReadDerivedObject(ctx, keys.GetSlotKey(s.Name, slot), objstore.Range{})
 	if err != nil {
 		return nil, s.WrapSlotError(slot, err)
@@ -60,7 +60,7 @@ func (s *Store) ReadPossiblyDamagedRecord(ctx context.Context, slot uint64) (*re
 }
 
 // TryReadRecord is ReadPossiblyDamagedRecord for a caller that can do without the record. It gives up after about a second.
-func (s *Store) TryReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (s *Store) TryReadRecord(ctx context.Context, slot uint64) (*repostate.SlotRecord, error) {
 	frame, err := s.TryReadDerivedObject(ctx, keys.GetSlotKey(s.Name, slot), objstore.Range{})
 	if err != nil {
 		return nil, s.WrapSlotError(slot, err)

@@ -42,12 +42,12 @@ func NewHistory(store *Store, explainAbsence func(context.Context) error) *Histo
 }
 
 // ReadRecord returns the record of slot or its substitute, or objstore.ErrNotFound.
-func (h *History) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (h *History) ReadRecord(ctx context.Context, slot uint64) (*repostate.SlotRecord, error) {
 	record, _, err := h.readSizedRecord(ctx, slot, false)
 	return record, err
 }
 
-func (h *History) readSizedRecord(ctx context.Context, slot uint64, usesCache bool) (record *repostate.Record, frameSize int, _ error) {
+func (h *History) readSizedRecord(ctx context.Context, slot uint64, usesCache bool) (record *repostate.SlotRecord, frameSize int, _ error) {
 	frame, err := h.readHistoryFrame(ctx, slot, usesCache)
 	if err == nil {
 		record, err = repostate.DecodeRecord(frame, slot)
@@ -60,17 +60,17 @@ func (h *History) readSizedRecord(ctx context.Context, slot uint64, usesCache bo
 
 // ReadRecords yields the records of firstSlot through lastSlot, which must
 // exist, oldest first. It yields nothing if lastSlot is before firstSlot.
-func (h *History) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+func (h *History) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.SlotRecord, error] {
 	return h.scanRecords(ctx, firstSlot, lastSlot, scanOptions{})
 }
 
 // ReadRecordsBackward is ReadRecords, newest first.
-func (h *History) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+func (h *History) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.SlotRecord, error] {
 	return h.scanRecords(ctx, firstSlot, lastSlot, scanOptions{isBackward: true})
 }
 
 // ReadCachedRecords is ReadRecords, but sends no request for the newest slots that a sync has read.
-func (h *History) ReadCachedRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+func (h *History) ReadCachedRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.SlotRecord, error] {
 	return h.scanRecords(ctx, firstSlot, lastSlot, scanOptions{usesCache: true})
 }
 
@@ -85,14 +85,14 @@ func (h *History) classifyScanError(ctx context.Context, err error) error {
 
 // scanRecords doubles its read-ahead from one record to the next, so that a
 // scan that stops early wastes few requests.
-func (h *History) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, options scanOptions) iter.Seq2[*repostate.Record, error] {
+func (h *History) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, options scanOptions) iter.Seq2[*repostate.SlotRecord, error] {
 	type result struct {
-		record    *repostate.Record
+		record    *repostate.SlotRecord
 		frameSize int
 		err       error
 	}
 	firstSlot = max(firstSlot, 1)
-	return func(yield func(*repostate.Record, error) bool) {
+	return func(yield func(*repostate.SlotRecord, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var reads []chan result

@@ -35,7 +35,7 @@ type resolvedFirstSlot struct{ stated, actual uint64 }
 // loadStateBeforeVersion1Restore returns the state before slot if that has format version 1 and undoes the last deletion, or nil.
 func (h *History) loadStateBeforeVersion1Restore(ctx context.Context, slot uint64) (*repostate.State, error) {
 	record, err := h.ReadRecord(ctx, slot)
-	if err != nil || record.LegacyVersion != 1 {
+	if err != nil || record.EarlierVersion != 1 {
 		return nil, ReportGap(err)
 	}
 	var restored *repostate.State
@@ -66,7 +66,7 @@ func (h *History) IsContinuedByEarlierRelease(ctx context.Context, detachedSlot 
 		switch record, err := h.ReadRecord(ctx, slot); {
 		case errors.Is(err, objstore.ErrNotFound):
 			return false, nil
-		case err != nil || record.LegacyVersion != 0 && record.PredecessorHash.IsZero() && record.WriterID != 0: // A slot that repair rebuilt has neither.
+		case err != nil || record.IsLegacy() && record.PredecessorHash.IsZero() && record.WriterID != 0: // A slot that repair rebuilt has neither.
 			return err == nil, err
 		}
 	}

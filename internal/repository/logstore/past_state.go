@@ -55,7 +55,7 @@ func (h *History) LoadStateNearCheckpoint(ctx context.Context, slot uint64) (*re
 }
 
 // LoadStatesAround returns the states before and after record, with the refs that applying it needs.
-func (h *History) LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, err error) {
+func (h *History) LoadStatesAround(ctx context.Context, record *repostate.SlotRecord) (previous, next *repostate.State, err error) {
 	previous, err = h.LoadPartialStateAt(ctx, record.Slot-1, func(refs repostate.RefView) { next = refs.Apply(record) })
 	if err != nil {
 		return nil, nil, err
@@ -66,14 +66,25 @@ func (h *History) LoadStatesAround(ctx context.Context, record *repostate.Record
 	return previous, next, nil
 }
 
-// loadCheckpointBefore returns the state of the newest usable checkpoint up to slot, or the state before the first slot.
-func (h *History) loadCheckpointBefore(ctx context.Context, slot uint64, lostSlots []uint64) (*repostate.State, error) {
+// maxCheckpointListingCount bounds the attempts to read listed checkpoints, which a busy log deletes within seconds.
+const maxCheckpointListingCount = 3
+
+func (h *History) readCheckpointsBefore(ctx context.Context, slot uint64, lostSlots []uint64) ([]*repostate.Checkpoint, error) {
 	listing, err := h.store.ReadListing(ctx)
 	if err != nil {
 		return nil, err
 	}
+	h.Checkpoints.discardCheckpointsWithoutTable(ctx, listing, lostSlots)
 	listing.Checkpoints = slices.DeleteFunc(listing.Checkpoints, func(name keys.Checkpoint) bool { return slices.Contains(lostSlots, name.Slot) })
-	checkpoints, err := h.Checkpoints.ReadCheckpoints(ctx, listing.ChooseCheckpoints(0, slot))
+	return h.Checkpoints.ReadCheckpoints(ctx, listing.ChooseCheckpoints(0, slot))
+}
+
+// loadCheckpointBefore returns the state of the newest usable checkpoint up to slot, or the state before the first slot.
+func (h *History) loadCheckpointBefore(ctx context.Context, slot uint64, lostSlots []uint64) (*repostate.State, error) {
+	checkpoints, err := h.readCheckpointsBefore(ctx, slot, lostSlots)
+	for listingCount := 1; errors.Is(err, ErrUnusableCheckpoint) && listingCount < maxCheckpointListingCount; listingCount++ {
+		checkpoints, err = h.readCheckpointsBefore(ctx, slot, lostSlots)
+	}
 	if err != nil && !errors.Is(err, ErrUnusableCheckpoint) {
 		return nil, err
 	}
@@ -87,12 +98,22 @@ func (h *History) loadCheckpointBefore(ctx context.Context, slot uint64, lostSlo
 }
 
 func (h *History) replayRecords(ctx context.Context, state *repostate.State, lastSlot uint64) (*repostate.State, error) {
+	var blocked []*repostate.SlotRecord // A slot before format version 4 may need blocks, which load together with those of the next slots.
 	for record, err := range h.ReadRecords(ctx, state.Slot+1, lastSlot) {
-		if err == nil {
-			err = h.Checkpoints.ReadStoredRefs(ctx, state, func(refs repostate.RefView) { state = refs.Apply(record) })
-		}
 		if err != nil {
 			return nil, err
+		}
+		if len(blocked) == 0 {
+			if next := state.TryApply(record); next != nil {
+				state = next
+				continue
+			}
+		}
+		if blocked = append(blocked, record); len(blocked) == MaxConcurrentReads || record.Slot == lastSlot {
+			if err := h.Checkpoints.ReadStoredRefs(ctx, state, func(refs repostate.RefView) { state = refs.ApplyRecords(blocked) }); err != nil {
+				return nil, err
+			}
+			blocked = nil
 		}
 	}
 	if state.IsIncomplete {

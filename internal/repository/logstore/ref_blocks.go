@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -17,6 +19,9 @@ const (
 	maxBlockGap      = 64 << 10
 	maxBlockReadSize = 2 << 20
 )
+
+// maxConcurrentBlockReads lets a new combiner load the blocks of a whole batch in one round trip. It does not bound memory, because loaded blocks stay.
+const maxConcurrentBlockReads = 256
 
 // LostTableError reports a ref table that was collected or damaged. Its states must be loaded again.
 type LostTableError struct {
@@ -50,8 +55,9 @@ func (c *Checkpoints) ReadStoredRefs(ctx context.Context, state *repostate.State
 
 // LoadBlocks loads blocks of one table, which are in offset order.
 func (c *Checkpoints) LoadBlocks(ctx context.Context, blocks []*repostate.RefBlock) error {
+	defer trace.StartWait(ctx, trace.PhaseRead)()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxConcurrentReads)
+	group.SetLimit(maxConcurrentBlockReads)
 	for len(blocks) > 0 {
 		adjacent := blocks[:countAdjacentBlocks(blocks)]
 		blocks = blocks[len(adjacent):]
@@ -115,20 +121,26 @@ func (c *Checkpoints) readBlocks(ctx context.Context, blocks []*repostate.RefBlo
 	}
 }
 
-// handleTableError deletes the checkpoint of a table that is absent or damaged. A table is stored before its checkpoint.
+// handleTableError deletes the checkpoint of a damaged table. That of an absent one was usually deleted before it.
 func (c *Checkpoints) handleTableError(ctx context.Context, slot uint64, err error) error {
-	checkpointKey := keys.Checkpoint{Slot: slot}.GetKey(c.store.Name)
 	switch {
-	case err == nil:
-		return nil
 	case errors.Is(err, objstore.ErrNotFound):
-		_ = c.store.Bucket.Delete(ctx, checkpointKey) // Usually it was collected with the table.
 	case errors.Is(err, repostate.ErrDamaged):
-		c.DiscardDamagedCheckpoint(ctx, checkpointKey, err)
+		c.DiscardDamagedCheckpoint(ctx, keys.Checkpoint{Slot: slot}.GetKey(c.store.Name), err)
 	default:
 		return fmt.Errorf("read the refs of checkpoint %d of %s: %w", slot, c.store.Name, err)
 	}
 	return &LostTableError{Slot: slot, cause: err}
+}
+
+// discardCheckpointsWithoutTable deletes the full checkpoints of lostSlots that listing has without their table, which is stored first.
+// The reader that then replays the log writes a new one. After a failure, the next reader deletes them.
+func (c *Checkpoints) discardCheckpointsWithoutTable(ctx context.Context, listing Listing, lostSlots []uint64) {
+	for _, slot := range lostSlots {
+		if name := (keys.Checkpoint{Slot: slot}); slices.Contains(listing.Checkpoints, name) && !slices.Contains(listing.TableSlots, slot) {
+			_ = c.store.Bucket.Delete(ctx, name.GetKey(c.store.Name))
+		}
+	}
 }
 
 func countAdjacentBlocks(blocks []*repostate.RefBlock) int {

@@ -61,7 +61,7 @@ func (s *Store) WrapSlotError(slot uint64, err error) error {
 }
 
 // readStoredRecord is ReadRecord for a slot that must exist, without substitution.
-func (s *Store) readStoredRecord(ctx context.Context, slot uint64) (record *repostate.Record, _ error) {
+func (s *Store) readStoredRecord(ctx context.Context, slot uint64) (record *repostate.SlotRecord, _ error) {
 	frame, err := s.ReadFrame(ctx, slot)
 	if err == nil {
 		record, err = repostate.DecodeRecord(frame, slot)
@@ -70,7 +70,7 @@ func (s *Store) readStoredRecord(ctx context.Context, slot uint64) (record *repo
 }
 
 // ReadResetRecord reads a slot that must hold a Reset.
-func (s *Store) ReadResetRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (s *Store) ReadResetRecord(ctx context.Context, slot uint64) (*repostate.SlotRecord, error) {
 	record, err := s.readStoredRecord(ctx, slot)
 	if err == nil && record.GetReset() == nil {
 		err = s.WrapSlotError(slot, fmt.Errorf("%w: a later slot expects a reset in it", repostate.ErrDamaged))

@@ -33,7 +33,7 @@ type Tail struct {
 	// Frames is ordered newest first, so that the start of an encoded tail is a tail too.
 	Frames [][]byte
 	// records caches the results of decodeRecord.
-	records map[uint64]*repostate.Record
+	records map[uint64]*repostate.SlotRecord
 }
 
 func appendTailHeader(data []byte, name reponame.Name) []byte {
@@ -88,9 +88,9 @@ func (t *Tail) FindListedSlot(listing Listing) uint64 {
 }
 
 // decodeRecord returns nil if the frame of slot is damaged. It is not safe for concurrent use.
-func (t *Tail) decodeRecord(slot uint64) *repostate.Record {
+func (t *Tail) decodeRecord(slot uint64) *repostate.SlotRecord {
 	if t.records == nil {
-		t.records = map[uint64]*repostate.Record{}
+		t.records = map[uint64]*repostate.SlotRecord{}
 	}
 	if t.records[slot] == nil {
 		if record, err := repostate.DecodeRecord(t.GetFrame(slot), slot); err == nil {
@@ -101,8 +101,8 @@ func (t *Tail) decodeRecord(slot uint64) *repostate.Record {
 }
 
 // DecodeChain returns, oldest first, the record of provenSlot and those from firstSlot on that its hash chain covers.
-func (t *Tail) DecodeChain(firstSlot, provenSlot uint64) (records []*repostate.Record) {
-	var successor *repostate.Record
+func (t *Tail) DecodeChain(firstSlot, provenSlot uint64) (records []*repostate.SlotRecord) {
+	var successor *repostate.SlotRecord
 	for slot := provenSlot; slot >= max(firstSlot, t.getFirstSlot()); slot-- {
 		record := t.decodeRecord(slot)
 		if record == nil || successor != nil && successor.PredecessorHash != record.GetPosition().Hash {

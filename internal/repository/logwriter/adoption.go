@@ -73,8 +73,8 @@ func (w *Writer) listRequiredKeys(listed listedUpload, operation *repostate.Oper
 	if operation.Pack != nil && !listed.hasPack {
 		requiredKeys = append(requiredKeys, operation.Pack.Key)
 	}
-	if operation.AddLargeObjects != nil {
-		for _, added := range operation.AddLargeObjects.Objects {
+	if operation.AddLFSObjects != nil {
+		for _, added := range operation.AddLFSObjects.Objects {
 			requiredKeys = append(requiredKeys, added.LFSPrefix+added.OID)
 		}
 	}
@@ -85,11 +85,13 @@ func (w *Writer) listRequiredKeys(listed listedUpload, operation *repostate.Oper
 func requiresLiveAuthor(operation *repostate.Operation) bool {
 	return operation.Create != nil && operation.Create.Source != nil || operation.Delete != nil || operation.Freeze != nil ||
 		operation.Unpin != nil || operation.ReleaseSource != nil || operation.Condemn != nil || operation.Retire != nil ||
-		operation.AddLargeObjects != nil && len(operation.AddLargeObjects.Objects) > maxRequiredKeyCount
+		operation.RetireLFSObjects != nil || operation.ReleaseLFSKeys != nil ||
+		operation.Replace != nil && len(operation.Replace.Holders) > 0 ||
+		operation.AddLFSObjects != nil && len(operation.AddLFSObjects.Objects) > maxRequiredKeyCount
 }
 
 // getInitialWindow is Strategy.getInitialWindow, except if requiresLiveAuthor. A combiner that starts after the anchor refuses such an operation,
-// and on a store with a read-back its author wins no race. Only the next announcement, which has a newer anchor, can then be decided.
+// and on a store with a read-back its author wins no race. Only the next upload, which has a newer anchor, can then be decided.
 func (w *Writer) getInitialWindow(operation *repostate.Operation) uint64 {
 	strategy := w.client.options.Strategy
 	if strategy == Cooperative && w.log.GetReadBackDuration() > 0 && requiresLiveAuthor(operation) && !w.getState().Combining {

@@ -1,4 +1,4 @@
-// Package logwriter gets operations into the slots of a log. Submission.Attempt stores an upload and
+// Package logwriter gets operations into the slots of a log. Submission.SubmitOperation stores an upload and
 // waits for its verdict. Meanwhile a driver executes the actions of package commitpolicy: it lists
 // the uploads of all instances, and proposeSlot decides them. Package repolog implements Log, and logguard Guard.
 package logwriter
@@ -39,6 +39,8 @@ type Process struct {
 	ReadRandom func(target []byte)
 	DrawRandom func() uint64
 	GetLatency func() commitpolicy.Latency
+	// IsStoreOverloaded reports whether speculative reads should be omitted.
+	IsStoreOverloaded func() bool
 }
 
 // Client holds what the Writers of one process share.

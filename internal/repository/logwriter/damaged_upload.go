@@ -25,14 +25,15 @@ const (
 
 // mayBeDamaged reports whether listed adds content, and may have been stored before the last possible restart.
 func (w *Writer) mayBeDamaged(listed listedUpload, operation *repostate.Operation) bool {
-	return (operation.Pack != nil || operation.AddLargeObjects != nil) && w.guard.MayPrecedeRestart(listed.storedAt, operation.Position)
+	return (operation.Pack != nil || operation.AddLFSObjects != nil) &&
+		w.guard.MayPrecedeRestart(listed.storedAt, operation.Position) && !w.followsBaseline(listed, operation)
 }
 
 // verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. Content that is large or in no upload
 // is verified only with Profile.MayLoseWrites, where every upload at the start of a burst may be damaged. Otherwise that needs a
-// failed request, and a first announcement gets errForeignHistory. A later one would starve, and is trusted.
+// failed request, and a first upload gets errForeignHistory. A later one would starve, and is trusted.
 func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
-	announced := listed
+	pending := listed
 	isRepeated := !listed.hasPack && listed.window.Expiry-listed.window.Base >= 2*cooperativeWindow
 	if pack := operation.Pack; pack != nil && !listed.hasPack {
 		if upload, isUpload := keys.ParseUploadKey(pack.Key); isUpload {
@@ -44,7 +45,7 @@ func (w *Writer) verifyUploadContent(ctx context.Context, listed listedUpload, o
 	if !listed.hasPack || listed.size > maxVerifiedUploadSize {
 		switch {
 		case w.store.GetProfile().MayLoseWrites:
-			return w.verifyAddedObjects(ctx, announced.newProposal(operation), isRepeated)
+			return w.verifyAddedObjects(ctx, pending.newProposal(operation), isRepeated)
 		case !isRepeated:
 			return errForeignHistory
 		default:
@@ -80,8 +81,8 @@ func (w *Writer) verifyAddedObjects(ctx context.Context, proposal repostate.Prop
 			return err
 		}
 	}
-	if operation.AddLargeObjects != nil {
-		for _, added := range operation.AddLargeObjects.Objects {
+	if operation.AddLFSObjects != nil {
+		for _, added := range operation.AddLFSObjects.Objects {
 			if err := w.client.verifyObject(ctx, added.LFSPrefix+added.OID, shouldContinue); err != nil {
 				return err
 			}

@@ -43,7 +43,7 @@ func newTestWriter(store objstore.Store) *Writer {
 	return client.NewWriter("acme/app", store, &restartedLog{}, &restartedLog{})
 }
 
-// restartScenario describes an announcement that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
+// restartScenario describes an upload that precedes a possible restart of the store. A packSize of 0 selects a Git LFS object.
 type restartScenario struct {
 	packSize                             int64
 	isRepeated, isDamaged, mayLoseWrites bool
@@ -75,12 +75,12 @@ func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 		operation := &repostate.Operation{Pack: &repostate.Pack{Size: s.packSize}, Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/topic", New: object.NewID([]byte("01234567890123456789"))}}}}
 		if s.packSize == 0 {
 			content := make([]byte, 2*maxVerifiedUploadSize)
-			added := repostate.LargeObject{LFSPrefix: "lfs/", OID: fmt.Sprintf("%x", sha256.Sum256(content))}
+			added := repostate.LFSObject{LFSPrefix: "lfs/", OID: fmt.Sprintf("%x", sha256.Sum256(content))}
 			if s.isDamaged {
 				content[len(content)-1]++
 			}
 			require.NoError(t, memory.Create(t.Context(), added.LFSPrefix+added.OID, content))
-			operation = &repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}}
+			operation = &repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{added}}}
 		}
 		listed := storeUpload(operation, s.packSize, cooperativeWindow)
 		if s.isDamaged {
@@ -110,14 +110,14 @@ func TestDamagedUploadIsNotAdoptedAfterAFailedStoreRequest(t *testing.T) {
 	require.ErrorIs(t, restartScenario{packSize: 5 << 20, isDamaged: true}.adoptUpload(t), errForeignHistory)
 }
 
-func TestLargeFirstAnnouncementIsVerifiedIfTheStoreMayLoseWrites(t *testing.T) {
+func TestLargeFirstUploadIsVerifiedIfTheStoreMayLoseWrites(t *testing.T) {
 	for _, packSize := range []int64{0, 5 << 20} {
 		assert.NoError(t, restartScenario{packSize: packSize, mayLoseWrites: true}.adoptUpload(t))
 		assert.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, mayLoseWrites: true}.adoptUpload(t), repostate.ErrDamaged)
 	}
 }
 
-// The first announcement expires at slot 18, and the second at slot 34. A pack of 5 MiB takes 2 reads, and one of 33 MiB takes 9.
+// The first upload expires at slot 18, and the second at slot 34. A pack of 5 MiB takes 2 reads, and one of 33 MiB takes 9.
 func TestSlowVerificationEndsWithTheWindow(t *testing.T) {
 	for scenario, expected := range map[restartScenario]error{
 		{packSize: 5 << 20, slotsPerRead: 17}:                   nil,
@@ -132,7 +132,7 @@ func TestSlowVerificationEndsWithTheWindow(t *testing.T) {
 	}
 }
 
-func TestSecondAnnouncementOfALargeDamagedUploadIsNotAdopted(t *testing.T) {
+func TestSecondUploadOfALargeDamagedUploadIsNotAdopted(t *testing.T) {
 	for _, packSize := range []int64{0, 5 << 20} {
 		require.ErrorIs(t, restartScenario{packSize: packSize, isDamaged: true, isRepeated: true, mayLoseWrites: true}.adoptUpload(t), repostate.ErrDamaged)
 	}

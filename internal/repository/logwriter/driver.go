@@ -69,7 +69,7 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue,
 		ProbesDelayWrites: d.store.GetProfile().LocksKeys, ListingsAreSerial: d.store.GetProfile().SerializesListings, Jitter: d.getJitter(state.Slot),
-		ReadBackDuration: d.log.GetReadBackDuration(),
+		ReadBackDuration: d.log.GetReadBackDuration(), IsStoreOverloaded: d.client.process.IsStoreOverloaded(),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(),
@@ -147,16 +147,13 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 }
 
 func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
-	query := newUploadsQueries(d.name, action.Ranges, false)[0]
-	query.MaxKeys = action.MaxCount
-	// Many instances rank at once, so hedges would double a queue of listings. Tuning.RankingTimeout covers a slow one.
-	page, err := d.store.List(objstore.DisableHedging(ctx), query)
+	page, err := d.listFirstUploads(ctx, action.Ranges[0], action.MaxCount) // Tuning.RankingTimeout covers a slow one.
 	if err != nil {
 		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.name, err)
 	}
 	candidates := d.selectCandidates(page.Objects)
 	ranking := commitpolicy.Ranking{Rank: len(candidates), IsTruncated: page.NextPageToken != ""}
-	if index := slices.IndexFunc(candidates, d.isAnnounced); index >= 0 {
+	if index := slices.IndexFunc(candidates, d.isOwnUpload); index >= 0 {
 		ranking.Rank, ranking.IsOwnListed = index, true
 	}
 	d.enqueueUploads(candidates, func(int) {})
@@ -193,7 +190,7 @@ func (d *driver) hasForeignBatchFrom(firstSlot uint64) bool {
 }
 
 func (d *driver) enqueueUploads(candidates []listedUpload, onFound func(count int)) {
-	foreign := slices.DeleteFunc(candidates, d.isAnnounced)
+	foreign := slices.DeleteFunc(candidates, d.isOwnUpload)
 	d.events.post(func() { onFound(d.queue.addUploads(foreign)) })
 }
 

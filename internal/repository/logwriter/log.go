@@ -27,11 +27,11 @@ type Log interface {
 	FindAnchor(slot uint64) (anchor repostate.Position, isCached bool)
 	LoadAnchor(slot uint64) (repostate.Position, error)
 	// ReadRecords yields the records of firstSlot through lastSlot, oldest first.
-	ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error]
+	ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.SlotRecord, error]
 	// ReadRefs calls read until it has found all the refs of state that it needs.
 	ReadRefs(ctx context.Context, state *repostate.State, read func(repostate.RefView)) error
 	// LoadStatesAround returns the states before and after record. It may replay the whole log.
-	LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, _ error)
+	LoadStatesAround(ctx context.Context, record *repostate.SlotRecord) (previous, next *repostate.State, _ error)
 
 	// PrepareAppend starts the reads that would delay a write of slot.
 	PrepareAppend(slot uint64)
@@ -42,7 +42,7 @@ type Log interface {
 	// AwaitWritableSlot returns once the slot after state may be written, or is applied. With needsSync, it reads newer slots while it waits.
 	AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error
 	// AppendRecord tries to create the slot after state, with two requests if isDuplicated. It returns false and nil if the slot exists.
-	AppendRecord(ctx context.Context, state *repostate.State, record *repostate.Record, isDuplicated bool) (isWon bool, err error)
+	AppendRecord(ctx context.Context, state *repostate.State, record *repostate.SlotRecord, isDuplicated bool) (isWon bool, err error)
 }
 
 // Position is how far a Log has been read at one instant. commitpolicy.Log describes the fields that it shares.
@@ -52,6 +52,8 @@ type Position struct {
 	// FirstAbsentSlot is the first slot that the Log knew to be absent, or 0.
 	FirstAbsentSlot            uint64
 	FreshAt, WrittenAt, ReadAt time.Time
+	// FetchAt is when a request other than a push last asked for a fresh state.
+	FetchAt time.Time
 	// SlotInterval is 0 unless the last slot is paced. DueSlotCount slots have then probably followed it.
 	SlotInterval time.Duration
 	DueSlotCount int
@@ -64,6 +66,8 @@ type Guard interface {
 	StartVerdictCheck(isPush bool) VerdictCheck
 	// GetInterruptionCount counts the failed requests, at each of which the store may have restarted.
 	GetInterruptionCount() uint64
+	// WatchRestart returns a function that reports whether the store may have restarted since this call.
+	WatchRestart() (mayHaveRestarted func() bool)
 	// MayPrecedeRestart reports whether the store may have restarted after an upload with storedAt and anchor.
 	MayPrecedeRestart(storedAt time.Time, anchor *repostate.Position) bool
 }

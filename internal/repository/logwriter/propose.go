@@ -45,14 +45,14 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	return w.log.AppendRecord(ctx, state, record, planned.isDuplicated)
 }
 
-func (w *Writer) decideBatch(ctx context.Context, state *repostate.State, planned batch) (record *repostate.Record, _ error) {
+func (w *Writer) decideBatch(ctx context.Context, state *repostate.State, planned batch) (record *repostate.SlotRecord, _ error) {
 	err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), w.newStamp(planned.mark)) })
 	return record, err
 }
 
 // readSkippedSlots returns state with the changes of the slots that may reverse a rejection in record. It returns nil if there
 // are none, or if their reads fail or exceed skippedSlotsTimeout. See journal/bugs/merge-rejected-after-checkpoint.md.
-func (w *Writer) readSkippedSlots(ctx context.Context, state *repostate.State, record *repostate.Record) *repostate.State {
+func (w *Writer) readSkippedSlots(ctx context.Context, state *repostate.State, record *repostate.SlotRecord) *repostate.State {
 	firstSlot, lastSlot := state.FindSkippedSlots(record)
 	if firstSlot > lastSlot {
 		return nil

@@ -21,13 +21,13 @@ const (
 	Backoff Strategy = "backoff"
 )
 
-// cooperativeWindow is the number of slots in which a first announcement may be decided.
+// cooperativeWindow is the number of slots in which a first upload may be decided.
 const cooperativeWindow = commitpolicy.WindowLength
 
-// closableWindow is a window that collection closes with fences before it deletes an announcement without a pack.
+// closableWindow is a window that collection closes with fences before it deletes an upload without a pack.
 const closableWindow = 64
 
-// getInitialWindow gives the strategies that never list uploads little reason to announce twice.
+// getInitialWindow gives the strategies that never list uploads little reason to upload twice.
 func (s Strategy) getInitialWindow(hasPack bool) uint64 {
 	switch {
 	case s == Cooperative:

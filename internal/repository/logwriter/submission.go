@@ -30,7 +30,7 @@ type Result struct {
 	// UploadKey is the key of the upload that was decided.
 	UploadKey string
 	// Record is the content of Slot, and DecisionIndex the operation's index in it.
-	Record        *repostate.Record
+	Record        *repostate.SlotRecord
 	DecisionIndex int
 }
 
@@ -49,7 +49,7 @@ func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil 
 // needsStatesOfSlot reports whether the author of r, whose slot the Log has skipped, cannot continue on the later State.
 func (r Result) needsStatesOfSlot() bool {
 	switch operation := r.GetOperation(); {
-	case operation.Push != nil, operation.ReserveRef != nil, operation.AddLargeObjects != nil, operation.Refusal != nil:
+	case operation.Push != nil, operation.ReserveRef != nil, operation.AddLFSObjects != nil, operation.Refusal != nil:
 		return false
 	case operation.Configure != nil: // Its answer describes the settings of State.
 		return !r.State.CheckEffect(operation, r.Slot).IsAccepted()
@@ -82,9 +82,10 @@ type SubmissionOptions struct {
 type Submission struct {
 	writer  *Writer
 	options SubmissionOptions
-	// expired is the upload of the last attempt if that ended with ErrExpired.
-	expired *announcement
-	window  uint64
+	// last is the upload of the last attempt. keepsPack makes the next attempt name its pack, and isExpired doubles the window.
+	last                 *pendingUpload
+	keepsPack, isExpired bool
+	window               uint64
 	// firstExpired is the window of the first upload that has expired, or nil.
 	firstExpired *repostate.UploadWindow
 	fencedCount  int
@@ -95,18 +96,23 @@ func (w *Writer) NewSubmission(options SubmissionOptions) *Submission {
 	return &Submission{writer: w, options: options}
 }
 
-// Attempt stores one upload of operation and waits for its verdict. After ErrExpired, the next attempt has at least twice the
+// KeepPack makes the next attempt name the pack of the last one, which was rejected. If collection has deleted that pack, the verdict is Fenced.
+func (s *Submission) KeepPack() { s.keepsPack = true }
+
+// SubmitOperation stores one upload of operation and waits for its verdict. After ErrExpired, the next attempt has at least twice the
 // window and names the pack that is already stored. After a verdict, the next attempt stores the pack under a new key.
-func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation) (Result, error) {
+func (s *Submission) SubmitOperation(ctx context.Context, operation repostate.Operation) (Result, error) {
 	w, storedPack := s.writer, s.options.StoredPack
-	if s.fencedCount >= unmarkedUploadCount && s.expired == nil {
+	if s.fencedCount >= unmarkedUploadCount && !s.keepsPack {
 		defer w.startUploadMarker(ctx)()
 	}
 	var source *PackSource
 	window := w.getInitialWindow(&operation)
-	if s.expired != nil {
-		operation.Pack, storedPack, source = s.expired.proposal.Operation.Pack, nil, s.expired.packSource
+	if s.isExpired {
 		window = min(max(2*s.window, cooperativeWindow/2), maxWindow)
+	}
+	if s.keepsPack {
+		operation.Pack, storedPack, source = s.last.proposal.Operation.Pack, nil, s.last.packSource
 	} else if s.options.IsDurable && storedPack != nil {
 		hash, err := hashContent(storedPack)
 		if err != nil {
@@ -122,16 +128,16 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 		}
 		storedPack = nil
 	}
-	s.expired, s.window = nil, window
-	announced, err := w.announceOperation(ctx, operation, storedPack, window, s.options.CheckAccess)
+	s.last, s.keepsPack, s.isExpired, s.window = nil, false, false, window
+	pending, err := w.storeUpload(ctx, operation, storedPack, window, s.options.CheckAccess)
 	if err != nil {
 		return Result{}, err
 	}
-	announced.packSource = cmp.Or(source, announced.packSource)
-	result, err := w.awaitVerdict(ctx, announced)
+	s.last, pending.packSource = pending, cmp.Or(source, pending.packSource)
+	result, err := w.awaitVerdict(ctx, pending)
 	switch {
 	case errors.Is(err, ErrExpired):
-		s.expired, s.firstExpired = announced, cmp.Or(s.firstExpired, &announced.proposal.UploadWindow)
+		s.keepsPack, s.isExpired, s.firstExpired = true, true, cmp.Or(s.firstExpired, &pending.proposal.UploadWindow)
 	case err == nil && !result.Verdict.IsAccepted() && s.firstExpired != nil && s.firstExpired.Base < result.State.LastReset.Slot:
 		// A rebuilt slot may have accepted that upload. See journal/bugs/push-rejected-after-repair-applied-it.md.
 		return Result{}, fmt.Errorf("%w: the log of %s was repaired during the request", ErrOutcomeUnknown, w.name)

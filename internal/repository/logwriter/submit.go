@@ -23,7 +23,7 @@ func (w *Writer) SubmitDurable(ctx context.Context, operation repostate.Operatio
 // submitUntilUnfenced repeats the attempt while its upload expires or collection fences its pack.
 func (w *Writer) submitUntilUnfenced(ctx context.Context, operation repostate.Operation, options SubmissionOptions) (Result, error) {
 	for submission := w.NewSubmission(options); ; {
-		result, err := submission.Attempt(ctx, operation)
+		result, err := submission.SubmitOperation(ctx, operation)
 		if errors.Is(err, ErrExpired) || result.Verdict.Code == repostate.Fenced {
 			continue
 		}

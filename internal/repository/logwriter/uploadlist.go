@@ -16,16 +16,17 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
-const maxAnnouncementAge = 5 * time.Minute
+// maxUploadAge keeps the upload of a crashed push from landing much later.
+const maxUploadAge = 5 * time.Minute
 
 // maxConcurrentProposalReads bounds the reads of ReadProposals.
 const maxConcurrentProposalReads = 32
 
-// listedUpload is an announcement as a listing shows it.
+// listedUpload is an upload as a listing shows it.
 type listedUpload struct {
 	key      string
 	hasPack  bool
+	shard    int
 	window   repostate.UploadWindow
 	storedAt time.Time
 	size     int64
@@ -35,7 +36,7 @@ type listedUpload struct {
 
 func newListedUpload(key string, upload keys.Upload) listedUpload {
 	window := repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Base: upload.Base, Expiry: upload.Expiry}
-	return listedUpload{key: key, hasPack: upload.HasPack, window: window}
+	return listedUpload{key: key, hasPack: upload.HasPack, shard: upload.Shard, window: window}
 }
 
 // newUploadsQueries returns one query for each of ranges in shard 0 or, if includesShards, in every shard.
@@ -68,7 +69,7 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 func (w *Writer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
 	now, startSecond := w.client.options.ReadWallClock(), w.client.getStartSecond()
 	return slices.DeleteFunc(parseUndecidedUploads(objects, w.getState()), func(candidate listedUpload) bool {
-		return now.Sub(candidate.storedAt) > maxAnnouncementAge || candidate.storedAt.Before(startSecond)
+		return now.Sub(candidate.storedAt) > maxUploadAge || candidate.storedAt.Before(startSecond)
 	})
 }
 

@@ -33,13 +33,15 @@ type Writer struct {
 	proposedSlot atomic.Uint64
 	// lastBatchSize is the number of decisions in the last applied record.
 	lastBatchSize atomic.Int64
+	// baseline is nil until ExpectUpload has started one.
+	baseline atomic.Pointer[baselineListing]
 	// uploadPermits admits maxConcurrentUploads small uploads.
 	uploadPermits *semaphore.Weighted
 
 	// mutex is acquired after the Log's.
-	mutex         sync.Mutex
-	announcements map[repostate.UploadID]*announcement
-	// committer is nil unless a goroutine works for the stored announcements.
+	mutex          sync.Mutex
+	pendingUploads map[repostate.UploadID]*pendingUpload
+	// committer is nil unless a goroutine works for the stored uploads.
 	committer *driver
 }
 
@@ -47,8 +49,8 @@ type Writer struct {
 func (c *Client) NewWriter(name reponame.Name, store objstore.Store, log Log, guard Guard) *Writer {
 	return &Writer{
 		client: c, name: name, store: store, log: log, guard: guard, writerID: c.process.DrawRandom(),
-		announcements: map[repostate.UploadID]*announcement{},
-		uploadPermits: semaphore.NewWeighted(maxConcurrentUploads),
+		pendingUploads: map[repostate.UploadID]*pendingUpload{},
+		uploadPermits:  semaphore.NewWeighted(maxConcurrentUploads),
 	}
 }
 
@@ -63,7 +65,7 @@ func (w *Writer) getState() *repostate.State {
 	return current.State
 }
 
-// startCommitterLocked ensures that one goroutine works for the stored announcements.
+// startCommitterLocked ensures that one goroutine works for the stored uploads.
 func (w *Writer) startCommitterLocked() {
 	if w.committer != nil {
 		w.committer.events.endWait()
@@ -74,7 +76,7 @@ func (w *Writer) startCommitterLocked() {
 	w.client.process.StartTask(func(ctx context.Context) { w.runCommitter(ctx, driver) })
 }
 
-// runCommitter runs the strategy's policy until no announcement waits.
+// runCommitter runs the strategy's policy until no upload waits.
 func (w *Writer) runCommitter(ctx context.Context, driver *driver) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -90,7 +92,7 @@ func (w *Writer) runCommitter(ctx context.Context, driver *driver) {
 		}
 		failureCount++
 		if failureCount >= maxFailureCount {
-			w.failAnnouncements(err)
+			w.failPendingUploads(err)
 			failureCount = 0
 		} else {
 			ctxtime.Sleep(ctx, w.client.drawDuration(w.client.process.GetLatency().ToDuration(failureDelay)))
@@ -107,10 +109,10 @@ func (w *Writer) continueCommitting() bool {
 	return w.committer != nil
 }
 
-func (w *Writer) failAnnouncements(cause error) {
+func (w *Writer) failPendingUploads(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, announced := range w.listStoredLocked() {
-		w.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause))
+	for _, pending := range w.listStoredLocked() {
+		w.resolveLocked(pending, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause))
 	}
 }

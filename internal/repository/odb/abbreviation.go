@@ -17,7 +17,7 @@ const MinAbbreviationLength = 7
 
 // ExpandAbbreviation returns the commits and tags whose IDs start with abbreviation,
 // which must have at least MinAbbreviationLength lowercase hexadecimal digits.
-func (s *Snapshot) ExpandAbbreviation(ctx context.Context, abbreviation string) ([]object.ID, error) {
+func (s *View) ExpandAbbreviation(ctx context.Context, abbreviation string) ([]object.ID, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) (ids []object.ID, _ error) {
 		searches := listKeySearches(reader, abbreviation)
 		err := reader.Blocks.RunBatch(ctx, len(searches), func(access *blockcache.Access, index int) error {

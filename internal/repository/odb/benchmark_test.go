@@ -44,16 +44,16 @@ func newBenchmarkRepository(b testing.TB, defaultShape string) *benchmarkReposit
 	for _, ref := range r.source.Refs {
 		r.tips = append(r.tips, ref.ID)
 	}
-	r.ingestPack(r.OpenColdSnapshot(), r.source.Pack)
+	r.ingestPack(r.OpenColdView(), r.source.Pack)
 	return r
 }
 
-// indexPack reads the thin bases of data from snapshot, as a push does.
-func (r *benchmarkRepository) indexPack(snapshot *odb.Snapshot, data []byte) *pack.IndexedPack {
+// indexPack reads the thin bases of data from view, as a push does.
+func (r *benchmarkRepository) indexPack(view *odb.View, data []byte) *pack.IndexedPack {
 	readBases := func(ctx context.Context, ids []object.ID, yield func(object.ID, object.Type, []byte) error) error {
-		err := snapshot.Prefetch(ctx, ids)
+		err := view.Prefetch(ctx, ids)
 		for _, id := range ids {
-			if objectType, content, readErr := snapshot.ReadObject(ctx, id); err == nil && readErr == nil {
+			if objectType, content, readErr := view.ReadObject(ctx, id); err == nil && readErr == nil {
 				err = yield(id, objectType, content)
 			}
 		}
@@ -64,8 +64,8 @@ func (r *benchmarkRepository) indexPack(snapshot *odb.Snapshot, data []byte) *pa
 	return indexed
 }
 
-func (r *benchmarkRepository) ingestPack(snapshot *odb.Snapshot, data []byte) {
-	indexed := r.indexPack(snapshot, data)
+func (r *benchmarkRepository) ingestPack(view *odb.View, data []byte) {
+	indexed := r.indexPack(view, data)
 	defer indexed.Spool.Close()
 	stored, err := trailer.Write(r.Context, indexed.Spool, trailer.Input{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
 	require.NoError(r.T, err)
@@ -73,7 +73,7 @@ func (r *benchmarkRepository) ingestPack(snapshot *odb.Snapshot, data []byte) {
 }
 
 func (r *benchmarkRepository) compact() {
-	result, err := repack.OptimizePacks(r.Context, r.OpenColdSnapshot(), r.State.Packs, repack.Options{Tips: r.tips})
+	result, err := repack.OptimizePacks(r.Context, r.OpenColdView(), r.State.Packs, repack.Options{Tips: r.tips})
 	require.NoError(r.T, err)
 	defer result.Close()
 	r.SetPacks()
@@ -99,26 +99,26 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 	writeSet := func(set *reach.Set) { require.NoError(b, planSet(set).Write(r.Context, io.Discard)) }
 	for _, operation := range []struct {
 		name string
-		run  func(*odb.Snapshot)
+		run  func(*odb.View)
 	}{
-		{"push", func(snapshot *odb.Snapshot) {
-			snapshot.ReadAheadTree(r.Context, r.tips[0])
-			require.NoError(b, r.indexPack(snapshot, push.Pack).Spool.Close())
+		{"push", func(view *odb.View) {
+			view.ReadAheadTree(r.Context, r.tips[0])
+			require.NoError(b, r.indexPack(view, push.Pack).Spool.Close())
 		}},
-		{"select", func(snapshot *odb.Snapshot) { r.SelectHistory(snapshot, r.tips, nil) }},
-		{"depth-1", func(snapshot *odb.Snapshot) {
-			snapshot.ReadAheadCommit(r.Context, r.tips[0])
-			writeSet(r.SelectShallow(snapshot, r.tips[0]))
+		{"select", func(view *odb.View) { r.SelectHistory(view, r.tips, nil) }},
+		{"depth-1", func(view *odb.View) {
+			view.ReadAheadCommit(r.Context, r.tips[0])
+			writeSet(r.SelectShallow(view, r.tips[0]))
 		}},
-		{"full", func(snapshot *odb.Snapshot) { writeSet(r.SelectHistory(snapshot, r.tips, nil)) }},
-		{"full-repeated", func(snapshot *odb.Snapshot) {
+		{"full", func(view *odb.View) { writeSet(r.SelectHistory(view, r.tips, nil)) }},
+		{"full-repeated", func(view *odb.View) {
 			if fullPlan == nil {
-				fullPlan = planSet(r.SelectHistory(snapshot, r.tips, nil))
+				fullPlan = planSet(r.SelectHistory(view, r.tips, nil))
 			}
 			require.NoError(b, fullPlan.Write(r.Context, io.Discard))
 		}},
-		{"blobless", func(snapshot *odb.Snapshot) {
-			set := r.SelectHistory(snapshot, r.tips, nil)
+		{"blobless", func(view *odb.View) {
+			set := r.SelectHistory(view, r.tips, nil)
 			require.NoError(b, set.Filter(r.Context, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
 			writeSet(set)
 		}},
@@ -127,11 +127,11 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 			r.Recorder = storetest.NewRecorder(r.Bucket, 200*time.Millisecond)
 			cache := r.NewCache(odb.CacheOptions{})
 			defer cache.Close()
-			operation.run(r.OpenSnapshot(cache))
+			operation.run(r.OpenView(cache))
 			stats := r.Recorder.GetStats()
 			b.ReportAllocs()
 			for b.Loop() {
-				operation.run(r.OpenSnapshot(cache))
+				operation.run(r.OpenView(cache))
 			}
 			b.ReportMetric(float64(stats.RoundTrips), "cold-round-trips")
 			b.ReportMetric(float64(len(stats.Requests)), "cold-requests")
@@ -143,10 +143,10 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 
 // measureGraph reports the time to build the trailer of the only live pack.
 func (r *benchmarkRepository) measureGraph(b *testing.B) {
-	snapshot, stored := r.OpenColdSnapshot(), r.State.Packs[0]
-	entries, err := snapshot.ReadEntries(r.Context, stored)
+	view, stored := r.OpenColdView(), r.State.Packs[0]
+	entries, err := view.ReadEntries(r.Context, stored)
 	require.NoError(b, err)
-	source, err := snapshot.OpenPack(r.Context, stored)
+	source, err := view.OpenPack(r.Context, stored)
 	require.NoError(b, err)
 	for b.Loop() {
 		_, err := trailer.Write(r.Context, io.Discard, trailer.Input{Pack: source, Entries: entries, Graph: &trailer.GraphInput{Tips: r.tips}})
@@ -163,16 +163,16 @@ func BenchmarkRepository(b *testing.B) {
 	b.Logf("%s; pack %d bytes, stored %d bytes, %+v", r.source, summary.PackSize, r.State.Packs[0].Size, *summary.Graph)
 	b.Run("graph", r.measureGraph)
 	b.Run("compacted", r.measureOperations)
-	for snapshot := r.OpenColdSnapshot(); len(r.State.Packs) <= 300; {
+	for view := r.OpenColdView(); len(r.State.Packs) <= 300; {
 		push := r.createPush()
-		r.ingestPack(snapshot, push.Pack)
+		r.ingestPack(view, push.Pack)
 		r.tips = append(r.tips, push.ID)
 	}
 	b.Run("300-uploads", r.measureOperations)
 }
 
-// BenchmarkOpenSnapshot opens 5,000 small packs and looks up an absent object.
-func BenchmarkOpenSnapshot(b *testing.B) {
+// BenchmarkOpenView opens 5,000 small packs and looks up an absent object.
+func BenchmarkOpenView(b *testing.B) {
 	f := odbtest.NewFixture(b, object.SHA1, 1, 0)
 	for range 5000 {
 		var ids []object.ID
@@ -184,7 +184,7 @@ func BenchmarkOpenSnapshot(b *testing.B) {
 	cache, absent := f.NewCache(odb.CacheOptions{}), []object.ID{f.Format.HashObject(object.TypeBlob, nil)}
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := f.OpenSnapshot(cache).Lookup(f.Context, absent)
+		_, err := f.OpenView(cache).Lookup(f.Context, absent)
 		require.NoError(b, err)
 	}
 }

@@ -41,7 +41,7 @@ func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tip
 		push, err := agents[number%branchCount].CreateCommit(tips[number%branchCount])
 		require.NoError(r.T, err)
 		tips[number%branchCount] = push.Version
-		r.ingestPack(r.OpenSnapshot(cache), push.Pack)
+		r.ingestPack(r.OpenView(cache), push.Pack)
 		for count := number + 1; count%mergeFanIn == 0; count /= mergeFanIn {
 			r.mergeLastPacks(cache)
 		}
@@ -52,7 +52,7 @@ func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tip
 func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
 	packs := r.State.Packs
 	kept, inputs := packs[:len(packs)-mergeFanIn], packs[len(packs)-mergeFanIn:]
-	result, err := repack.MergePacks(r.Context, cache.OpenSnapshot(&repostate.State{}, nil), inputs, repack.Options{})
+	result, err := repack.MergePacks(r.Context, cache.OpenView(&repostate.State{}, nil), inputs, repack.Options{})
 	require.NoError(r.T, err)
 	defer result.Close()
 	r.SetPacks(kept...)
@@ -64,9 +64,9 @@ func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
 
 // measureFetch runs query on an empty cache, and returns the object count of the answer and its cost.
 func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64) (int, storetest.Stats) {
-	snapshot := r.OpenSnapshot(r.NewCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
-	snapshot.ReadAhead(r.Context, object.ID{})
-	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.Context, query)
+	view := r.OpenView(r.NewCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
+	view.ReadAhead(r.Context, object.ID{})
+	selection, err := revwalk.NewWalker(view).SelectObjects(r.Context, query)
 	require.NoError(r.T, err)
 	plan, err := packgen.PlanPack(r.Context, selection.Objects, packgen.Options{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
 	require.NoError(r.T, err)
@@ -87,12 +87,12 @@ func TestMergeStoresTheChangesOfACommitWhoseParentItCanRead(t *testing.T) {
 		var recordBytes []int64
 		for _, visible := range [][]*repostate.Pack{nil, {base}} {
 			f.SetPacks(visible...)
-			result, err := repack.MergePacks(f.Context, f.OpenColdSnapshot(), inputs, repack.Options{})
+			result, err := repack.MergePacks(f.Context, f.OpenColdView(), inputs, repack.Options{})
 			require.NoError(t, err)
 			f.SetPacks(base)
 			f.StorePack(result.Pack, result.NewReader())
 			require.NoError(t, result.Close())
-			f.RequireMembers(f.ListReachable([]object.ID{tip}), f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil))
+			f.RequireMembers(f.ListReachable([]object.ID{tip}), f.SelectHistory(f.OpenColdView(), []object.ID{tip}, nil))
 			summary, err := storedpack.ParseSummary(result.Pack.Summary)
 			require.NoError(t, err)
 			recordBytes = append(recordBytes, summary.Graph.CommitBytes)

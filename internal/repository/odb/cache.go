@@ -50,7 +50,7 @@ type CacheOptions struct {
 	DiskBytes int64
 	// Directory holds the disk cache, and SpoolDirectory temporary files; "" selects os.TempDir.
 	Directory, SpoolDirectory string
-	// OnUnreadableLayer, if not nil, receives the key of a pack of a snapshot that a request found missing or damaged.
+	// OnUnreadableLayer, if not nil, receives the key of a pack of a view that a request found missing or damaged.
 	OnUnreadableLayer func(packKey string)
 	// DetectsCorruption is that of blockcache.Options.
 	DetectsCorruption bool

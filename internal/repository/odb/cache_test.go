@@ -20,7 +20,7 @@ func TestSeededPackIsNotRead(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		stored, cache := f.AddCompactedPack(f.AddRootCommit(3000, 1000)), f.NewCache(odb.CacheOptions{})
 		cache.Seed(stored, objstore.NewBody(f.ReadStored(stored)))
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), io.Discard))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), io.Discard))
 		require.Equal(t, odbtest.Cost{}, f.GetCost())
 	})
 }
@@ -29,11 +29,11 @@ func TestIdleRepositoryLeavesMemoryAndThenDisk(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		f.AddPack(f.ListReachable([]object.ID{f.AddRootCommit(100, 1000)}), nil)
 		cache := f.NewCache(odb.CacheOptions{DiskBytes: 1 << 20, Directory: t.TempDir()})
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), io.Discard))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), io.Discard))
 		time.Sleep(odb.DefaultIdleTimeout + time.Second)
 		require.Zero(t, cache.GetStats().MemoryBytes)
 
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), io.Discard))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), io.Discard))
 		require.Equal(t, odbtest.Cost{}, f.GetCost())
 		time.Sleep(time.Hour)
 		require.Zero(t, cache.GetStats().MemoryBytes)
@@ -45,16 +45,16 @@ func TestCachedObjectsOfOtherPacksAreAbsent(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		secret, cache := f.AddRootCommit(10, 10), f.NewCache(odb.CacheOptions{})
 		f.AddPack(f.ListReachable(f.Commits), nil)
-		f.WritePack(f.SelectHistory(f.OpenSnapshot(cache), f.Commits, nil), packgen.Options{})
+		f.WritePack(f.SelectHistory(f.OpenView(cache), f.Commits, nil), packgen.Options{})
 		f.SetPacks()
 		f.AddCompactedPack(f.AddRootCommit(10, 10))
 
-		snapshot := f.OpenSnapshot(cache)
-		_, _, err := snapshot.ReadObject(f.Context, secret)
+		view := f.OpenView(cache)
+		_, _, err := view.ReadObject(f.Context, secret)
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		_, err = snapshot.ReadCommits(f.Context, []object.ID{secret}, 0)
+		_, err = view.ReadCommits(f.Context, []object.ID{secret}, 0)
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		require.ErrorIs(t, reach.NewSet(snapshot).AddTrees(f.Context, []object.ID{f.GetTree(secret)}, nil), odb.ErrNotFound)
+		require.ErrorIs(t, reach.NewSet(view).AddTrees(f.Context, []object.ID{f.GetTree(secret)}, nil), odb.ErrNotFound)
 	})
 }
 
@@ -63,7 +63,7 @@ func TestRepositoryLargerThanTheCache(t *testing.T) {
 		stored := f.AddCompactedPack(f.AddEdit(f.AddRootCommit(300, 100_000), 50))
 		cache := f.NewCache(odb.CacheOptions{MemoryBytes: 4 << 20})
 		var output bytes.Buffer
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), &output))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), &output))
 		f.RequirePack(f.ListReachable(f.Commits), output.Bytes())
 		require.LessOrEqual(t, cache.GetStats().MemoryBytes, int64(4<<20))
 		require.Less(t, f.Recorder.GetStats().BytesRead, stored.Size*3/2)

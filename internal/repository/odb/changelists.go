@@ -14,7 +14,7 @@ import (
 type ChangeLists map[object.ID][]object.ID
 
 // ReadChangeLists returns the change lists that a pack stores. entries is the result of ReadEntries.
-func (s *Snapshot) ReadChangeLists(ctx context.Context, listed *repostate.Pack, entries []pack.Entry) (ChangeLists, error) {
+func (s *View) ReadChangeLists(ctx context.Context, listed *repostate.Pack, entries []pack.Entry) (ChangeLists, error) {
 	reader, lists := s.cache.blocks.NewReader(nil), ChangeLists{}
 	stored, err := packreader.OpenStoredPack(reader, listed)
 	if err != nil || stored.Graph == nil {

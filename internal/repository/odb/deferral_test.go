@@ -92,7 +92,7 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 
 func checkCheckoutSet(f *odbtest.Fixture) {
 	tree := f.GetTree(f.Commits[len(f.Commits)-1])
-	set, err := reach.NewCheckoutSet(f.Context, f.OpenColdSnapshot(), tree, false)
+	set, err := reach.NewCheckoutSet(f.Context, f.OpenColdView(), tree, false)
 	require.NoError(f.T, err)
 	require.Len(f.T, f.ListReachable([]object.ID{tree}), set.Len())
 }
@@ -106,8 +106,8 @@ func checkPathIndex(f *odbtest.Fixture) {
 	}
 	listStops := func() []packlist.Location {
 		f.SetPacks(base)
-		f.AddPack(f.ListReachable([]object.ID{tip}, root), &trailer.GraphInput{Objects: f.OpenColdSnapshot(), IsMerge: true})
-		search, err := pathindex.SearchPath(f.Context, f.OpenColdSnapshot().GetReader(), "d1/d2")
+		f.AddPack(f.ListReachable([]object.ID{tip}, root), &trailer.GraphInput{Objects: f.OpenColdView(), IsMerge: true})
+		search, err := pathindex.SearchPath(f.Context, f.OpenColdView().GetReader(), "d1/d2")
 		require.NoError(f.T, err)
 		return search.ListLikelyStops(len(f.Commits))
 	}
@@ -133,7 +133,7 @@ func checkJoinedLookup(f *odbtest.Fixture) {
 		}
 		f.AddPack(blobs, nil)
 	}
-	infos, err := f.OpenColdSnapshot().Lookup(f.Context, ids)
+	infos, err := f.OpenColdView().Lookup(f.Context, ids)
 	require.NoError(f.T, err)
 	require.Equal(f.T, expected, infos)
 }

@@ -2,8 +2,8 @@ package odb
 
 import "context"
 
-// OpenFreshSnapshot returns a snapshot of all packs that are live now, or s if that cannot be refreshed.
-func (s *Snapshot) OpenFreshSnapshot(ctx context.Context) (*Snapshot, error) {
+// OpenFreshView returns a view of all packs that are live now, or s if that cannot be refreshed.
+func (s *View) OpenFreshView(ctx context.Context) (*View, error) {
 	if s.refresh == nil {
 		return s, nil
 	}
@@ -11,5 +11,5 @@ func (s *Snapshot) OpenFreshSnapshot(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.cache.OpenSnapshot(state, s.refresh), nil
+	return s.cache.OpenView(state, s.refresh), nil
 }

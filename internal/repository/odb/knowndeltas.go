@@ -18,7 +18,7 @@ type DeltaKey struct{ ID, BaseID object.ID }
 type DeltaEntries map[DeltaKey][]byte
 
 // ReadLargeForwardDeltas returns the forward deltas of a pack whose result or base exceeds minSize. entries is the result of ReadEntries.
-func (s *Snapshot) ReadLargeForwardDeltas(ctx context.Context, listed *repostate.Pack, entries []pack.Entry, minSize int64) (DeltaEntries, error) {
+func (s *View) ReadLargeForwardDeltas(ctx context.Context, listed *repostate.Pack, entries []pack.Entry, minSize int64) (DeltaEntries, error) {
 	reader, deltas := s.cache.blocks.NewReader(nil), DeltaEntries{}
 	access := reader.NewAccess(ctx)
 	var selected []storedpack.ForwardDelta

@@ -30,47 +30,47 @@ func TestRandomRepositoriesMatchTheModel(t *testing.T) {
 func checkRepository(f *odbtest.Fixture) {
 	cache := f.NewCache(odb.CacheOptions{MemoryBytes: odbtest.PickRandom(f.Random, []int64{1, 1 << 30})})
 	for _, stored := range f.State.Packs {
-		require.NoError(f.T, odbtest.VerifyPack(f.Context, f.OpenSnapshot(cache), f.Bucket, stored))
+		require.NoError(f.T, odbtest.VerifyPack(f.Context, f.OpenView(cache), f.Bucket, stored))
 	}
-	checkObjects(f, f.OpenSnapshot(cache))
-	checkCommits(f, f.OpenSnapshot(cache))
-	checkAbbreviations(f, f.OpenSnapshot(cache))
+	checkObjects(f, f.OpenView(cache))
+	checkCommits(f, f.OpenView(cache))
+	checkAbbreviations(f, f.OpenView(cache))
 	for range 4 {
-		checkFetch(f, f.OpenSnapshot(cache))
-		checkSelection(f, f.OpenSnapshot(cache))
-		checkShallowFetch(f, f.OpenSnapshot(cache))
+		checkFetch(f, f.OpenView(cache))
+		checkSelection(f, f.OpenView(cache))
+		checkShallowFetch(f, f.OpenView(cache))
 	}
 }
 
-func checkObjects(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkObjects(f *odbtest.Fixture, view *odb.View) {
 	ids := f.ListReachable(f.Commits)
-	infos, err := snapshot.Lookup(f.Context, append(ids, f.Format.HashObject(object.TypeBlob, []byte("absent")), object.ID{}))
+	infos, err := view.Lookup(f.Context, append(ids, f.Format.HashObject(object.TypeBlob, []byte("absent")), object.ID{}))
 	require.NoError(f.T, err)
 	for index, id := range ids {
 		require.Equal(f.T, odb.Info{Type: f.Objects[id].Type, Size: int64(len(f.Objects[id].Content))}, infos[index])
 	}
 	require.Equal(f.T, []odb.Info{{}, {}}, infos[len(ids):])
-	f.RequireContent(snapshot, ids...)
+	f.RequireContent(view, ids...)
 	visited := make([]object.ID, len(f.Commits))
-	require.NoError(f.T, snapshot.VisitObjects(f.Context, f.Commits, object.TypeCommit, func(index int, content []byte) error {
+	require.NoError(f.T, view.VisitObjects(f.Context, f.Commits, object.TypeCommit, func(index int, content []byte) error {
 		visited[index] = f.Format.HashObject(object.TypeCommit, content)
 		return nil
 	}))
 	require.Equal(f.T, f.Commits, visited)
 }
 
-func checkAbbreviations(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkAbbreviations(f *odbtest.Fixture, view *odb.View) {
 	for _, id := range f.Commits {
-		ids, err := snapshot.ExpandAbbreviation(f.Context, id.String()[:odb.MinAbbreviationLength])
+		ids, err := view.ExpandAbbreviation(f.Context, id.String()[:odb.MinAbbreviationLength])
 		require.NoError(f.T, err)
 		require.Equal(f.T, []object.ID{id}, ids)
 	}
 }
 
-func checkCommits(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkCommits(f *odbtest.Fixture, view *odb.View) {
 	generations := map[object.ID]uint32{}
 	for index, id := range f.Commits {
-		chains, err := snapshot.ReadCommits(f.Context, []object.ID{id}, 3)
+		chains, err := view.ReadCommits(f.Context, []object.ID{id}, 3)
 		require.NoError(f.T, err)
 		commit, ancestorID := chains[0][0], id
 		require.LessOrEqual(f.T, len(chains[0]), 4)
@@ -88,12 +88,12 @@ func checkCommits(f *odbtest.Fixture, snapshot *odb.Snapshot) {
 	}
 }
 
-func checkFetch(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkFetch(f *odbtest.Fixture, view *odb.View) {
 	wants := []object.ID{f.Commits[len(f.Commits)-1], odbtest.PickRandom(f.Random, f.Commits)}
 	haves := []object.ID{odbtest.PickRandom(f.Random, f.Commits), odbtest.PickRandom(f.Random, f.Commits)}[:f.Random.IntN(3)]
-	clientObjects := f.SelectHistory(snapshot, haves, nil)
+	clientObjects := f.SelectHistory(view, haves, nil)
 	f.RequireMembers(f.ListReachable(haves), clientObjects)
-	set, expected := f.SelectHistory(snapshot, wants, clientObjects), f.ListReachable(wants, haves...)
+	set, expected := f.SelectHistory(view, wants, clientObjects), f.ListReachable(wants, haves...)
 	f.RequireMembers(expected, set)
 
 	areMembers, err := set.ContainsEach(f.Context, f.Commits)
@@ -122,14 +122,14 @@ func checkFetch(f *odbtest.Fixture, snapshot *odb.Snapshot) {
 }
 
 // checkShallowFetch selects a commit with its parents as the shallow boundary.
-func checkShallowFetch(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkShallowFetch(f *odbtest.Fixture, view *odb.View) {
 	tip := odbtest.PickRandom(f.Random, f.Commits)
 	parents := f.Objects[tip].References[1:]
 	var trees []object.ID
 	for _, parent := range parents {
 		trees = append(trees, f.GetTree(parent))
 	}
-	set := reach.NewSet(snapshot)
+	set := reach.NewSet(view)
 	require.NoError(f.T, set.AddChanges(f.Context, []object.ID{tip}))
 	require.NoError(f.T, set.AddTrees(f.Context, trees, nil))
 	require.NoError(f.T, set.Add(f.Context, parents...))
@@ -138,9 +138,9 @@ func checkShallowFetch(f *odbtest.Fixture, snapshot *odb.Snapshot) {
 }
 
 // checkSelection plans a thin pack as a fetch does.
-func checkSelection(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+func checkSelection(f *odbtest.Fixture, view *odb.View) {
 	wants, haves := f.Commits[len(f.Commits)-1:], []object.ID{odbtest.PickRandom(f.Random, f.Commits)}
-	selection, err := revwalk.NewWalker(snapshot).SelectObjects(f.Context, revwalk.Query{Wants: revwalk.Roots{Commits: wants}, Haves: haves, IsThin: true})
+	selection, err := revwalk.NewWalker(view).SelectObjects(f.Context, revwalk.Query{Wants: revwalk.Roots{Commits: wants}, Haves: haves, IsThin: true})
 	require.NoError(f.T, err)
 	sent, err := selection.Objects.ListIDs(f.Context)
 	require.NoError(f.T, err)

@@ -12,8 +12,8 @@ import (
 
 // OpenObject returns a reader of an object's content, or ErrNotFound. A large
 // object is streamed in constant memory. The caller closes the reader.
-func (s *Snapshot) OpenObject(ctx context.Context, id object.ID) (Info, io.ReadCloser, error) {
-	stream := &objectStream{ctx: ctx, snapshot: s, id: id, content: io.NopCloser(nil)}
+func (s *View) OpenObject(ctx context.Context, id object.ID) (Info, io.ReadCloser, error) {
+	stream := &objectStream{ctx: ctx, view: s, id: id, content: io.NopCloser(nil)}
 	if err := stream.open(); err != nil {
 		return Info{}, nil, errors.Join(err, stream.Close())
 	}
@@ -22,20 +22,20 @@ func (s *Snapshot) OpenObject(ctx context.Context, id object.ID) (Info, io.ReadC
 
 // objectStream continues in the replacement if its pack is deleted.
 type objectStream struct {
-	ctx      context.Context
-	snapshot *Snapshot
-	id       object.ID
-	info     Info
-	reader   *packreader.Reader
-	content  io.ReadCloser
-	offset   int64
+	ctx     context.Context
+	view    *View
+	id      object.ID
+	info    Info
+	reader  *packreader.Reader
+	content io.ReadCloser
+	offset  int64
 }
 
 func (s *objectStream) Read(buffer []byte) (int, error) {
 	length, err := s.content.Read(buffer)
 	s.offset += int64(length)
 	if NeedsOtherPack(err) {
-		if err = s.snapshot.ReplaceReader(s.ctx, s.reader, err); err == nil {
+		if err = s.view.ReplaceReader(s.ctx, s.reader, err); err == nil {
 			err = s.open()
 		}
 	}
@@ -44,7 +44,7 @@ func (s *objectStream) Read(buffer []byte) (int, error) {
 
 // open positions content at offset.
 func (s *objectStream) open() error {
-	return s.snapshot.retry(s.ctx, func(reader *packreader.Reader) error {
+	return s.view.retry(s.ctx, func(reader *packreader.Reader) error {
 		var row storedpack.Row
 		access := reader.Blocks.NewAccess(s.ctx)
 		at, err := reader.LocatePrefetched(access, s.id, &row)

@@ -29,16 +29,16 @@ func (i Info) IsAbsent() bool { return i.Type == 0 }
 
 // Lookup returns one Info for each of ids. The whole batch costs the round
 // trips of a single lookup.
-func (s *Snapshot) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {
+func (s *View) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {
 	return s.lookUpInfos(ctx, ids, false)
 }
 
 // LookupForReading is Lookup that may load the objects' entries in the same round trip.
-func (s *Snapshot) LookupForReading(ctx context.Context, ids []object.ID) ([]Info, error) {
+func (s *View) LookupForReading(ctx context.Context, ids []object.ID) ([]Info, error) {
 	return s.lookUpInfos(ctx, ids, true)
 }
 
-func (s *Snapshot) lookUpInfos(ctx context.Context, ids []object.ID, isForReading bool) ([]Info, error) {
+func (s *View) lookUpInfos(ctx context.Context, ids []object.ID, isForReading bool) ([]Info, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]Info, error) {
 		infos := make([]Info, len(ids))
 		visitLocations := reader.Locator.VisitAnyCopies
@@ -58,7 +58,7 @@ func NewInfo(packs *packlist.List, at packlist.Location, row *storedpack.Row) In
 }
 
 // ReadObject returns an object's content, which callers must not modify, or ErrNotFound.
-func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType object.Type, content []byte, err error) {
+func (s *View) ReadObject(ctx context.Context, id object.ID) (objectType object.Type, content []byte, err error) {
 	err = s.runOne(ctx, func(reader *packreader.Reader, access *blockcache.Access) error {
 		objectType, content, err = reader.ReadObject(access, id)
 		return err
@@ -68,7 +68,7 @@ func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType obj
 
 // Prefetch loads the entries of ids and of their delta bases in parallel, so
 // that reading them next waits for nothing. It skips absent and huge objects.
-func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
+func (s *View) Prefetch(ctx context.Context, ids []object.ID) error {
 	return s.retry(ctx, func(reader *packreader.Reader) error { return reader.Prefetch(ctx, ids) })
 }
 
@@ -76,14 +76,14 @@ func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
 type Commit = packreader.Commit
 
 // ReadCommits is packreader.CommitReader.ReadChains. It costs the round trips of one commit.
-func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
+func (s *View) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([][]Commit, error) {
 		return reader.Commits.ReadChains(ctx, ids, packreader.ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New()})
 	})
 }
 
 // ReadTypedObject is ReadObject for an object that must have expectedType.
-func (s *Snapshot) ReadTypedObject(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
+func (s *View) ReadTypedObject(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
 	objectType, content, err := s.ReadObject(ctx, id)
 	if err == nil && objectType != expectedType {
 		return nil, fmt.Errorf("object %s is a %s, expected a %s", id, objectType, expectedType)
@@ -98,7 +98,7 @@ const minSharedDirectoryBytes = 32 << 10
 type directoryVariant struct{}
 
 // ReadDirectory returns the tree id as object.NormalizeTree does. The zero ID stands for the empty tree.
-func (s *Snapshot) ReadDirectory(ctx context.Context, id object.ID) (content []byte, err error) {
+func (s *View) ReadDirectory(ctx context.Context, id object.ID) (content []byte, err error) {
 	if id.IsZero() {
 		return nil, nil
 	}
@@ -135,14 +135,14 @@ func readDirectory(reader *packreader.Reader, access *blockcache.Access, id obje
 
 // VisitObjects calls visit, in no fixed order, with the index and content of each of ids, which must
 // have expectedType. It costs the round trips of one object. It may visit an index again.
-func (s *Snapshot) VisitObjects(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
+func (s *View) VisitObjects(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
 	return s.visitByLocation(ctx, ids, visit, func(reader *packreader.Reader, access *blockcache.Access, at packlist.Location) ([]byte, error) {
 		return reader.Contents.ReadTyped(access, at, expectedType)
 	})
 }
 
 // VisitWholeEntries is VisitObjects with each object as a pack entry that is no delta.
-func (s *Snapshot) VisitWholeEntries(ctx context.Context, ids []object.ID, visit func(index int, entry []byte) error) error {
+func (s *View) VisitWholeEntries(ctx context.Context, ids []object.ID, visit func(index int, entry []byte) error) error {
 	return s.visitByLocation(ctx, ids, visit, readWholeEntry)
 }
 
@@ -165,7 +165,7 @@ func readWholeEntry(reader *packreader.Reader, access *blockcache.Access, at pac
 	return pack.Deflate(pack.AppendEntryHeader(nil, pack.EntryHeader{Type: row.Type, Size: row.Size}), content), nil
 }
 
-func (s *Snapshot) visitByLocation(
+func (s *View) visitByLocation(
 	ctx context.Context, ids []object.ID, visit func(int, []byte) error, read func(*packreader.Reader, *blockcache.Access, packlist.Location) ([]byte, error),
 ) error {
 	return s.retry(ctx, func(reader *packreader.Reader) error {
@@ -186,7 +186,7 @@ func (s *Snapshot) visitByLocation(
 
 // VisitInOrder is VisitObjects that visits each index once, in order. visit must not retain
 // content. All objects load before the first visit, so together they should fit the cache.
-func (s *Snapshot) VisitInOrder(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
+func (s *View) VisitInOrder(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
 	nextIndex := 0
 	return s.retry(ctx, func(reader *packreader.Reader) error {
 		locations, err := reader.LoadAll(ctx, ids[nextIndex:], expectedType)

@@ -15,7 +15,7 @@ import (
 func TestReadsMoveToTheReplacement(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		f.AddRandomPacks()
-		reading, cloning := f.OpenColdSnapshot(), f.OpenColdSnapshot()
+		reading, cloning := f.OpenColdView(), f.OpenColdView()
 		ids := f.ListReachable(f.Commits)
 		f.ReplacePacks(ids)
 		f.RequireContent(reading, ids...)
@@ -33,7 +33,7 @@ func TestHugeBlobSurvivesReplacement(t *testing.T) {
 		cache := f.NewCache(odb.CacheOptions{MemoryBytes: 1, Directory: t.TempDir()})
 
 		output := &odbtest.ReplacingWriter{Fixture: f, IDs: f.ListReachable(f.Commits), Interval: 1 << 30}
-		info, content, err := f.OpenSnapshot(cache).OpenObject(f.Context, blob)
+		info, content, err := f.OpenView(cache).OpenObject(f.Context, blob)
 		require.NoError(t, err)
 		require.Equal(t, odb.Info{Type: object.TypeBlob, Size: 30 << 20}, info)
 		_, err = io.Copy(output, content)
@@ -41,7 +41,7 @@ func TestHugeBlobSurvivesReplacement(t *testing.T) {
 		require.Equal(t, blob, f.Format.HashObject(object.TypeBlob, output.Bytes()))
 
 		output = &odbtest.ReplacingWriter{Fixture: f, IDs: output.IDs, Interval: 1 << 30}
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), output))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), output))
 		f.RequirePack(output.IDs, output.Bytes())
 	})
 }
@@ -50,9 +50,9 @@ func TestLossOfALivePackIsDamage(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		stored := f.AddCompactedPack(f.AddRootCommit(1, 1))
 		require.NoError(t, f.Bucket.Delete(f.Context, stored.Key))
-		_, err := f.OpenColdSnapshot().Lookup(f.Context, f.Commits)
+		_, err := f.OpenColdView().Lookup(f.Context, f.Commits)
 		require.ErrorIs(t, err, odb.ErrDamaged)
-		_, err = f.OpenColdSnapshot().ReadEntries(f.Context, stored)
+		_, err = f.OpenColdView().ReadEntries(f.Context, stored)
 		require.ErrorIs(t, err, odb.ErrPackMissing)
 	})
 }
@@ -64,7 +64,7 @@ func TestLookupOfIntactCopiesDoesNotAwaitALostPack(t *testing.T) {
 		f.AddPack(f.ListReachable([]object.ID{commit}), nil)
 		require.NoError(t, f.Bucket.Delete(f.Context, lost.Key))
 
-		infos, err := f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})).Lookup(f.Context, []object.ID{commit})
+		infos, err := f.OpenView(f.NewCache(odb.CacheOptions{MemoryBytes: 1})).Lookup(f.Context, []object.ID{commit})
 
 		require.NoError(t, err)
 		require.Equal(t, object.TypeCommit, infos[0].Type)

@@ -19,10 +19,10 @@ type TipBlocks struct {
 // OpenTipBlocks returns the blocks of packs that readahead.PlanTipSpans selects. It does no I/O.
 func (c *Cache) OpenTipBlocks(packs []*repostate.Pack, liveBytes int64) (selected []*TipBlocks) {
 	reader := c.blocks.NewReader(nil)
-	var opened []readahead.SnapshotPack
+	var opened []readahead.TreeCachePack
 	for _, listed := range packs {
 		if stored, err := packreader.OpenStoredPack(reader, listed); err == nil { // The next read of the pack reports an error.
-			opened = append(opened, readahead.SnapshotPack{Listed: listed, Pack: stored})
+			opened = append(opened, readahead.TreeCachePack{Listed: listed, Pack: stored})
 		}
 	}
 	for index, spans := range readahead.PlanTipSpans(opened, liveBytes) {

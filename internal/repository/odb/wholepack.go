@@ -19,7 +19,7 @@ import (
 
 // OpenPack returns the git pack inside a stored pack, for mostly sequential
 // reads. They fail with ErrPackMissing if the pack has been deleted.
-func (s *Snapshot) OpenPack(ctx context.Context, listed *repostate.Pack) (*io.SectionReader, error) {
+func (s *View) OpenPack(ctx context.Context, listed *repostate.Pack) (*io.SectionReader, error) {
 	stored, err := packreader.OpenStoredPack(s.current.Load().Blocks, listed)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (s *Snapshot) OpenPack(ctx context.Context, listed *repostate.Pack) (*io.Se
 }
 
 // ReadEntries returns the entries of a pack in offset order, or ErrPackMissing.
-func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]pack.Entry, error) {
+func (s *View) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]pack.Entry, error) {
 	reader := s.cache.newReader(packlist.New(s.GetFormat(), []*repostate.Pack{listed}))
 	if _, err := reader.OpenPack(0); err != nil {
 		return nil, err

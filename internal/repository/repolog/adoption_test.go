@@ -101,7 +101,7 @@ func checkAdoptionOfRestoredUploads(t *testing.T, profile objstore.Profile) {
 	const smallSkew = 2 * time.Second // Every upload appears to be recent and newer than the combiner, so mayBeDamaged is false unless the store may lose writes.
 	origins, skews := []string{"incomplete backup", "complete backup", "live author"}, []time.Duration{0, smallSkew, time.Hour}
 	pack := &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, sha256.Sum256(nil)), Base: 2}
-	largeObject := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256(nil)), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+	lfsObject := repostate.LFSObject{OID: fmt.Sprintf("%x", sha256.Sum256(nil)), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
 	for _, test := range []struct {
 		operation   repostate.Operation
 		requiredKey string
@@ -110,7 +110,7 @@ func checkAdoptionOfRestoredUploads(t *testing.T, profile objstore.Profile) {
 		{operation: repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{1}}}},
 		{repostate.Operation{Pack: pack, Replace: &repostate.Replace{}}, pack.Key},
 		{repostate.Operation{Pack: pack, Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), newID(3))}}}, pack.Key},
-		{repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}}, largeObject.LFSPrefix + largeObject.OID},
+		{repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}}, lfsObject.LFSPrefix + lfsObject.OID},
 	} {
 		for index, origin := range slices.Repeat(origins, len(skews)) {
 			skew := skews[index/len(origins)]
@@ -140,19 +140,19 @@ func checkAdoptionOfRestoredUploads(t *testing.T, profile objstore.Profile) {
 	}
 }
 
-func TestCombinerSkipsAnOrphanWithManyLargeObjects(t *testing.T) {
+func TestCombinerSkipsAnOrphanWithManyLFSObjects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 2)
-		largeObjects := make([]repostate.LargeObject, 256)
-		for index := range largeObjects {
-			largeObjects[index] = repostate.LargeObject{OID: fmt.Sprint(index), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
-			require.NoError(t, memory.Put(t.Context(), largeObjects[index].LFSPrefix+largeObjects[index].OID, objstore.NewBody(nil)))
+		lfsObjects := make([]repostate.LFSObject, 256)
+		for index := range lfsObjects {
+			lfsObjects[index] = repostate.LFSObject{OID: fmt.Sprint(index), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+			require.NoError(t, memory.Put(t.Context(), lfsObjects[index].LFSPrefix+lfsObjects[index].OID, objstore.NewBody(nil)))
 		}
 		combiner, recorder := openRecordedLog(t, memory)
-		assert.False(t, isOrphanAdopted(t, memory, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: largeObjects}}, combiner))
+		assert.False(t, isOrphanAdopted(t, memory, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: lfsObjects}}, combiner))
 		time.Sleep(time.Minute)
 		for _, request := range recorder.GetStats().Requests {
-			require.NotContains(t, request.Key, largeObjects[0].LFSPrefix)
+			require.NotContains(t, request.Key, lfsObjects[0].LFSPrefix)
 		}
 	})
 }

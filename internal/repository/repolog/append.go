@@ -67,7 +67,7 @@ func (a *appender) waitForReservedSlot(ctx context.Context, state *repostate.Sta
 	return nil
 }
 
-func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.Record, isDuplicated bool) (isWon bool, err error) {
+func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.SlotRecord, isDuplicated bool) (isWon bool, err error) {
 	encoded := record.Seal()
 	a.tail.publishProposal(record, encoded)
 	locksKeys, isOwnPredecessor := a.store.Bucket.GetProfile().LocksKeys, state.WriterID == record.WriterID
@@ -104,7 +104,7 @@ func (a *appender) followsSlowSlot() bool {
 }
 
 // createSlotWithCopies runs createSlot copyCount times at once, and waits for all of them.
-func (a *appender) createSlotWithCopies(ctx context.Context, record *repostate.Record, encoded []byte, copyCount int) (isWon bool, _ error) {
+func (a *appender) createSlotWithCopies(ctx context.Context, record *repostate.SlotRecord, encoded []byte, copyCount int) (isWon bool, _ error) {
 	wins, errs := make([]bool, copyCount), make([]error, copyCount)
 	var copies sync.WaitGroup
 	for index := 1; index < copyCount; index++ {
@@ -116,7 +116,7 @@ func (a *appender) createSlotWithCopies(ctx context.Context, record *repostate.R
 }
 
 // createSlot is the commit point. It applies record if the store creates its slot. It returns false and nil if the slot exists.
-func (a *appender) createSlot(ctx context.Context, record *repostate.Record, encoded []byte) (isWon bool, _ error) {
+func (a *appender) createSlot(ctx context.Context, record *repostate.SlotRecord, encoded []byte) (isWon bool, _ error) {
 	known, _ := a.reader.WatchPosition()
 	var sentAt time.Time
 	err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {

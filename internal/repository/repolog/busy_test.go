@@ -1,7 +1,6 @@
 package repolog
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,11 +17,11 @@ import (
 )
 
 // newBusyRecord returns a paced slot 1, which adds logstore.MinBusyPackCount packs.
-func newBusyRecord() *repostate.Record {
-	record := &repostate.Record{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now())}, IntervalMilliseconds: 150}
+func newBusyRecord() *repostate.SlotRecord {
+	record := &repostate.SlotRecord{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now())}, IntervalMilliseconds: 150}
 	for index := range logstore.MinBusyPackCount {
 		record.Decisions = append(record.Decisions, repostate.Decision{Operation: &repostate.Operation{
-			Pack: &repostate.Pack{Key: fmt.Sprint(index)},
+			Pack: newFilteredPack(newID(index)),
 			Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(-index, object.ID{}, newID(index))}},
 		}})
 	}
@@ -67,6 +66,8 @@ func TestLogWithManyPacksWritesAndReadsFewCheckpoints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, checkpointPrefix := newBusyStore(t), keys.GetPrefix(keys.LogRoot, testRepository)+"checkpoints/"
 		reader, writer := openLog(t, store, Options{}), openLog(t, store, Options{})
+		appliedCount := 0
+		reader.SetRecordHandler(func(*repostate.SlotRecord) { appliedCount++ })
 		syncLog(t, reader)
 		createBranches(t, writer, 2, logstore.BusyCheckpointInterval-1)
 		time.Sleep(time.Minute)
@@ -77,7 +78,7 @@ func TestLogWithManyPacksWritesAndReadsFewCheckpoints(t *testing.T) {
 
 		assert.Len(t, listKeys(t, store, checkpointPrefix), 1)
 		state := syncLog(t, reader)
-		assert.Len(t, state.Packs, reader.RecentPushes.CountPushes(), "the reader must apply every slot")
+		assert.EqualValues(t, state.Slot, appliedCount, "the reader must apply every slot")
 	})
 }
 
@@ -86,9 +87,9 @@ func TestRecentPushCountFollowsTheRefCount(t *testing.T) {
 	for refCount, expectedCount := range map[int]int{1: minRecentPushCount, 5000: 100_000, 1_000_000: maxRecentPushCount} {
 		var recent RecentPushes
 		for range 2 * maxRecentPushCount / len(record.Decisions) {
-			recent.addRecord(record, refCount)
+			recent.addRecordLocked(record, refCount)
 		}
-		assert.InDelta(t, expectedCount, recent.pushCount, float64(len(record.Decisions)), "%d refs", refCount)
+		assert.InDelta(t, expectedCount, recent.CountPushes(), float64(len(record.Decisions)), "%d refs", refCount)
 	}
 }
 

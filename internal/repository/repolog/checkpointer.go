@@ -37,14 +37,19 @@ const (
 	// A sole writer stores no tail. So after minIdleLatestSlotCount slots it renews the latest checkpoint, once it is idle for idleLatestDelay.
 	minIdleLatestSlotCount = 2 * logstore.CheckpointInterval
 	idleLatestDelay        = 2 * time.Second
+	// maxCombinerCheckpointLag is the number of slots for which readers leave a checkpoint with detached refs to the combiner. A table takes it
+	// seconds, in which every reader would start its own. See journal/ref-deletions.md.
+	maxCombinerCheckpointLag = 4 * logstore.MaxReplayLength
 )
 
-// checkpointReason selects what writeCheckpoint stores and keeps.
+// checkpointReason selects what writeCheckpoint stores and keeps. The values are ordered.
 type checkpointReason uint8
 
 const (
 	// reasonReplay shortens the replay of a cold reader.
 	reasonReplay checkpointReason = iota
+	// reasonLongReplay is reasonReplay on a reader, which has found few checkpoints.
+	reasonLongReplay
 	// reasonLatest also renews the latest checkpoint.
 	reasonLatest
 	// reasonSettled also deletes what only concurrent readers need.
@@ -83,8 +88,8 @@ func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
 	} else if isOutdated {
 		c.runtime.StartTask(func(ctx context.Context) { c.logCheckpointError(ctx, state, c.writeLatest(ctx, state)) })
 	}
-	if logstore.IsCheckpointDue(state) || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
-		c.startCheckpoint(state)
+	if logstore.IsCheckpointDue(state) || max(state.Refs.Len()-previous.Refs.Len(), previous.Refs.Len()-state.Refs.Len()) > maxDeltaRefCount {
+		c.startCheckpoint(state, reasonReplay)
 	}
 }
 
@@ -121,14 +126,14 @@ func (c *checkpointer) putUnlessErased(ctx context.Context, slot uint64, key str
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless one is in progress.
-func (c *checkpointer) startCheckpoint(state *repostate.State) {
+func (c *checkpointer) startCheckpoint(state *repostate.State, reason checkpointReason) {
 	wasWriting := c.isWriting.Swap(true)
 	if wasWriting {
 		return
 	}
 	c.runtime.StartTask(func(ctx context.Context) {
 		defer c.isWriting.Store(false)
-		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonReplay))
+		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reason))
 	})
 }
 
@@ -153,7 +158,10 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		return err
 	}
 	newest := listing.FindNewestCheckpoint()
-	needsLatest := (reason != reasonReplay || c.isLatestDue(state)) && (!listing.IsLatestCurrent || newest.Slot < state.Slot)
+	if reason == reasonLongReplay && state.Combining && state.Refs.GetTableSlot() != 0 && state.Slot < newest.Slot+maxCombinerCheckpointLag {
+		return nil
+	}
+	needsLatest := (reason >= reasonLatest || c.isLatestDue(state)) && (!listing.IsLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
 	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.TableSlots) == 0)
 	if newest.Slot < state.Slot || needsTable {
@@ -210,18 +218,20 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 
 // buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
 func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.State, baseSlot uint64) (checkpoint *repostate.Checkpoint, err error) {
-	entryCount := state.Refs.Len() + state.LargeObjects.Len()
-	if entryCount < minDeltaEntryCount {
+	if state.Refs.Len()+state.LFSObjects.Len() < minDeltaEntryCount {
 		baseSlot = 0
 	}
 	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
-	if err != nil || checkpoint.BaseSlot == 0 {
+	if err != nil || checkpoint.BaseSlot == 0 || isSmallDelta(state, checkpoint.GetDeltaSize()) {
 		return checkpoint, err
 	}
-	if refCount := checkpoint.Refs.Len(); refCount > maxDeltaRefCount || (refCount+len(checkpoint.LargeObjects))*deltaRatio > entryCount {
-		return c.buildCheckpoint(ctx, state, 0)
-	}
-	return checkpoint, nil
+	return c.buildCheckpoint(ctx, state, 0)
+}
+
+// isSmallDelta reports whether a checkpoint of state stays a delta at size.
+func isSmallDelta(state *repostate.State, size repostate.DeltaSize) bool {
+	return size.RefCount <= maxDeltaRefCount && size.DeletionCount <= repostate.MaxDeltaDeletionCount &&
+		(size.RefCount+size.DeletionCount+size.LFSObjectCount)*deltaRatio <= state.Refs.Len()+state.LFSObjects.Len()
 }
 
 // writeLatest stores the latest checkpoint of a state whose refs are not detached.

@@ -44,7 +44,7 @@ type Options struct {
 	// from a backup, so the client leaves them to their authors. Nil selects the zero time.
 	GetStartTime func() time.Time
 	// OnSlotWon is called for each slot that this client wrote, with the state after it.
-	OnSlotWon func(name reponame.Name, record *repostate.Record, state *repostate.State)
+	OnSlotWon func(name reponame.Name, record *repostate.SlotRecord, state *repostate.State)
 	// OnResult is called with the result of each operation that this client submitted, whoever wrote its slot.
 	OnResult func(name reponame.Name, result Result)
 	// OnRaceLost is called when another writer took a slot that this client tried to create.
@@ -81,9 +81,12 @@ func NewClient(store objstore.Store, options Options) *Client {
 	}
 	runtime := logruntime.New(options.Logger, options.ReadWallClock, *options.RandomSeed)
 	client := &Client{options: options, runtime: runtime, readers: logreader.Client{Runtime: runtime}}
-	unmeteredBucket := client.interruptions.WrapBucket(store)
+	unmeteredBucket := client.interruptions.WrapBucket(store, runtime.ObserveOverload)
 	client.bucket = runtime.MeterStore(unmeteredBucket)
-	process := logwriter.Process{StartTask: runtime.StartTask, ReadRandom: runtime.ReadRandom, DrawRandom: runtime.DrawRandom, GetLatency: runtime.GetLatency}
+	process := logwriter.Process{
+		StartTask: runtime.StartTask, ReadRandom: runtime.ReadRandom, DrawRandom: runtime.DrawRandom,
+		GetLatency: runtime.GetLatency, IsStoreOverloaded: runtime.IsStoreOverloaded,
+	}
 	client.writers = logwriter.NewClient(unmeteredBucket, process, logwriter.Options{
 		Strategy: options.Strategy, Tuning: options.Tuning, ManifestInBodyOnly: options.ManifestInBodyOnly, IsShortLived: options.IsShortLived,
 		Logger: options.Logger, ReadWallClock: options.ReadWallClock, GetStartTime: options.GetStartTime, OnResult: options.OnResult,

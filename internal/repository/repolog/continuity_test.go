@@ -166,6 +166,6 @@ func TestPolledReaderDetectsThatItsLastSlotIsDetached(t *testing.T) {
 
 // encodeVersion2Slot returns a slot without decisions. A predecessorDigest of 0 is absent, as in release 0.2.0.
 func encodeVersion2Slot(slot uint64, predecessorDigest uint32) []byte {
-	data := (&repostate.Record{Slot: slot, Stamp: repostate.Stamp{WriterID: 1}, Version2Digest: predecessorDigest}).Encode()
+	data := (&repostate.SlotRecord{Slot: slot, Stamp: repostate.Stamp{WriterID: 1}, Version2Digest: predecessorDigest}).Encode()
 	return frame.Encode("PLSL", 2, data[5:len(data)-4])
 }

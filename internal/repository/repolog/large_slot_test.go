@@ -22,7 +22,7 @@ func TestConcurrentProbesDecodeALargeSlotOnce(t *testing.T) {
 		push.Updates = append(push.Updates, newBranchUpdate(branch, object.ID{}, newID(0)))
 	}
 	rejection := repostate.Decision{Operation: &repostate.Operation{Push: push}, Verdict: repostate.Verdict{Code: repostate.Stale}}
-	record := repostate.Record{Slot: 1, Decisions: repostate.DecisionList{rejection}}
+	record := repostate.SlotRecord{Slot: 1, Decisions: repostate.DecisionList{rejection}}
 	require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, 1), record.Encode()))
 	synctest.Test(t, func(t *testing.T) {
 		log, _ := openRecordedLog(t, memory)

@@ -81,7 +81,7 @@ func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operati
 	return result, duration
 }
 
-func (s burstScenario) isFirstAnnouncementDecided(t *testing.T, packSize int64) bool {
+func (s burstScenario) isFirstUploadDecided(t *testing.T, packSize int64) bool {
 	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
 	result, _ := s.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: packSize}, Push: push})
 	return result.UploadKey == result.Pack.Key
@@ -89,7 +89,7 @@ func (s burstScenario) isFirstAnnouncementDecided(t *testing.T, packSize int64) 
 
 func TestLargePushAtTheStartOfABurstCommitsInItsFirstWindow(t *testing.T) {
 	for _, profile := range unsyncedProfiles {
-		assert.True(t, newBurstScenario(profile).isFirstAnnouncementDecided(t, 6<<20), profile.Name)
+		assert.True(t, newBurstScenario(profile).isFirstUploadDecided(t, 6<<20), profile.Name)
 	}
 }
 
@@ -98,7 +98,7 @@ func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
 		for _, clientCount := range []int{1, 4} {
 			for _, pushInterval := range []time.Duration{testLatency, 5 * testLatency, 10 * testLatency} {
 				scenario := burstScenario{profile: profile, instanceCount: 1, clientsPerInstance: clientCount, pushInterval: pushInterval, uploadDuration: 50 * testLatency}
-				assert.True(t, scenario.isFirstAnnouncementDecided(t, 100), "%+v", scenario)
+				assert.True(t, scenario.isFirstUploadDecided(t, 100), "%+v", scenario)
 			}
 		}
 	}

@@ -7,9 +7,10 @@ import (
 // slotListener implements logreader.Listener. It passes each applied record to the writing side of log.
 type slotListener struct{ log *Log }
 
-func (s slotListener) HandleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {
-	s.log.RecentPushes.addRecord(record, state.Refs.Len())
+func (s slotListener) HandleRecord(previous *repostate.State, record *repostate.SlotRecord, state *repostate.State) (followUp func()) {
+	s.log.RecentPushes.handleRecord(previous, record, state)
 	s.log.tail.handleRecord(record)
+	s.log.tableFollower.handleState(state)
 	if s.log.recordHandler != nil {
 		s.log.recordHandler(record)
 	}
@@ -24,7 +25,7 @@ func (s slotListener) HandleRecord(previous *repostate.State, record *repostate.
 	}
 }
 
-func (s slotListener) handleSlotWon(previous *repostate.State, record *repostate.Record, state *repostate.State) {
+func (s slotListener) handleSlotWon(previous *repostate.State, record *repostate.SlotRecord, state *repostate.State) {
 	s.log.checkpointer.handleSlotWon(previous, state)
 	if state.Combining { // Otherwise each batch would wait a round trip for its blocks.
 		s.log.History.Checkpoints.PrefetchRefs(state.ReadRefs(repostate.RefView.RequireAll))
@@ -38,16 +39,16 @@ func (s slotListener) FindLastRequiredSlot(state *repostate.State, target *repos
 	return s.log.Writer.FindLastRequiredSlot(state, target)
 }
 
-func (s slotListener) HandleSkippedRecord(record *repostate.Record, state *repostate.State) {
+func (s slotListener) HandleSkippedRecord(record *repostate.SlotRecord, state *repostate.State) {
 	s.log.Writer.DeliverVerdicts(nil, record, state)
 }
 
 func (s slotListener) ExpectsSlotAfter(state *repostate.State) bool {
-	return !s.log.Writer.IsOwnSlot(state.Stamp) || state.Combining || s.log.Writer.CountAnnouncements() > 0
+	return !s.log.Writer.IsOwnSlot(state.Stamp) || state.Combining || s.log.Writer.CountPendingUploads() > 0
 }
 
 func (s slotListener) HandleLongReplay(state *repostate.State) {
-	s.log.checkpointer.startCheckpoint(state)
+	s.log.checkpointer.startCheckpoint(state, reasonLongReplay)
 }
 
 func (s slotListener) NeedsRecords() bool { return s.log.RecentPushes.CountPushes() > 0 }

@@ -57,21 +57,24 @@ type Log struct {
 	Writer   *logwriter.Writer
 	Verdicts *logguard.VerdictChecks
 
-	client       *Client
-	guard        *logguard.Guard
-	prober       *logreader.Prober
-	tail         *tailWriter
-	checkpointer *checkpointer
+	client        *Client
+	guard         *logguard.Guard
+	prober        *logreader.Prober
+	tail          *tailWriter
+	checkpointer  *checkpointer
+	tableFollower tableFollower
 	// recordHandler may be nil.
-	recordHandler func(*repostate.Record)
+	recordHandler func(*repostate.SlotRecord)
 }
 
 // Open returns a cold Log for the repository. It sends no request.
 func (c *Client) Open(name reponame.Name) *Log {
 	guard := logguard.New(c.runtime, &c.interruptions, c.bucket, name)
 	l := &Log{Runtime: c.runtime, StoreClock: c.options.StoreClock, Store: guard.Store, History: guard.History, client: c, guard: guard}
+	l.RecentPushes.runtime, l.RecentPushes.history = c.runtime, l.History
 	l.Reader, l.Activity = c.readers.NewReader(guard, slotListener{l})
 	l.Refs, l.Poller, l.prober = logreader.NewRefs(l.Reader), logreader.NewPoller(l.Reader), logreader.NewProber(l.Reader)
+	l.tableFollower.refs = l.Refs
 
 	checks := guard.NewWriteChecks(l.prober)
 	l.tail = &tailWriter{runtime: c.runtime, store: l.Store, reader: l.Reader, checks: guard.Reads}
@@ -108,7 +111,7 @@ func (l *Log) Submit(ctx context.Context, operation repostate.Operation, storedP
 func (l *Log) IsOutdated() bool { return l.guard.IsOutdated() || l.Reader.IsReplaced() }
 
 // SetRecordHandler must precede the first read. handler receives each applied record in order, and must not call the Log.
-func (l *Log) SetRecordHandler(handler func(*repostate.Record)) { l.recordHandler = handler }
+func (l *Log) SetRecordHandler(handler func(*repostate.SlotRecord)) { l.recordHandler = handler }
 
 // Settle writes a checkpoint at the head and deletes the older ones, so that
 // an idle repository stores no old state and opens in one round trip.
@@ -121,7 +124,7 @@ func (l *Log) Settle(ctx context.Context) error {
 }
 
 // SettleAfterReset is Settle for the writer of record, which holds a Reset. It reads no earlier slot.
-func (l *Log) SettleAfterReset(ctx context.Context, record *repostate.Record) error {
+func (l *Log) SettleAfterReset(ctx context.Context, record *repostate.SlotRecord) error {
 	l.prober.PublishReset(record)
 	return l.Settle(ctx)
 }

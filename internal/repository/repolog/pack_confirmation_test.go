@@ -23,7 +23,7 @@ func TestPackThatARestartDamagedIsStoredAgainBeforeTheVerdict(t *testing.T) {
 		"zeroed":    func(content []byte) []byte { return make([]byte, len(content)) },
 		"truncated": func(content []byte) []byte { return content[:len(content)-1] },
 	} {
-		for _, mode := range []string{"upload", "second announcement", "durable"} {
+		for _, mode := range []string{"upload", "second upload", "durable"} {
 			t.Run(fmt.Sprint(damage, " ", mode), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					putCount := submitAcrossPackDamage(t, mode, damageContent)
@@ -43,7 +43,7 @@ func submitAcrossPackDamage(t *testing.T, mode string, damageContent func([]byte
 	observed := objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		if request.Kind == objstore.KindPut && request.Size >= int64(len(pack)) {
 			packKey = request.Key
-			if putCount++; putCount == 1 && mode == "second announcement" {
+			if putCount++; putCount == 1 && mode == "second upload" {
 				upload, _ := keys.ParseUploadKey(packKey)
 				createBranches(t, other, 2, int(upload.Expiry))
 			}

@@ -155,7 +155,7 @@ func TestSyncEndsIfItsRefTableIsLostAndItsLastSlotIsReplaced(t *testing.T) {
 	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
 		reader, _ := openRecordedLog(t, store)
 		applied := syncLog(t, reader)
-		commitOperation(t, writer, repostate.Operation{Configure: &repostate.Configure{Head: "refs/heads/2000"}})
+		commitWithoutRefLookups(t, writer, repostate.Operation{Configure: &repostate.Configure{Head: "refs/heads/2000"}})
 		replaced, err := writer.History.ReadRecord(t.Context(), applied.Slot)
 		require.NoError(t, err)
 		replaced.WriterID++

@@ -1,107 +1,159 @@
 package repolog
 
 import (
-	"hash/maphash"
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/logruntime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/uploadindex"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
-	// A Reader remembers recentPushesPerRef for each ref, within these bounds, at about 900 bytes
-	// each. An older base costs a search of the merged packs. See journal/high-rates.md.
+	// The index holds recentPushesPerRef for each ref, within these bounds. An
+	// older object costs a search of the merged packs. See journal/high-rates.md.
 	recentPushesPerRef                     = 20
 	minRecentPushCount, maxRecentPushCount = 16 << 10, 112 << 10
-	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
+	// maxRecentPushAge is well below the default grace period, so the uploads are still stored.
 	maxRecentPushAge = 10 * time.Minute
-	// maxRecentPackCount is the number of packs at which ListPacks stops searching.
-	maxRecentPackCount = 32
+
+	// A backfill reads backfillSlotCount skipped slots after missesPerBackfill misses, whose searches cost about as many reads.
+	backfillSlotCount = logstore.MaxConcurrentReads
+	missesPerBackfill = 4
+	// maxGapCount bounds RecentPushes.gaps. A process that skips that often gains nothing from older slots.
+	maxGapCount = 16
 )
 
-var refNameSeed = maphash.MakeSeed()
-
-// recentSlot describes the accepted pushes of one slot that carried a pack.
-type recentSlot struct {
-	time repostate.Timestamp
-	// refHashes holds, for each push, the hash of the name of the first updated ref.
-	refHashes []uint32
+// slotGap is the slots after afterSlot and through last, which a checkpoint has skipped.
+type slotGap struct {
+	afterSlot uint64
+	last      repostate.Position
 }
 
-type recentPush struct {
-	slot uint64
-	pack *repostate.Pack
-}
-
-// RecentPushes holds the packs of the last applied pushes. It is safe for concurrent use.
+// RecentPushes keeps the index of the uploads of the last slots. It is safe for concurrent use.
 type RecentPushes struct {
+	runtime *logruntime.Runtime
+	history *logstore.History
+
 	mutex sync.Mutex
-	// slots and each value of pushesByRefHash are ordered oldest first.
-	slots           []recentSlot
-	pushesByRefHash map[uint32][]recentPush
-	pushCount       int
+	index uploadindex.Index
+	// lastSlot, resetSlot, maxCount and minTime are of the last applied record.
+	lastSlot, resetSlot uint64
+	maxCount            int
+	minTime             repostate.Timestamp
+	// appliedAt is when that record was applied, by the local clock.
+	appliedAt time.Time
+	// gaps is ordered oldest first. missCount restarts at each backfill and each new gap.
+	gaps          []*slotGap
+	missCount     int
+	isBackfilling bool
 }
 
-func hashRefName(name string) uint32 { return uint32(maphash.String(refNameSeed, name)) }
-
-func (r *RecentPushes) addRecord(record *repostate.Record, refCount int) {
+// handleRecord takes the record that has led from previous to state.
+func (r *RecentPushes) handleRecord(previous *repostate.State, record *repostate.SlotRecord, state *repostate.State) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	added := recentSlot{time: record.Time}
+	if state.LastReset.Slot != r.resetSlot { // The indexed slots may be of the history that the Reset replaced, also the later ones.
+		r.index, r.gaps, r.lastSlot, r.resetSlot = uploadindex.Index{}, nil, state.LastReset.Slot, state.LastReset.Slot
+	}
+	if previous.Slot > r.lastSlot {
+		r.gaps, r.missCount = append(r.gaps[max(len(r.gaps)+1-maxGapCount, 0):], &slotGap{r.lastSlot, previous.GetPosition()}), 0
+	}
+	r.addRecordLocked(record, state.Refs.Len())
+}
+
+func (r *RecentPushes) addRecordLocked(record *repostate.SlotRecord, refCount int) {
+	r.lastSlot, r.minTime = record.Slot, repostate.NewTimestamp(record.Time.ToTime().Add(-maxRecentPushAge))
+	r.maxCount = min(max(recentPushesPerRef*refCount, minRecentPushCount), maxRecentPushCount)
+	r.appliedAt = time.Now()
+	r.addUploadsLocked(record)
+	r.index.RemoveOldest(r.maxCount, r.minTime)
+}
+
+// getIndexLocked first empties the index of a log that has had no record for maxRecentPushAge.
+func (r *RecentPushes) getIndexLocked() *uploadindex.Index {
+	if time.Since(r.appliedAt) > maxRecentPushAge {
+		r.index, r.gaps = uploadindex.Index{}, nil
+	}
+	return &r.index
+}
+
+func (r *RecentPushes) addUploadsLocked(record *repostate.SlotRecord) {
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
 		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
-			if r.pushesByRefHash == nil {
-				r.pushesByRefHash = map[uint32][]recentPush{}
-			}
-			refHash := hashRefName(operation.Push.Updates[0].Name)
-			added.refHashes = append(added.refHashes, refHash)
-			r.pushesByRefHash[refHash] = append(r.pushesByRefHash[refHash], recentPush{record.Slot, operation.Pack})
+			r.index.AddUpload(operation.Pack, uploadindex.Push{Slot: record.Slot, Time: record.Time, OldKey: storedpack.GetKey(&operation.Push.Updates[0].Old)})
 		}
-	}
-	if len(added.refHashes) > 0 {
-		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.refHashes)
-	}
-	limit := min(max(recentPushesPerRef*refCount, minRecentPushCount), maxRecentPushCount)
-	for r.pushCount > limit || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
-		r.removeOldestSlotLocked()
 	}
 }
 
-func (r *RecentPushes) removeOldestSlotLocked() {
-	for _, refHash := range r.slots[0].refHashes {
-		if pushes := r.pushesByRefHash[refHash]; len(pushes) == 1 {
-			delete(r.pushesByRefHash, refHash)
-		} else {
-			pushes[0], r.pushesByRefHash[refHash] = recentPush{}, pushes[1:]
-		}
-	}
-	r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].refHashes)
-}
-
-// ListPacks returns, newest first, the packs of the last pushes to
-// refName that this Log has applied, and rarely another ref's. They may have been replaced or
-// deleted, but all their objects are in uncondemned live packs of state: a replacement
-// keeps every object, and whatever drops objects raises the validation floor.
-func (r *RecentPushes) ListPacks(state *repostate.State, refName string) []*repostate.Pack {
+// GetUploads returns the index for requests on state, which must come from this Log. It does no I/O.
+func (r *RecentPushes) GetUploads(state *repostate.State) *uploadindex.View {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var packs []*repostate.Pack
-	for _, push := range slices.Backward(r.pushesByRefHash[hashRefName(refName)]) {
-		if push.slot <= state.ValidationFloor || len(packs) == maxRecentPackCount {
-			break
-		}
-		if push.slot <= state.Slot {
-			packs = append(packs, push.pack)
-		}
+	if state.LastReset.Slot != r.resetSlot {
+		return new(uploadindex.Index).NewView(state)
 	}
-	return packs
+	return r.getIndexLocked().NewView(state)
 }
 
-// CountPushes returns the number of pushes that ListPacks searches.
+// CountPushes returns the number of indexed uploads.
 func (r *RecentPushes) CountPushes() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pushCount
+	return r.getIndexLocked().CountUploads()
+}
+
+// GetMemorySize returns an estimate in bytes.
+func (r *RecentPushes) GetMemorySize() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getIndexLocked().GetMemorySize()
+}
+
+// ReportMiss records that a request on state searches the merged packs for a commit that the index lacks. It may start a
+// backfill, for which nothing waits. So only a process that keeps missing, and now follows the log, reads older slots.
+func (r *RecentPushes) ReportMiss(state *repostate.State) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.missCount++; r.missCount < missesPerBackfill || r.isBackfilling || len(r.gaps) == 0 {
+		return
+	}
+	gap := r.gaps[len(r.gaps)-1]
+	gap.afterSlot = max(gap.afterSlot, state.ValidationFloor)
+	firstSlot, lastSlot := max(gap.afterSlot, gap.last.Slot-min(gap.last.Slot, backfillSlotCount))+1, gap.last.Slot
+	r.missCount, r.isBackfilling = 0, true
+	r.runtime.StartTask(func(ctx context.Context) {
+		isUseful := firstSlot <= lastSlot
+		for record, err := range r.history.ReadRecordsBackward(ctx, firstSlot, lastSlot) {
+			if isUseful = err == nil && r.addSkippedRecord(gap, record); !isUseful {
+				break
+			}
+		}
+		r.endBackfill(gap, isUseful)
+	})
+}
+
+// addSkippedRecord adds the uploads of the last slot of gap, and reports whether an earlier slot may be useful. The
+// hash shows that record is an ancestor of the applied state, and not of a history that has reused its slot number.
+func (r *RecentPushes) addSkippedRecord(gap *slotGap, record *repostate.SlotRecord) bool {
+	position := record.GetPosition()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if position != gap.last || !slices.Contains(r.gaps, gap) || record.Time < r.minTime || r.index.IsFull(r.maxCount) {
+		return false
+	}
+	r.addUploadsLocked(record)
+	gap.last = repostate.Position{Slot: record.Slot - 1, Hash: record.PredecessorHash}
+	return gap.last.Slot > gap.afterSlot
+}
+
+func (r *RecentPushes) endBackfill(gap *slotGap, keepsGap bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.gaps, r.isBackfilling = slices.DeleteFunc(r.gaps, func(known *slotGap) bool { return known == gap && !keepsGap }), false
 }

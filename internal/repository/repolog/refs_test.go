@@ -43,6 +43,31 @@ func commitOperation(t *testing.T, log *Log, operation repostate.Operation) {
 	synctest.Wait()
 }
 
+// storeNextSlot stores operation after state, as another writer would that then writes no checkpoint. modify may change the record.
+func storeNextSlot(t *testing.T, log *Log, state *repostate.State, operation repostate.Operation, modify func(*repostate.SlotRecord)) *repostate.SlotRecord {
+	t.Helper()
+	operation.ValidatedAt = state.Slot
+	window := repostate.UploadWindow{ID: repostate.UploadID(newID(state.Slot).Bytes()), Base: state.Slot, Expiry: state.Slot + 1}
+	var record *repostate.SlotRecord
+	require.NoError(t, log.ReadRefs(t.Context(), state, func(refs repostate.RefView) {
+		record = refs.Decide([]repostate.Proposal{{UploadWindow: window, Operation: &operation}}, repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), WriterID: 1})
+	}))
+	require.Zero(t, record.Decisions[0].Verdict)
+	modify(record)
+	require.NoError(t, log.Store.Bucket.Create(t.Context(), keys.GetSlotKey(testRepository, record.Slot), record.Encode()))
+	return record
+}
+
+// commitWithoutRefLookups stores operation as the versions before 4 do, so that applying its slot needs the blocks of the refs that it reads.
+func commitWithoutRefLookups(t *testing.T, log *Log, operation repostate.Operation) {
+	t.Helper()
+	storeNextSlot(t, log, syncLog(t, log), operation, func(record *repostate.SlotRecord) { record.Decisions[0].RefLookups = nil })
+}
+
+func newBranchDeletion(branch int) repostate.Operation {
+	return repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(branch, newID(branch), object.ID{})}}}
+}
+
 func updateBranch(t *testing.T, log *Log, branch int, oldID, newID object.ID) {
 	t.Helper()
 	commitOperation(t, log, repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(branch, oldID, newID)}}})
@@ -75,7 +100,7 @@ func TestRecordThatNeedsABlockIsAppliedBeforeSyncReturns(t *testing.T) {
 		runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
 			log, _ := openRecordedLog(t, store)
 			syncLog(t, log)
-			commitOperation(t, writer, repostate.Operation{Configure: &repostate.Configure{Head: "refs/heads/2000"}})
+			commitWithoutRefLookups(t, writer, repostate.Operation{Configure: &repostate.Configure{Head: "refs/heads/2000"}})
 			if isTableReplaced {
 				require.NoError(t, writer.Settle(t.Context()))
 			}
@@ -120,7 +145,7 @@ func TestStateInsideASlotOutlivesItsTable(t *testing.T) {
 		log, _ := openRecordedLog(t, store)
 		previous := syncLog(t, log)
 		push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("later", object.ID{}, newID("later"))}}
-		record := &repostate.Record{Slot: 2, Decisions: repostate.DecisionList{
+		record := &repostate.SlotRecord{Slot: 2, Decisions: repostate.DecisionList{
 			{Operation: &repostate.Operation{AddPin: &repostate.AddPin{Holder: "acme/fork"}}}, {Operation: &repostate.Operation{Push: push}},
 		}}
 		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, 2), record.Encode()))

@@ -16,7 +16,7 @@ import (
 )
 
 // storeKeyedPush creates the slot after state, with a push that has a request ID, and returns its record.
-func storeKeyedPush(t *testing.T, store objstore.Store, state *repostate.State) *repostate.Record {
+func storeKeyedPush(t *testing.T, store objstore.Store, state *repostate.State) *repostate.SlotRecord {
 	t.Helper()
 	operation := repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(100, object.ID{}, newID(100))}}}
 	operation.RequestID, operation.ValidatedAt = 1, state.Slot

@@ -122,7 +122,7 @@ func TestCheckpointDoesNotSkipALostSlotWhoseReplyArrivesDuringTheSync(t *testing
 func TestPushAfterAResetDoesNotRelyOnEarlierSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, warm := newHistory(t, 5)
-		replacement := &repostate.Record{Slot: 5, Stamp: repostate.Stamp{WriterID: 1}}
+		replacement := &repostate.SlotRecord{Slot: 5, Stamp: repostate.Stamp{WriterID: 1}}
 		reset := (&repostate.Reset{State: syncLog(t, warm).NewCheckpoint(0)}).NewRecord("repair", repostate.Stamp{WriterID: 2})
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, reset.Slot), reset.Encode()))
 		require.Equal(t, reset.Slot, syncLog(t, warm).Slot)

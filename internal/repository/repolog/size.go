@@ -11,7 +11,7 @@ const (
 func (l *Log) EstimateAuxiliarySize() int64 {
 	state, anchorCount := l.Reader.GetState(), l.History.CountAnchors()
 	receipts := state.Receipts
-	size := l.Store.Frames.GetByteCount() + len(state.Retained)*bytesPerRetainedPack +
+	size := l.Store.Frames.GetByteCount() + len(state.Retained)*bytesPerRetainedPack + state.EstimateEvictedTombstoneSize() +
 		(anchorCount+len(receipts.Pushes)+len(receipts.Others)+len(receipts.Rejections))*bytesPerEntry
 	for _, tombstone := range state.Tombstones {
 		size += bytesPerEntry + len(tombstone.Name) + len(tombstone.RequestIDs)

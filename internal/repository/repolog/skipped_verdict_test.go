@@ -30,15 +30,15 @@ func submitAcrossTableLoss(t *testing.T, strategy logwriter.Strategy, operation 
 		createBranches(t, writer, 10_001, 10_000+pausedLogSlotCount)
 		require.NoError(t, writer.Settle(t.Context()))
 		time.Sleep(time.Minute)
-		if operation.AddLargeObjects != nil {
-			added := operation.AddLargeObjects.Objects[0]
+		if operation.AddLFSObjects != nil {
+			added := operation.AddLFSObjects.Objects[0]
 			require.NoError(t, store.Put(t.Context(), added.LFSPrefix+added.OID, objstore.NewBody(make([]byte, added.Size))))
 		}
 		recorder := storetest.NewRecorder(store, testLatency)
 		paused := openLog(t, interceptOnce(recorder, objstore.KindPut, func(send func() error) error {
 			err := send()
 			other := openLog(t, storetest.NewRecorder(store, testLatency), Options{MaxInlineRefCount: 100, Strategy: strategy})
-			updateBranch(t, writer, 2000, newID(2000), object.ID{})
+			commitWithoutRefLookups(t, writer, newBranchDeletion(2000))
 			createBranches(t, other, 20_001, 20_060)
 			assert.NoError(t, other.Settle(t.Context()))
 			time.Sleep(time.Minute)
@@ -75,10 +75,10 @@ func TestPausedPusherWithALostRefTableDoesNotReplayTheLog(t *testing.T) {
 }
 
 func TestPausedWriteWithALostRefTableDoesNotReplayTheLog(t *testing.T) {
-	largeObject := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte{0})), Size: 1, LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+	lfsObject := repostate.LFSObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte{0})), Size: 1, LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
 	for name, operation := range map[string]repostate.Operation{
 		"settings":       {Configure: &repostate.Configure{Protect: []string{"refs/tags/*"}}},
-		"Git LFS upload": {AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}},
+		"Git LFS upload": {AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}},
 		"reservation":    {ReserveRef: &repostate.ReserveRef{Ref: "refs/heads/main", LifetimeSeconds: 5}},
 	} {
 		result, slotReadCount := submitAcrossTableLoss(t, logwriter.Cooperative, operation)
@@ -105,7 +105,7 @@ func runWithPausedInstance(t *testing.T, test func(t *testing.T, writer *Log, pa
 		time.Sleep(time.Minute)
 		paused := &pausedInstance{replayGate: make(chan struct{}), loseTable: func(change func()) {
 			other := openLog(t, storetest.NewRecorder(store, testLatency), Options{MaxInlineRefCount: 100})
-			updateBranch(t, writer, 2000, newID(2000), object.ID{})
+			commitWithoutRefLookups(t, writer, newBranchDeletion(2000))
 			createBranches(t, other, 20_001, 20_060)
 			change()
 			assert.NoError(t, other.Settle(t.Context()))

@@ -121,7 +121,7 @@ func newHistoryWithDamagedLargeSlot(t *testing.T) (objstore.Store, *Log) {
 // startCombiner stores the next slot of follower as a combiner does, and lets follower apply it.
 func startCombiner(t *testing.T, store objstore.Store, follower *Log) {
 	t.Helper()
-	combined := repostate.Record{Slot: follower.Reader.GetState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
+	combined := repostate.SlotRecord{Slot: follower.Reader.GetState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
 	combined.PredecessorHash = follower.Reader.GetState().Hash
 	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, combined.Slot), combined.Encode()))
 	syncLog(t, follower)

@@ -104,7 +104,7 @@ func TestLargeManifestsOfASlotAreLimited(t *testing.T) {
 func TestSuccessiveShortLivedClientsDoNotWaitForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		record := repostate.Record{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
+		record := repostate.SlotRecord{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, 1), record.Encode()))
 		for branch := range 8 {
 			log := openLog(t, storetest.NewRecorder(memory, testLatency), Options{IsShortLived: true})

@@ -65,7 +65,7 @@ func TestAmbiguousSlotWriteIsSettledByReadingTheLog(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				memory, wonCount := objstore.NewMemory(), atomic.Int64{}
 				createBranches(t, openLog(t, interceptOnce(memory, objstore.KindCreate, interceptor), Options{
-					OnSlotWon: func(reponame.Name, *repostate.Record, *repostate.State) { wonCount.Add(1) },
+					OnSlotWon: func(reponame.Name, *repostate.SlotRecord, *repostate.State) { wonCount.Add(1) },
 				}), 1, 1)
 				synctest.Wait()
 				assert.Equal(t, map[string]int{"refs/heads/1": 1}, countDecisions(t, memory))
@@ -91,7 +91,7 @@ func TestStoreFailureReportsAnUnknownOutcome(t *testing.T) {
 	}
 }
 
-func TestExpiredUploadIsAnnouncedAgainWithoutItsPack(t *testing.T) {
+func TestExpiredUploadIsUploadedAgainWithoutItsPack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
 		log := openLog(t, interceptOnce(memory, objstore.KindPut, func(send func() error) error {

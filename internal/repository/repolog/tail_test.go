@@ -31,7 +31,7 @@ func readTrueTail(t *testing.T, log *Log, lastSlot uint64) logstore.Tail {
 	return tail
 }
 
-func encodeEmptySlot(slot uint64) []byte { return (&repostate.Record{Slot: slot}).Encode() }
+func encodeEmptySlot(slot uint64) []byte { return (&repostate.SlotRecord{Slot: slot}).Encode() }
 
 func withoutETags(store objstore.Store) objstore.Store {
 	return objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
@@ -88,6 +88,29 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 	}
 }
 
+func TestColdWriterKeepsTheProvenSlotsOfTheTail(t *testing.T) {
+	for foreignSlot, expectedFirstSlot := range map[uint64]uint64{0: 1, 5: 6} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, writer := newHistory(t, tailHead)
+			tail := readTrueTail(t, writer, tailHead)
+			if foreignSlot > 0 {
+				tail.Frames[tailHead-foreignSlot] = encodeEmptySlot(foreignSlot)
+			}
+			require.NoError(t, memory.Put(t.Context(), keys.GetTailKey(testRepository), objstore.NewBody(tail.Encode(testRepository))))
+			cold, _ := openRecordedLog(t, memory)
+			cold.Activity.ExpectPush()
+			syncLog(t, cold)
+			createBranches(t, cold, 101, 101)
+			time.Sleep(time.Second)
+
+			copies, err := cold.Store.ReadSlotCopies(t.Context())
+			require.NoError(t, err)
+			assert.Contains(t, copies, uint64(tailHead+1))
+			assert.Len(t, copies, int(tailHead+2-expectedFirstSlot))
+		})
+	}
+}
+
 func TestEveryPrefixOfATailIsATail(t *testing.T) {
 	whole := logstore.Tail{LastSlot: 300, Frames: [][]byte{[]byte("newest"), make([]byte, 200), []byte("oldest")}}
 	encoded := whole.Encode("acme/web")
@@ -124,10 +147,10 @@ func TestOnlyALikelyWinnerOfASharedLogWritesTheTailBesideItsSlot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log, recorder := openRecordedLog(t, objstore.WithProfile(objstore.NewMemory(), test.profile))
-				log.prober.PublishRecord(&repostate.Record{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
+				log.prober.PublishRecord(&repostate.SlotRecord{Slot: 1, Stamp: repostate.Stamp{WriterID: previousWriterID, Time: repostate.NewTimestamp(time.Now())}}, 0)
 				time.Sleep(test.pause)
 				log.prober.ObserveHead(1, time.Now().Add(-test.viewAge))
-				record := &repostate.Record{Slot: 2, Stamp: test.stamp, PredecessorHash: log.Reader.GetState().Hash}
+				record := &repostate.SlotRecord{Slot: 2, Stamp: test.stamp, PredecessorHash: log.Reader.GetState().Hash}
 				record.Decisions = repostate.DecisionList{{Operation: &repostate.Operation{Push: &repostate.Push{}}}}
 				record.Time = repostate.NewTimestamp(time.Now())
 				log.tail.publishProposal(record, record.Seal())
@@ -147,7 +170,7 @@ func TestFailedWriteOfTheTailPausesTheWrites(t *testing.T) {
 			return objstore.Response{}, objstore.ErrThrottled
 		}))
 		for slot := range uint64(10) {
-			log.tail.publishProposal(&repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: true}}, []byte("frame"))
+			log.tail.publishProposal(&repostate.SlotRecord{Slot: slot + 1, Stamp: repostate.Stamp{Combining: true}}, []byte("frame"))
 			time.Sleep(2 * testLatency)
 		}
 		assert.Equal(t, 1, recorder.GetStats().Counts[objstore.KindPut])

@@ -38,7 +38,7 @@ type tailWriter struct {
 
 	mutex sync.Mutex
 	// proposal is the last proposed record, and proposalFrame its encoding.
-	proposal      *repostate.Record
+	proposal      *repostate.SlotRecord
 	proposalFrame []byte
 	// lastErasureSlot is that of the state before proposal. The cached frames before it may hold erased content.
 	lastErasureSlot uint64
@@ -48,9 +48,9 @@ type tailWriter struct {
 	failedAt   time.Time
 }
 
-// changesSnapshot reports whether record moves a default branch that has a snapshot, or replaces its layers.
+// changesTreeCache reports whether record moves a default branch that has a tree cache, or replaces its layers.
 // Cold instances need that slot to validate the next burst, however few instances have written the log so far.
-func changesSnapshot(previous *repostate.State, record *repostate.Record) bool {
+func changesTreeCache(previous *repostate.State, record *repostate.SlotRecord) bool {
 	isHead := func(update repostate.RefUpdate) bool { return update.Name == previous.Head }
 	return len(previous.HeadHistory.Layers) > 0 && slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
 		push := decision.Operation.Push
@@ -60,14 +60,14 @@ func changesSnapshot(previous *repostate.State, record *repostate.Record) bool {
 
 // publishProposal takes a record that is about to be written, and its encoding. If the log is shared, it starts to store the
 // tail, which then takes effect together with the slot. A proposal that may be one of many waits until it has won.
-func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
+func (w *tailWriter) publishProposal(record *repostate.SlotRecord, frame []byte) {
 	if len(frame) > logstore.MaxTailSize {
 		return
 	}
 	current, _ := w.reader.WatchPosition()
 	previous, pause := current.State.Stamp, record.Time.ToTime().Sub(current.State.Time.ToTime())
 	isShared := logreader.IsSharedLog(previous, record) || record.Time.ToTime().Sub(current.SharedAt) < logreader.SharingPeriod
-	needsTail := (isShared || changesSnapshot(current.State, record)) && max(pause, 0) >= w.store.Bucket.GetProfile().MinKeyWriteInterval
+	needsTail := (isShared || changesTreeCache(current.State, record)) && max(pause, 0) >= w.store.Bucket.GetProfile().MinKeyWriteInterval
 	mayBeOutdated := w.runtime.GetAge(current.FreshAt) > maxProposerViewAge
 	isContested := previous.WriterID != record.WriterID && (mayBeOutdated || record.IsTakeover || len(record.Decisions) >= minContestedDecisionCount ||
 		w.store.Bucket.GetProfile().LocksKeys || w.runtime.ToRoundTrips(pause) >= logreader.MinOnsetPause)
@@ -108,7 +108,7 @@ func (w *tailWriter) writeTail(ctx context.Context, tail logstore.Tail) {
 }
 
 // handleRecord caches the frame of an applied record that this process has written and not read, and stores its deferred tail.
-func (w *tailWriter) handleRecord(record *repostate.Record) {
+func (w *tailWriter) handleRecord(record *repostate.SlotRecord) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if record == w.proposal {

@@ -57,7 +57,7 @@ func TestProbeOfAppliedSlotIsNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, recorder := openThrottledLog(t, 5)
 		time.AfterFunc(testLatency/4, func() {
-			log.prober.PublishRecord(&repostate.Record{Slot: 2, PredecessorHash: log.Reader.GetState().Hash}, 0)
+			log.prober.PublishRecord(&repostate.SlotRecord{Slot: 2, PredecessorHash: log.Reader.GetState().Hash}, 0)
 		})
 		require.NoError(t, log.prober.RequestSlot(t.Context(), 2))
 		assert.Len(t, recorder.GetStats().Requests, 1)

@@ -19,7 +19,7 @@ type writerLog struct {
 func exportPosition(current logreader.Position) logwriter.Position {
 	exported := logwriter.Position{
 		State: current.State, Head: current.Head, FirstAbsentSlot: current.FirstAbsentSlot,
-		FreshAt: current.FreshAt, WrittenAt: current.WrittenAt, ReadAt: current.ReadAt, SlotInterval: current.SlotInterval,
+		FreshAt: current.FreshAt, WrittenAt: current.WrittenAt, ReadAt: current.ReadAt, FetchAt: current.FetchAt, SlotInterval: current.SlotInterval,
 	}
 	if current.IsPaced() {
 		exported.DueSlotCount = current.CountDueSlots()
@@ -56,7 +56,7 @@ func (w *writerLog) LoadAnchor(slot uint64) (repostate.Position, error) {
 	return w.log.History.LoadAnchor(slot)
 }
 
-func (w *writerLog) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+func (w *writerLog) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.SlotRecord, error] {
 	return w.log.History.ReadCachedRecords(ctx, firstSlot, lastSlot)
 }
 
@@ -64,7 +64,7 @@ func (w *writerLog) ReadRefs(ctx context.Context, state *repostate.State, read f
 	return w.log.ReadRefs(ctx, state, read)
 }
 
-func (w *writerLog) LoadStatesAround(ctx context.Context, record *repostate.Record) (previous, next *repostate.State, _ error) {
+func (w *writerLog) LoadStatesAround(ctx context.Context, record *repostate.SlotRecord) (previous, next *repostate.State, _ error) {
 	return w.log.History.LoadStatesAround(ctx, record)
 }
 

@@ -14,3 +14,9 @@ func ParseNamespace(text string) (string, error) {
 	}
 	return path.Dir(string(example)), nil
 }
+
+// GetNamespace returns the part of n before the slash.
+func (n Name) GetNamespace() string {
+	namespace, _, _ := strings.Cut(string(n), "/")
+	return namespace
+}

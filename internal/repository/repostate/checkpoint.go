@@ -2,6 +2,7 @@ package repostate
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -11,10 +12,12 @@ type Checkpoint struct {
 	Metadata Metadata `cbor:"1,keyasint"`
 	// BaseSlot is 0 for a full checkpoint.
 	BaseSlot uint64 `cbor:"2,keyasint,omitempty"`
-	// Refs and LargeObjects hold the entries that changed after BaseSlot.
-	Refs         RefTable        `cbor:"6,keyasint"`
-	LargeObjects []*LargeObject  `cbor:"4,keyasint,omitempty"`
-	Decided      []DecidedUpload `cbor:"5,keyasint,omitempty"`
+	// Refs and LFSObjects hold the entries that changed after BaseSlot.
+	Refs       RefTable        `cbor:"6,keyasint"`
+	LFSObjects []*LFSObject    `cbor:"4,keyasint,omitempty"`
+	Decided    []DecidedUpload `cbor:"5,keyasint,omitempty"`
+	// Deletions holds, oldest first, the ref deletions after the BaseSlot of a delta that Metadata.Tombstones lacks.
+	Deletions []RefDeletion `cbor:"9,keyasint,omitempty"`
 	// RefCount is the number of all refs, and Head is the default branch, if it exists, encoded as a block.
 	RefCount uint32 `cbor:"7,keyasint,omitempty"`
 	Head     []byte `cbor:"8,keyasint,omitempty"`
@@ -22,36 +25,62 @@ type Checkpoint struct {
 	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
 	// isVersion1 means that RefCount and Head are not set.
 	isVersion1 bool
+	// hasEarlierVersion is that of the State.
+	hasEarlierVersion bool
 }
 
 // NewCheckpoint returns s as a difference from baseSlot, or as a full
-// checkpoint if baseSlot is 0 or before DeltaHorizon.
+// checkpoint if baseSlot is 0 or s does not know all ref deletions after it.
 func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
-	if baseSlot < s.DeltaHorizon {
+	if baseSlot < s.evicted.horizon {
 		baseSlot = 0
 	}
 	checkpoint := &Checkpoint{
-		Metadata:     s.Metadata,
-		BaseSlot:     baseSlot,
-		RefCount:     uint32(s.Refs.Len()),
-		LargeObjects: listChangedEntries(s.LargeObjects, baseSlot),
-		Decided:      s.decided.listUnexpired(s.Slot),
+		Metadata:   s.Metadata,
+		BaseSlot:   baseSlot,
+		RefCount:   uint32(s.Refs.Len()),
+		LFSObjects: listChangedEntries(s.LFSObjects, baseSlot),
+		Decided:    s.decided.listUnexpired(s.Slot),
+
+		hasEarlierVersion: s.hasEarlierVersion,
 	}
 	if baseSlot == 0 {
 		checkpoint.Refs = newRefTable(s.Slot, s.Refs.iterateRange(NewPrefixRange("")), s.Refs.Len())
 	} else {
 		changed := s.Refs.listChangedAfter(baseSlot)
-		checkpoint.Refs = newRefTable(s.Slot, slices.Values(changed), len(changed))
+		checkpoint.Refs, checkpoint.Deletions = newRefTable(s.Slot, slices.Values(changed), len(changed)), s.evicted.listDeletionsAfter(baseSlot)
 	}
-	if head, exists := s.Refs.get(s.Head); exists {
-		checkpoint.Head = encodeRefs([]Ref{head})
-	}
+	head, _ := s.Refs.get(s.Head)
+	checkpoint.Head = encodeSingleRef(head)
 	return checkpoint
+}
+
+// DeltaSize counts the entries of a delta checkpoint.
+type DeltaSize struct{ RefCount, DeletionCount, LFSObjectCount int }
+
+// GetDeltaSize returns the size of c, which must be a delta.
+func (c *Checkpoint) GetDeltaSize() DeltaSize {
+	return DeltaSize{RefCount: c.Refs.Len(), DeletionCount: len(c.Deletions), LFSObjectCount: len(c.LFSObjects)}
+}
+
+// MeasureTableDelta counts the refs and deletions of a delta against the detached table of s, if s can produce one. It needs no block.
+func (s *State) MeasureTableDelta() (size DeltaSize, isPossible bool) {
+	tableSlot := s.Refs.GetTableSlot()
+	for index := range s.Refs.partitions {
+		for ref := range s.Refs.partitions[index].changes.iterateChunksAfter(tableSlot) {
+			if ref.Slot > tableSlot {
+				size.RefCount++
+			}
+		}
+	}
+	size.DeletionCount = len(s.evicted.listDeletionsAfter(tableSlot))
+	return size, tableSlot >= s.evicted.horizon
 }
 
 // DetachRefs removes the blocks from a full checkpoint and returns them, to be stored under a key of their own.
 func (c *Checkpoint) DetachRefs() (table []byte) {
-	table, c.Refs.Data, c.Refs.Excerpt = c.Refs.Data, nil, encodeRefs(c.Refs.getExcerpt())
+	c.Refs.Excerpt, c.Refs.BlockExpiries = encodeRefs(c.Refs.getExcerpt()), c.computeBlockExpiries()
+	table, c.Refs.Data = c.Refs.Data, nil
 	return table
 }
 
@@ -67,6 +96,15 @@ func (c *Checkpoint) MatchesState(state *State) bool {
 	expected := state.NewCheckpoint(c.BaseSlot)
 	if c.Refs.IsDetached() {
 		expected.DetachRefs()
+		if !bytes.Equal(c.Refs.Excerpt, expected.Refs.Excerpt) { // The versions before 4 do not rank release branches.
+			rankings := rankBranches(slices.Values(expected.Refs.getExcerpt()))
+			expected.Refs.Excerpt = encodeRefs(sortRefs(append(rankings.newest, rankings.simplest...)))
+		}
+	}
+	if c.Refs.BlockExpiries == nil { // The versions before 4 lack them.
+		expected.Refs.BlockExpiries = nil
+	} else if !c.Refs.IsDetached() {
+		expected.Refs.BlockExpiries = expected.computeBlockExpiries()
 	}
 	if c.isVersion1 {
 		expected.RefCount, expected.Head = 0, nil
@@ -96,20 +134,20 @@ func listChangedEntries[T Entry](entries Map[T], baseSlot uint64) []*T {
 // before it and not before its BaseSlot. The result shares with s every pack and, for
 // a delta, every run of refs that did not change, so caches keyed by their addresses stay valid.
 func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
-	next := draftState{&State{Metadata: checkpoint.Metadata, decided: decidedSet{newDecidedGroup(checkpoint.Decided)}}}
-	next.Packs = reusePacks(next.Packs, s.Packs)
+	next := draftState{State: &State{Metadata: checkpoint.Metadata, decided: decidedSet{newDecidedGroup(checkpoint.Decided)}}}
+	next.Packs, next.hasEarlierVersion = reusePacks(next.Packs, s.Packs), checkpoint.hasEarlierVersion
 	sharedSlot := uint64(0)
-	if s.Slot >= next.DeltaHorizon {
-		sharedSlot, next.LargeObjects = s.Slot, s.LargeObjects
+	if checkpoint.BaseSlot != 0 || s.Slot >= next.TombstoneHorizon { // No skipped slot has called raiseDeltaHorizon.
+		sharedSlot, next.LFSObjects = s.Slot, s.LFSObjects
 	}
-	setChangedEntries(&next.LargeObjects, next.Slot, checkpoint.LargeObjects, sharedSlot)
+	setChangedEntries(&next.LFSObjects, next.Slot, checkpoint.LFSObjects, sharedSlot)
 	if checkpoint.BaseSlot == 0 {
-		next.Refs = newRefMap(&checkpoint.Refs)
+		next.Refs, next.evicted.horizon = newRefMap(&checkpoint.Refs), next.TombstoneHorizon
 	} else {
 		next.applyRefDelta(s, checkpoint)
 	}
 	if next.Refs.GetTableSlot() != 0 {
-		head, _ := checkpoint.parseHead() // Decoding has checked it.
+		head, _ := parseSingleRef(checkpoint.Head) // Decoding has checked it.
 		next.pinHead(head)
 	}
 	return next.State
@@ -117,7 +155,12 @@ func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 
 // applyRefDelta sets the refs of s to those of previous with the changes in checkpoint.
 func (s draftState) applyRefDelta(previous *State, checkpoint *Checkpoint) {
-	s.Refs = previous.Refs
+	s.Refs, s.evicted = previous.Refs, newEvictedTombstones(checkpoint.BaseSlot, checkpoint.Deletions)
+	for _, deletion := range checkpoint.Deletions {
+		if deletion.Slot > previous.Slot {
+			s.Refs.override(s.Slot, Ref{Name: deletion.Name})
+		}
+	}
 	for _, tombstone := range s.Tombstones {
 		if tombstone.Slot > previous.Slot {
 			s.Refs.override(s.Slot, Ref{Name: tombstone.Name})
@@ -136,12 +179,10 @@ func (s draftState) applyRefDelta(previous *State, checkpoint *Checkpoint) {
 	}
 }
 
-func (c *Checkpoint) parseHead() (Ref, error) {
-	refs, err := parseRefs(c.Head)
-	if err != nil || len(refs.offsets) == 0 {
-		return Ref{}, err
-	}
-	return refs.getRef(0), nil
+// hasValidDeletions reports whether Deletions is ordered, and within the slots of the delta.
+func (c *Checkpoint) hasValidDeletions() bool {
+	return len(c.Deletions) == 0 || c.BaseSlot != 0 && c.Deletions[0].Slot > c.BaseSlot &&
+		slices.IsSortedFunc(c.Deletions, func(left, right RefDeletion) int { return cmp.Compare(left.Slot, right.Slot) })
 }
 
 func setChangedEntries[T Entry](target *Map[T], slot uint64, entries []*T, sharedSlot uint64) {
@@ -170,7 +211,8 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 
 // hasEqualHistory compares the fields that the log assigns. After a Reset, a pack may have other sequences in the same slot.
 func (p *Pack) hasEqualHistory(other *Pack) bool {
-	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt && p.Contents == other.Contents
+	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt &&
+		p.Contents == other.Contents && p.IsPromoted == other.IsPromoted
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.

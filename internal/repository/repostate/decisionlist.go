@@ -16,6 +16,8 @@ const (
 	formPush
 	// formInlinePush replaces formPush if the key of the pack holds the operation.
 	formInlinePush
+	// formRefLookups is the CBOR of Decision.RefLookups, and then the rest of the decision in another form.
+	formRefLookups
 )
 
 // DecisionList is the decisions of one slot. Every instance decodes every push of
@@ -28,6 +30,10 @@ func (l DecisionList) MarshalBinary() ([]byte, error) {
 	var writer fieldWriter
 	writer.writeInteger(uint64(len(l)))
 	for index := range l {
+		if lookups := l[index].RefLookups; lookups != nil {
+			writer.writeInteger(formRefLookups)
+			writer.writeBytes(encodeValue(lookups))
+		}
 		if decision := &l[index]; decision.Verdict == (Verdict{}) && decision.Operation.fitsPushForm() {
 			writer.writeAcceptedPush(decision)
 			continue
@@ -47,7 +53,12 @@ func (l *DecisionList) UnmarshalBinary(data []byte) error {
 	reader := fieldReader{data: data}
 	decisions := make(DecisionList, reader.readInteger(uint64(len(data)/len(UploadID{}))))
 	for index := range decisions {
-		switch decision := &decisions[index]; reader.readInteger(formInlinePush) {
+		decision, form := &decisions[index], reader.readEnumeration(formRefLookups)
+		if form == formRefLookups {
+			reader.setError(decoder.Unmarshal(reader.readBytes(), &decision.RefLookups))
+			form = reader.readEnumeration(formInlinePush)
+		}
+		switch form {
 		case formInlinePush:
 			reader.readInlinePush(decision)
 		case formPush:
@@ -59,7 +70,7 @@ func (l *DecisionList) UnmarshalBinary(data []byte) error {
 			reader.setError(decoder.Unmarshal(reader.readBytes(), decision))
 		}
 	}
-	if *l = decisions; len(reader.data) > 0 {
+	if *l = decisions; reader.err == nil && len(reader.data) > 0 {
 		return errMalformedField
 	}
 	return reader.err
@@ -76,7 +87,7 @@ func (o *Operation) fitsPushForm() bool {
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
 		} &&
-		!pack.Condemned && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil
+		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil
 }
 
 func (w *fieldWriter) writeAcceptedPush(decision *Decision) {
@@ -135,6 +146,8 @@ const (
 	flagObservedAt
 	flagRequestID
 	flagRefQuota
+	flagTrustedBranches
+	flagKeptHead
 	flagLimit
 )
 
@@ -156,12 +169,20 @@ func (w *fieldWriter) writeRequest(operation *Operation) {
 		flags |= flagRefQuota
 		fields.writeBytes(encodeValue(quota))
 	}
+	if trusted := operation.Push.TrustedBranches; trusted != nil {
+		flags |= flagTrustedBranches
+		fields.writeBytes(encodeValue(trusted))
+	}
+	if keptHead := operation.Push.KeptHead; !keptHead.IsZero() {
+		flags |= flagKeptHead
+		fields.writeBytes(keptHead.Bytes())
+	}
 	w.writeInteger(flags)
 	w.data = append(w.data, fields.data...)
 }
 
 func (r *fieldReader) readRequest(operation *Operation) {
-	flags := r.readInteger(flagLimit - 1)
+	flags := r.readEnumeration(flagLimit - 1)
 	operation.IsRefLimited = flags&flagRefLimited != 0
 	if flags&flagObservedAt != 0 {
 		operation.ObservedAt = new(r.readInteger(math.MaxUint64))
@@ -171,6 +192,12 @@ func (r *fieldReader) readRequest(operation *Operation) {
 	}
 	if flags&flagRefQuota != 0 {
 		r.setError(decoder.Unmarshal(r.readBytes(), &operation.Push.RefQuota))
+	}
+	if flags&flagTrustedBranches != 0 {
+		r.setError(decoder.Unmarshal(r.readBytes(), &operation.Push.TrustedBranches))
+	}
+	if flags&flagKeptHead != 0 {
+		r.readID(&operation.Push.KeptHead)
 	}
 }
 

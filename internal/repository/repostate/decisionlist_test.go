@@ -20,11 +20,11 @@ const (
 )
 
 // newBusyRecord returns a slot of a sustained load: small pushes, and the merge of an earlier slot's uploads.
-func newBusyRecord(slot uint64) *Record {
+func newBusyRecord(slot uint64) *SlotRecord {
 	getKey := func(slot uint64, index int) string {
 		return fmt.Sprintf("uploads/bench-11cbb575/sustained-1/0000000/04/e-%x-%x.pack", slot, sha256.Sum256(fmt.Append(nil, slot, index)))
 	}
-	record, merge := &Record{Slot: slot}, &Replace{}
+	record, merge := &SlotRecord{Slot: slot}, &Replace{}
 	for index := range busySlotPushCount {
 		hash := sha256.Sum256([]byte(getKey(slot, index)))
 		update := RefUpdate{

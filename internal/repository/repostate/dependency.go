@@ -31,7 +31,7 @@ const (
 	deletesRef
 	changesSetting
 	assignsSetting
-	addsLargeObject
+	addsLFSObject
 	createsRepository
 	restoresRepository
 	completesRename
@@ -78,7 +78,7 @@ func (v RefView) ListDependencies(operation *Operation, afterSlot uint64) (depen
 		update := &operation.Push.Updates[index]
 		ref, isKnown := v.findLastChange(update.Name, afterSlot)
 		if !isKnown {
-			ref.Slot = v.DeltaHorizon
+			ref.Slot = v.TombstoneHorizon
 		}
 		if ref.Slot > afterSlot && ref.ID == update.Old && update.Old != update.New {
 			add(Dependency{
@@ -105,7 +105,7 @@ func (s *State) listNameDependencies(operation *Operation, afterSlot uint64) []D
 		}
 	}
 	switch {
-	case operation.Push != nil, operation.AddLargeObjects != nil: // These create the repository under a free name.
+	case operation.Push != nil, operation.AddLFSObjects != nil: // These create the repository under a free name.
 		deletion.IsOverwritten, deletion.CopyEffects = s.Status == Deleted, copyEffects
 		if push := operation.Push; push != nil {
 			deletion.IsOverwritten, deletion.Updates = deletion.IsOverwritten || push.IsRestoration(), push.Updates
@@ -137,9 +137,9 @@ func (o *Operation) IterateEffects() iter.Seq[Effect] {
 					return
 				}
 			}
-		case o.AddLargeObjects != nil:
-			for _, added := range o.AddLargeObjects.Objects {
-				if !yield(Effect{kind: addsLargeObject, name: added.OID}) {
+		case o.AddLFSObjects != nil:
+			for _, added := range o.AddLFSObjects.Objects {
+				if !yield(Effect{kind: addsLFSObject, name: added.OID}) {
 					return
 				}
 			}

@@ -33,7 +33,7 @@ func (s *State) getFingerprintHorizon(name string) uint64 {
 	if ref.MayHaveForgottenRequests() {
 		return ref.Slot
 	}
-	horizon := s.DeltaHorizon
+	horizon := s.TombstoneHorizon
 	for _, tombstone := range s.Tombstones {
 		if tombstone.Name == name && (Ref{RequestIDs: tombstone.RequestIDs}).MayHaveForgottenRequests() {
 			horizon = tombstone.Slot

@@ -3,18 +3,23 @@ package repostate
 import "slices"
 
 // draftState is a State that is not published yet. Only it has methods that modify the state.
-type draftState struct{ *State }
+type draftState struct {
+	*State
+	// lookups is the Decision.RefLookups of the decision that is being applied. With isRecording, its effect fills that.
+	lookups     *RefLookups
+	isRecording bool
+}
 
 // beginSlot returns a copy of s whose appends cannot reach s.
 func (s *State) beginSlot(slot uint64, stamp Stamp, hash SlotHash) draftState {
-	next := draftState{new(*s)}
-	next.Slot, next.Stamp, next.Hash = slot, stamp, hash
+	next := draftState{State: new(*s)}
+	next.Slot, next.Stamp, next.Hash, next.hasEarlierVersion = slot, stamp, hash, false
 	next.HasUploadShards = s.HasUploadShards || stamp.LastShardedSlot > 0
 	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	next.Receipts = s.Receipts.clip()
 	next.SlotReservationSeconds = 0
-	next.dropExpiredReservations()
+	next.dropExpiredLeases()
 	return next
 }
 
@@ -26,18 +31,21 @@ func (s draftState) applyDecision(decision Decision) {
 		return
 	}
 	s.Sequence++
+	s.lookups = decision.RefLookups
 	change, _ := decision.Operation.getChange()
-	contents := s.getContentRange(decision.Operation)
+	inputs := s.findInputs(decision.Operation)
 	if !s.isPushToOtherRefs(decision.Operation) {
 		defer s.recordHeadChange(decision.Operation, s.GetHeadID())
 	}
 	change.apply(s, decision.Operation)
 	if pack := decision.Operation.Pack; pack != nil {
-		if decision.Operation.Push == nil {
-			// Two instances may build the same bytes on the same base, and so under one key.
-			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
+		// Two instances may build the same bytes on the same base, and so under one key.
+		isSame := func(live *Pack) bool { return live.Key == pack.Key }
+		if decision.Operation.Push == nil && slices.ContainsFunc(s.Packs, isSame) {
+			s.Packs = s.removePacks(s.Packs, isSame)
 		}
-		s.addPack(pack, s.Sequence).Contents = contents
+		added := s.addPack(pack, s.Sequence)
+		added.Contents, added.IsPromoted = s.getContentRange(inputs), addsPromotedPack(decision.Operation, inputs)
 	}
 }
 

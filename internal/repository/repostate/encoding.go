@@ -3,6 +3,7 @@ package repostate
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// FormatVersion is the version of the slots, checkpoints and manifests that this release writes.
-	FormatVersion = 3
+	FormatVersion = 4
 	// oldestFormatVersion is the oldest version that it reads.
 	oldestFormatVersion = 1
 )
@@ -38,7 +39,10 @@ var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 	// The options are constants, so the constructors cannot fail. Ref names need not be UTF-8.
 	encoder, _ = cbor.EncOptions{}.EncMode()
-	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	// decoder rejects an unknown field, which could change a verdict or a state. So a field that a release has stored stays in its type.
+	decoder, _ = cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+	}.DecMode()
 )
 
 // Manifest is the part of an upload that lets any instance decide it.
@@ -49,24 +53,46 @@ type Manifest struct {
 	Operation *Operation
 }
 
-// Encode returns the stored form of the record.
-func (r *Record) Encode() []byte { return encodeFrame(recordMagic, r) }
+// Encode returns the stored form of the record. A record of version 3 keeps that version, and thus its hash and its rules.
+func (r *SlotRecord) Encode() []byte {
+	if r.EarlierVersion >= firstChainedVersion {
+		return frame.Encode(recordMagic, r.EarlierVersion, encodeValue(r))
+	}
+	return encodeFrame(recordMagic, r)
+}
 
 // Encode returns the stored form of the checkpoint.
 func (c *Checkpoint) Encode() []byte { return encodeFrame(checkpointMagic, c) }
+
+// EncodeForBackup is Encode for a full checkpoint in a backup or in its restore. Unless the log has reached
+// FormatVersion, the result has version 3, so that the release that wrote the log can still read both.
+func (c *Checkpoint) EncodeForBackup() []byte {
+	if !c.hasEarlierVersion {
+		return c.Encode()
+	}
+	version3 := *c
+	version3.Refs.BlockExpiries = nil // Earlier slots set no other field of version 4.
+	return frame.Encode(checkpointMagic, firstChainedVersion, encodeValue(&version3))
+}
 
 // Encode returns the stored form of the manifest.
 func (m *Manifest) Encode() []byte { return encodeFrame(manifestMagic, m) }
 
 // DecodeRecord parses the stored form of the record of slot.
-func DecodeRecord(data []byte, slot uint64) (*Record, error) {
-	record, err := decodeFrame(recordMagic, data, func(record *Record) bool {
+func DecodeRecord(data []byte, slot uint64) (*SlotRecord, error) {
+	record, err := decodeFrame(recordMagic, data, func(record *SlotRecord) bool {
 		return record.Slot == slot && !slices.ContainsFunc(record.Decisions, func(decision Decision) bool {
-			return !decision.Operation.isWellFormed() || decision.Verdict.Code >= verdictCodeCount
+			return !decision.Operation.isWellFormed() || !decision.RefLookups.isWellFormed()
 		})
 	})
-	if err != nil || record.LegacyVersion != 0 {
-		return record, err
+	if err != nil {
+		return nil, err
+	}
+	if version := data[len(recordMagic)]; version < FormatVersion {
+		record.EarlierVersion = version
+	}
+	if record.IsLegacy() {
+		return record, nil
 	}
 	if reset := record.GetReset(); reset != nil {
 		if err := reset.State.openRefs(); err != nil {
@@ -110,6 +136,7 @@ func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoi
 	if err != nil {
 		return nil, err
 	}
+	checkpoint.hasEarlierVersion = data[len(checkpointMagic)] < FormatVersion
 	return checkpoint, nil
 }
 
@@ -118,7 +145,7 @@ func (c *Checkpoint) openRefs() error {
 	if len(c.Version1Refs) > 0 {
 		return fmt.Errorf("%w: a checkpoint of a later version has refs of version 1", ErrDamaged)
 	}
-	_, headErr := c.parseHead()
+	_, headErr := parseSingleRef(c.Head)
 	if err := cmp.Or(headErr, c.Refs.openBlocks(c.Metadata.Slot)); err != nil {
 		return fmt.Errorf("%w refs: %w", ErrDamaged, err)
 	}
@@ -127,8 +154,8 @@ func (c *Checkpoint) openRefs() error {
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
-	return metadata.Status <= Redirected && metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
-		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
+	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
+		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil)
 }
 
 // DecodeManifest parses the stored form of a manifest.
@@ -137,7 +164,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 }
 
 func (o *Operation) isWellFormed() bool {
-	if o == nil || (o.Create != nil && slices.Contains(o.Create.Packs, nil)) {
+	if o == nil || o.Create != nil && (slices.Contains(o.Create.Packs, nil) || !o.Create.OlderHeads.isWellFormed(o.Create.Settings.Format)) {
 		return false
 	}
 	if o.Reset != nil && (o.Reset.State == nil || o.Reset.State.BaseSlot != 0 || !o.Reset.State.isWellFormed()) {
@@ -160,19 +187,27 @@ func encodeFrame(magic string, value any) []byte {
 	return frame.Encode(magic, FormatVersion, encodeValue(value))
 }
 
+// isOfLaterFormat reports whether err, from a decoder of bytes with a valid checksum, names something that a later release has added.
+func isOfLaterFormat(err error) bool {
+	_, isUnknownField := errors.AsType[*cbor.UnknownFieldError](err)
+	return isUnknownField || errors.Is(err, errUnknownValue) || errors.Is(err, ErrUnknownVersion)
+}
+
 func decodeFrame[T any](magic string, data []byte, isValid func(*T) bool) (*T, error) {
 	version, body, err := frame.Decode(magic, oldestFormatVersion, FormatVersion, data)
 	if err != nil {
 		return nil, err
 	}
 	value := new(T)
-	if err := decoder.Unmarshal(body, value); err != nil {
+	if err := decoder.Unmarshal(body, value); isOfLaterFormat(err) {
+		return nil, fmt.Errorf("%w: a later release has extended version %d: %w", ErrUnknownVersion, version, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if !isValid(value) {
 		return nil, fmt.Errorf("%w: content is incomplete or belongs to another key", ErrDamaged)
 	}
-	if legacy, hasConversion := any(value).(legacyContent); hasConversion && version < FormatVersion {
+	if legacy, hasConversion := any(value).(legacyContent); hasConversion && version < firstChainedVersion {
 		legacy.upgradeFromVersion(version)
 	}
 	return value, nil

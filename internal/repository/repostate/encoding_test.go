@@ -50,6 +50,69 @@ func TestRecordOfAnotherSlotOrVersionIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownVersion)
 }
 
+// Such bytes are intact, so no reader may delete or replace them as damaged.
+func TestUnknownFieldIsRefusedAsALaterFormat(t *testing.T) {
+	type fields = map[int]any
+	extendedPush := fields{4: fields{2: []RefUpdate{}, 99: true}}
+	for name, operation := range map[string]fields{"kind": {99: fields{}}, "field of a kind": extendedPush} {
+		_, err := DecodeManifest(encodeFrame(manifestMagic, []any{[12]byte{}, operation}))
+		requireLaterFormat(t, err, name)
+
+		inline := fieldWriter{data: []byte{FormatVersion, formCBOR}}
+		inline.writeBytes(encodeValue(operation))
+		_, err = DecodeInlineManifest(sealFrame(append(inline.data, 0, 0, 0, 0)))
+		requireLaterFormat(t, err, name)
+
+		decisions := fieldWriter{data: []byte{2}}
+		for range 2 {
+			decisions.writeInteger(formCBOR)
+			decisions.writeBytes(encodeValue([]any{UploadID{}, 1, operation, Verdict{}}))
+		}
+		_, err = DecodeRecord(encodeFrame(recordMagic, fields{1: 1, 3: decisions.data}), 1)
+		requireLaterFormat(t, err, name)
+	}
+	_, err := DecodeRecord(encodeFrame(recordMagic, fields{1: 1, 99: true}), 1)
+	requireLaterFormat(t, err, "slot")
+	_, err = DecodeFullCheckpoint(encodeFrame(checkpointMagic, fields{1: fields{99: true}}))
+	requireLaterFormat(t, err, "checkpoint")
+}
+
+func TestUnknownFormFlagOrCodeIsRefusedAsALaterFormat(t *testing.T) {
+	operation := newPush(newUpdate("main", 0, 1))
+	operation.Pack = &Pack{Key: "pack"}
+	for name, extendDecisions := range map[string]func([]byte){
+		"form":         func(decisions []byte) { decisions[1] = formRefLookups + 1 },
+		"request flag": func(decisions []byte) { decisions[len(decisions)-1] = flagLimit },
+	} {
+		decisions, err := DecisionList{{Operation: &operation}}.MarshalBinary()
+		require.NoError(t, err)
+		extendDecisions(decisions)
+		_, err = DecodeRecord(encodeFrame(recordMagic, map[int]any{1: 1, 3: decisions}), 1)
+		requireLaterFormat(t, err, name)
+	}
+	inline := EncodeInlineManifest(&operation, true)
+	inline[len(inline)-crc32.Size-1] = flagLimit
+	_, err := DecodeInlineManifest(sealFrame(inline))
+	requireLaterFormat(t, err, "request flag in a key")
+
+	unknown := Verdict{Code: verdictCodeCount}
+	for name, decision := range map[string]Decision{
+		"verdict": {Operation: &operation, Verdict: unknown},
+		"refusal": {Operation: &Operation{Refusal: &Refusal{Verdict: unknown}}},
+	} {
+		_, err = DecodeRecord((&SlotRecord{Slot: 1, Decisions: DecisionList{decision}}).Encode(), 1)
+		requireLaterFormat(t, err, name)
+	}
+	_, err = DecodeFullCheckpoint((&Checkpoint{Metadata: Metadata{Status: Redirected + 1}}).Encode())
+	requireLaterFormat(t, err, "status")
+}
+
+func requireLaterFormat(t *testing.T, err error, name string) {
+	t.Helper()
+	require.ErrorIs(t, err, ErrUnknownVersion, name)
+	require.NotErrorIs(t, err, ErrDamaged, name)
+}
+
 func FuzzDecodeRecord(f *testing.F) {
 	sample, _, _ := newSamples(f)
 	f.Add(sample)

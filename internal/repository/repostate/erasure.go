@@ -11,13 +11,13 @@ func (s *State) IsErasable() bool {
 }
 
 // NewErasure returns the erasure for the slot after s, which must be erasable.
-func (s *State) NewErasure(stamp Stamp) *Record {
+func (s *State) NewErasure(stamp Stamp) *SlotRecord {
 	return s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot), s.Receipts)
 }
 
 // EraseRecord returns the erasure that replaces record, an earlier slot of the log of s. It keeps the stamp and the IDs of
 // uploads and requests, by which an instance recognizes that the slot is not lost, and that it has decided those.
-func (s *State) EraseRecord(record *Record) *Record {
+func (s *State) EraseRecord(record *SlotRecord) *SlotRecord {
 	if reset := record.GetReset(); reset != nil {
 		return s.newErasure(record.Slot, record.Stamp, reset.State.Decided, reset.State.Metadata.Receipts)
 	}
@@ -30,7 +30,7 @@ func (s *State) EraseRecord(record *Record) *Record {
 	return s.newErasure(record.Slot, record.Stamp, decidedSet{}.add(0, record.Decisions).listUnexpired(0), receipts)
 }
 
-func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload, receipts Receipts) *Record {
+func (s *State) newErasure(slot uint64, stamp Stamp, decided []DecidedUpload, receipts Receipts) *SlotRecord {
 	// The IDs of pins are sequence numbers, and are never reused.
 	erased := State{Metadata: Metadata{Slot: slot - 1, Sequence: s.Sequence, Status: Deleted, HasUploadShards: s.HasUploadShards, Receipts: receipts}}
 	reset := &Reset{State: erased.NewCheckpoint(0), IsErasure: true}
@@ -68,7 +68,7 @@ func (o *Operation) ListErasedRequests() (ids []RequestID) {
 }
 
 // IsErasure reports whether the record holds an erasure.
-func (r *Record) IsErasure() bool { return r.GetReset() != nil && r.GetReset().IsErasure }
+func (r *SlotRecord) IsErasure() bool { return r.GetReset() != nil && r.GetReset().IsErasure }
 
 // ErasesSlot reports whether slot or its predecessor may have been replaced.
 func (s ResetSummary) ErasesSlot(slot uint64) bool { return slot < s.LastErasureSlot }

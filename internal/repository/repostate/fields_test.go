@@ -29,7 +29,7 @@ func TestStoredFieldsHaveDistinctNumbers(t *testing.T) {
 			checkType(field.Type)
 		}
 	}
-	for _, frame := range []any{Record{}, Checkpoint{}, Manifest{}} {
+	for _, frame := range []any{SlotRecord{}, Checkpoint{}, Manifest{}} {
 		checkType(reflect.TypeOf(frame))
 	}
 }

@@ -32,7 +32,7 @@ func newUpdate(branch string, oldID, newIDNumber byte) RefUpdate {
 	return RefUpdate{Name: branchPrefix + branch, Old: newID(oldID), New: newID(newIDNumber)}
 }
 
-func (m *machine) commit(proposals ...Proposal) *Record {
+func (m *machine) commit(proposals ...Proposal) *SlotRecord {
 	record, err := DecodeRecord(m.state.Decide(proposals, Stamp{}).Encode(), m.state.Slot+1)
 	require.NoError(m, err)
 	m.state = m.state.Apply(record)

@@ -15,7 +15,7 @@ func (s draftState) chooseHead(push *Push, operation *Operation) string {
 		return DefaultHead
 	}
 	for _, name := range conventionalHeads {
-		if _, exists := s.Refs.get(name); exists {
+		if _, exists := s.lookUpRef(name); exists {
 			return name
 		}
 	}
@@ -24,7 +24,7 @@ func (s draftState) chooseHead(push *Push, operation *Operation) string {
 
 func (s draftState) setHead(name string) {
 	if name != s.Head {
-		head, _ := s.Refs.get(name)
+		head, _ := s.lookUpRef(name)
 		s.Head = name
 		s.pinHead(head)
 	}

@@ -10,22 +10,24 @@ import (
 const (
 	// MaxFormerHeadCount bounds HeadHistory.FormerIDs. See journal/former-heads.md.
 	MaxFormerHeadCount = 1024
-	// maxHeadUploadCount bounds HeadHistory.Uploads. It covers three failed refreshes of the snapshot.
+	// maxHeadUploadCount bounds HeadHistory.Uploads. It covers three failed refreshes of the tree cache.
 	maxHeadUploadCount = 40
 )
 
-// HeadHistory describes the last updates of the default branch. No verdict of a push depends on it.
+// HeadHistory describes the last updates of the default branch. Only a push with TrustedBranches has a verdict that depends on it.
 type HeadHistory struct {
 	// UpdateCount counts the changes of the default branch's value, except its creation.
 	UpdateCount uint64 `cbor:"1,keyasint,omitempty"`
 	// RewindSlot is the slot of the last such change that was no fast-forward.
 	RewindSlot uint64 `cbor:"2,keyasint,omitempty"`
-	// FormerIDs concatenates the last values that fast-forwards have replaced since then, oldest first.
+	// FormerIDs concatenates the last values that fast-forwards have replaced, oldest first. A rewind keeps only those through its Push.KeptHead.
 	FormerIDs []byte `cbor:"3,keyasint,omitempty"`
 	// Uploads holds the packs of the last updates after the newest of Layers, oldest first. They need not be live.
 	Uploads []*Pack `cbor:"4,keyasint,omitempty"`
-	// Layers is the snapshot of the default branch, oldest first.
+	// Layers is the tree cache of the default branch, oldest first.
 	Layers []Layer `cbor:"5,keyasint,omitempty"`
+	// OlderHeads samples the values that FormerIDs has had no room for. A rewind keeps them only with one of FormerIDs.
+	OlderHeads OlderHeads `cbor:"6,keyasint,omitzero"`
 }
 
 // ListFormerHeads returns former values of the default branch, oldest first. All are ancestors of the current one.
@@ -65,14 +67,22 @@ func (s draftState) recordHeadChange(operation *Operation, oldID object.ID) {
 	case !oldID.IsZero() && s.GetHeadID() != oldID:
 		history.UpdateCount++
 		if operation.isFastForward(s.Head, oldID) {
-			history.FormerIDs = appendBounded(history.FormerIDs, MaxFormerHeadCount*s.Format.Size(), oldID.Bytes()...)
+			s.recordFastForward(oldID)
 		} else {
-			history.recordRewind(s.Slot)
+			history.recordRewind(s.Slot, operation.getKeptHead(s.Head, oldID))
 		}
 		if operation.Push != nil && operation.Pack != nil {
 			history.Uploads = appendBounded(history.Uploads, maxHeadUploadCount, s.Packs[len(s.Packs)-1])
 		}
 	}
+}
+
+func (s draftState) recordFastForward(oldID object.ID) {
+	history, idSize := &s.HeadHistory, s.Format.Size()
+	if len(history.FormerIDs) == MaxFormerHeadCount*idSize && !s.hasEarlierVersion {
+		history.OlderHeads = history.OlderHeads.appendValues(history.FormerIDs[:idSize], idSize)
+	}
+	history.FormerIDs = appendBounded(history.FormerIDs, MaxFormerHeadCount*idSize, oldID.Bytes()...)
 }
 
 func (o *Operation) isFastForward(refName string, oldID object.ID) bool {
@@ -81,8 +91,23 @@ func (o *Operation) isFastForward(refName string, oldID object.ID) bool {
 	})
 }
 
-func (h *HeadHistory) recordRewind(slot uint64) {
-	h.RewindSlot, h.FormerIDs, h.Layers = slot, nil, slices.Clone(h.Layers)
+// getKeptHead returns the Push.KeptHead of an operation that moves only the default branch refName, and that from oldID.
+func (o *Operation) getKeptHead(refName string, oldID object.ID) object.ID {
+	if push := o.Push; push != nil && len(push.Updates) == 1 && push.Updates[0].Name == refName && push.Updates[0].Old == oldID {
+		return push.KeptHead
+	}
+	return object.ID{}
+}
+
+// recordRewind keeps the former values through keptID, which may be zero.
+func (h *HeadHistory) recordRewind(slot uint64, keptID object.ID) {
+	var keptIDs []byte
+	if offset, size := bytes.LastIndex(h.FormerIDs, keptID.Bytes()), len(keptID.Bytes()); size > 0 && offset%size == 0 {
+		keptIDs = slices.Clone(h.FormerIDs[:offset+size])
+	} else {
+		h.OlderHeads = OlderHeads{}
+	}
+	h.RewindSlot, h.FormerIDs, h.Layers = slot, keptIDs, slices.Clone(h.Layers)
 	for index := range h.Layers {
 		h.Layers[index].IsUnproven = true
 	}
@@ -95,5 +120,6 @@ func appendBounded[T any](elements []T, maxLength int, added ...T) []T {
 
 // isWellFormed reports whether a decoded history can be used in a repository of format.
 func (h *HeadHistory) isWellFormed(format object.Format) bool {
-	return (len(h.FormerIDs) == 0 || len(h.FormerIDs)%format.Size() == 0) && !slices.Contains(h.Uploads, nil) && !slices.Contains(h.ListLayerPacks(), nil)
+	return (len(h.FormerIDs) == 0 || len(h.FormerIDs)%format.Size() == 0) && h.OlderHeads.isWellFormed(format) &&
+		!slices.Contains(h.Uploads, nil) && !slices.Contains(h.ListLayerPacks(), nil)
 }

@@ -2,6 +2,7 @@ package repostate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -46,7 +47,7 @@ func DecodeInlineManifest(data []byte) (*Operation, error) {
 		return nil, fmt.Errorf("%w %d of a manifest in a key", ErrUnknownVersion, data[0])
 	}
 	reader, operation := fieldReader{data: data[1:bodyEnd]}, &Operation{}
-	if reader.readInteger(formPush) == formPush {
+	if reader.readEnumeration(formPush) == formPush {
 		operation.Actor, operation.ValidatedAt = string(reader.readBytes()), reader.readInteger(math.MaxUint64)
 		operation.Pack, operation.Push = reader.readPackContent(), reader.readUpdates()
 		reader.readRequest(operation)
@@ -57,10 +58,13 @@ func DecodeInlineManifest(data []byte) (*Operation, error) {
 	} else {
 		reader.setError(decoder.Unmarshal(reader.readBytes(), operation))
 	}
+	if isOfLaterFormat(reader.err) {
+		return nil, fmt.Errorf("%w of a manifest in a key: %w", ErrUnknownVersion, reader.err)
+	}
 	if reader.err != nil || len(reader.data) > 0 || !operation.isWellFormed() {
 		return nil, fmt.Errorf("%w: manifest in a key is malformed", ErrDamaged)
 	}
-	if data[0] < FormatVersion {
+	if data[0] < firstChainedVersion {
 		operation.upgradeFromVersion(data[0])
 	}
 	return operation, nil
@@ -88,7 +92,7 @@ func (r *fieldReader) readInlinePush(decision *Decision) {
 	shortKey, manifest := r.readKeyParts()
 	operation, err := DecodeInlineManifest(manifest)
 	if err != nil || operation.Pack == nil {
-		r.setError(errMalformedField)
+		r.setError(cmp.Or(err, errMalformedField))
 		return
 	}
 	operation.Pack.Key, operation.Pack.Base = keys.InsertManifest(shortKey, manifest), r.readInteger(math.MaxUint64)

@@ -42,7 +42,7 @@ func TestSlotStoresTheManifestOfAKeyOnce(t *testing.T) {
 	for _, manifest := range [][]byte{nil, EncodeInlineManifest(newInlinePush(), true), EncodeInlineManifest(otherPush, true)} {
 		push := newInlinePush()
 		push.Pack.Key, push.Pack.Base = keys.Upload{Base: 9, Expiry: 25, HasPack: true}.GetKeyWithManifest("acme/app.js", manifest), 9
-		record := &Record{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
+		record := &SlotRecord{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
 		decoded, err := DecodeRecord(record.Seal(), record.Slot)
 		require.NoError(t, err)
 		assert.Equal(t, record, decoded)
@@ -56,7 +56,7 @@ func TestSlotOmitsThePositionOfAKey(t *testing.T) {
 	positioned.Position = &Position{Slot: 9, Hash: SlotHash{1}}
 	manifest := EncodeInlineManifest(positioned, true)
 	push.Pack.Key, push.Pack.Base = keys.Upload{Base: 9, Expiry: 25, HasPack: true}.GetKeyWithManifest("acme/app", manifest), 9
-	record := &Record{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
+	record := &SlotRecord{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
 	decoded, err := DecodeRecord(record.Seal(), record.Slot)
 	require.NoError(t, err)
 	assert.Equal(t, record, decoded)

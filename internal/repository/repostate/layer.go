@@ -10,7 +10,7 @@ import (
 // LayerClaimLifetime is the time after which another instance may take over the build of a layer.
 const LayerClaimLifetime = 5 * time.Minute
 
-// Layer is a part of the snapshot of the default branch: copies of the objects of Commit's tree that the layers
+// Layer is a part of the tree cache of the default branch: copies of the objects of Commit's tree that the layers
 // below lack. Its packs are not live, and nothing but speed depends on them. See journal/snapshot.md.
 type Layer struct {
 	// Slot identifies the layer. After it, the default branch had the value Commit and HeadHistory had UpdateCount.

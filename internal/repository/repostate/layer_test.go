@@ -39,8 +39,8 @@ func TestReplaceLayersRequiresAdjacentLayersAndRespectsClaims(t *testing.T) {
 func TestPruningKeepsOnlyLayersThatWereProvenAfterTheLastRewind(t *testing.T) {
 	for validatedAt, expectedCount := range map[uint64]int{29: 0, 30: 1} {
 		state := &State{Metadata: Metadata{HeadHistory: HeadHistory{Layers: []Layer{{Slot: 10}, {Slot: 20}}}}}
-		state.HeadHistory.recordRewind(30)
-		(&ReplaceLayers{AfterSlot: 10, ThroughSlot: validatedAt}).apply(draftState{state}, &Operation{ValidatedAt: validatedAt})
+		state.HeadHistory.recordRewind(30, object.ID{})
+		(&ReplaceLayers{AfterSlot: 10, ThroughSlot: validatedAt}).apply(draftState{State: state}, &Operation{ValidatedAt: validatedAt})
 		state.HeadHistory.dropUnprovenLayers()
 		assert.Len(t, state.HeadHistory.Layers, expectedCount)
 	}

@@ -9,6 +9,14 @@ import (
 // This file converts frames of format versions 1 and 2 into the current types. A replay of their slots
 // must equal their checkpoints, so applying such a slot records nothing that those checkpoints lack.
 
+// firstChainedVersion is the first format version whose slots form a hash chain.
+const firstChainedVersion = 3
+
+// IsLegacy reports whether the stored slot has version 1 or 2.
+func (r *SlotRecord) IsLegacy() bool {
+	return r.EarlierVersion != 0 && r.EarlierVersion < firstChainedVersion
+}
+
 // isLegacy reports whether the last applied slot has version 1 or 2.
 func (m *Metadata) isLegacy() bool { return m.Slot > 0 && m.Hash.IsZero() }
 
@@ -31,8 +39,8 @@ func expandDigest(digest uint32) (hash SlotHash) {
 }
 
 // acceptsAnyPredecessor is true of a legacy slot that names no predecessor, or whose predecessor a repair has rewritten.
-func (r *Record) acceptsAnyPredecessor(state *State) bool {
-	return r.LegacyVersion != 0 && state.Hash.IsZero() && (r.PredecessorHash.IsZero() || state.WriterID == 0)
+func (r *SlotRecord) acceptsAnyPredecessor(state *State) bool {
+	return r.IsLegacy() && state.Hash.IsZero() && (r.PredecessorHash.IsZero() || state.WriterID == 0)
 }
 
 // CutPosition removes the Position from the operation of a manifest of any version, and returns it or nil.
@@ -45,11 +53,11 @@ func (o *Operation) CutPosition() *Position {
 	return position
 }
 
-// legacyContent is the content of a frame whose earlier versions need a conversion.
+// legacyContent is the content of a frame whose versions 1 and 2 need a conversion.
 type legacyContent interface{ upgradeFromVersion(version byte) }
 
-func (r *Record) upgradeFromVersion(version byte) {
-	r.LegacyVersion, r.PredecessorHash, r.Version2Digest = version, expandDigest(r.Version2Digest), 0
+func (r *SlotRecord) upgradeFromVersion(version byte) {
+	r.PredecessorHash, r.Version2Digest = expandDigest(r.Version2Digest), 0
 	for _, decision := range r.Decisions {
 		decision.Operation.upgradeFromVersion(version)
 	}
@@ -84,7 +92,7 @@ func (c *Checkpoint) upgradeFromVersion(version byte) {
 
 // completeVersion1 derives the fields that version 1 lacks from those that it has. Each slot number is an upper bound.
 func (m *Metadata) completeVersion1() {
-	m.ConfiguredSlot, m.DeletedSlot, m.FirstSlot = m.Slot, min(m.DeltaHorizon, m.ValidationFloor), m.CreatedSlot
+	m.ConfiguredSlot, m.DeletedSlot, m.FirstSlot = m.Slot, min(m.TombstoneHorizon, m.ValidationFloor), m.CreatedSlot
 }
 
 // version1Push is a Push with the effect that it has in version 1.

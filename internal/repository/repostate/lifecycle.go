@@ -11,9 +11,9 @@ import (
 
 // Create makes a repository under a free name: an empty one, a fork, or a restored one.
 type Create struct {
-	Settings     Settings      `cbor:"1,keyasint"`
-	Refs         []Ref         `cbor:"2,keyasint,omitempty"`
-	LargeObjects []LargeObject `cbor:"3,keyasint,omitempty"`
+	Settings   Settings    `cbor:"1,keyasint"`
+	Refs       []Ref       `cbor:"2,keyasint,omitempty"`
+	LFSObjects []LFSObject `cbor:"3,keyasint,omitempty"`
 	// Source is the pin of a fork, and Packs the packs and LFS prefixes that it covers.
 	// After a Revalidate verdict the pin may be gone, so the fork needs a new one.
 	Source *Source `cbor:"4,keyasint,omitempty"`
@@ -25,18 +25,26 @@ type Create struct {
 	// InheritedHeads concatenates the HeadHistory.FormerIDs of a renamed repository and the value of its default branch.
 	// It has no effect on the state, so a release that ignores or drops it computes the same checkpoints.
 	InheritedHeads []byte `cbor:"8,keyasint,omitempty"`
+	// OlderHeads, in a rename, becomes that of the HeadHistory.
+	OlderHeads OlderHeads `cbor:"9,keyasint,omitzero"`
+	// RemovedLFSObjects is that of the renamed or restored repository.
+	RemovedLFSObjects []uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // NewCopy returns the operation, without settings, that creates a fork or a renamed
 // repository from v, which must be the state of sourceName right after an AddPin.
 func (v RefView) NewCopy(sourceName reponame.Name) *Create {
-	return &Create{
-		Refs:         slices.Collect(v.All()),
-		LargeObjects: slices.Collect(v.LargeObjects.All()),
-		Source:       &Source{Name: sourceName, PinID: v.Sequence},
-		Packs:        slices.Concat(v.Packs, v.LFSPrefixes),
-		HasDiscards:  v.Status == Frozen && (v.LastDiscardSlot > v.PrunedThroughSlot || v.HasCondemnedPacks()),
+	create := &Create{
+		Refs:        slices.Collect(v.All()),
+		LFSObjects:  slices.Collect(v.LFSObjects.All()),
+		Source:      &Source{Name: sourceName, PinID: v.Sequence},
+		Packs:       slices.Concat(v.Packs, v.LFSPrefixes),
+		HasDiscards: v.Status == Frozen && (v.LastDiscardSlot > v.PrunedThroughSlot || v.HasCondemnedPacks()),
 	}
+	if v.Status == Frozen {
+		create.RemovedLFSObjects = v.RemovedLFSObjects
+	}
+	return create
 }
 
 func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
@@ -60,11 +68,13 @@ func (c *Create) apply(state draftState, _ *Operation) {
 		state.FirstSlot = state.Slot
 	}
 	state.activate(c.Settings)
+	state.HeadHistory.OlderHeads = c.OlderHeads
 	for _, ref := range c.Refs {
 		ref.Slot, ref.RequestIDs, ref.PackSequence = state.Slot, "", 0
 		state.Refs.add(state.Slot, ref)
 	}
-	state.addLargeObjects(c.LargeObjects)
+	state.addLFSObjects(c.LFSObjects)
+	state.RemovedLFSObjects = c.RemovedLFSObjects
 	if c.Source != nil {
 		state.Sources = append(state.Sources, Source{Name: c.Source.Name, PinID: c.Source.PinID, AddedAt: state.Sequence})
 	}
@@ -116,10 +126,12 @@ func (d *Delete) apply(state draftState, _ *Operation) {
 	matchesAll := func(*Pack) bool { return true }
 	state.Packs = state.removePacks(state.Packs, matchesAll)
 	state.LFSPrefixes = state.removePacks(state.LFSPrefixes, matchesAll)
-	state.Settings, state.Refs, state.LargeObjects = Settings{}, RefMap{}, Map[LargeObject]{}
+	state.Settings, state.Refs = Settings{}, RefMap{}
+	state.LFSObjects, state.CondemnedLFSObjects, state.RemovedLFSObjects = Map[LFSObject]{}, nil, nil
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
-	state.Tombstones, state.DeltaHorizon, state.DeletedSlot = nil, state.Slot, state.Slot
-	state.Status, state.RenameTarget, state.Reservations = Redirected, d.RedirectTo, nil
+	state.Tombstones, state.DeletedSlot = nil, state.Slot
+	state.raiseDeltaHorizon()
+	state.Status, state.RenameTarget, state.RefLeases = Redirected, d.RedirectTo, nil
 	if d.RedirectTo == "" {
 		state.Status, state.FrozenSlot = Deleted, 0
 	}
@@ -141,7 +153,7 @@ func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
 }
 
 func (f *Freeze) apply(state draftState, _ *Operation) {
-	state.ConfiguredSlot, state.RenameTargetSlot, state.Reservations = state.Slot, f.TargetSlot, nil
+	state.ConfiguredSlot, state.RenameTargetSlot, state.RefLeases = state.Slot, f.TargetSlot, nil
 	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
 	if f.Target == "" {
 		state.Status, state.FrozenSlot = Active, 0

@@ -11,6 +11,9 @@ import (
 // likelyBasesPerRanking is the number of branches that each ranking of selectLikelyBases keeps.
 const likelyBasesPerRanking = 64
 
+// releasePrefixes start the usual names of release branches. The excerpt of a stored ref table depends on them.
+var releasePrefixes = []string{"release", "stable", "maint", "support", "lts"}
+
 // ListLikelyBases returns, in name order, a bounded number of branches on which new work is likely to build. It needs no block.
 // The caller must not modify the result.
 func (s *State) ListLikelyBases() []Ref {
@@ -89,16 +92,30 @@ func (m *RefMap) yieldBaseCandidates(yield func(Ref) bool) {
 	}
 }
 
-// selectLikelyBases returns, in name order, the branches that were updated last and those with the
-// simplest names: "develop" and "release/2.1" are long-lived, unlike "agent-7/fix-login-4711".
+// selectLikelyBases returns the branches of all branchRankings in name order.
 func selectLikelyBases(refs iter.Seq[Ref]) []Ref {
-	var newest, simplest []Ref
+	rankings := rankBranches(refs)
+	return sortRefs(slices.Concat(rankings.newest, rankings.simplest, rankings.releases))
+}
+
+// branchRankings holds the branches that were updated last, the newest release branches, and those
+// with the simplest names: "develop" and "team/web" are long-lived, unlike "agent-7/fix-login-4711".
+type branchRankings struct {
+	newest, simplest, releases []Ref
+}
+
+func rankBranches(refs iter.Seq[Ref]) (rankings branchRankings) {
 	for ref := range refs {
-		if strings.HasPrefix(ref.Name, branchPrefix) {
-			newest, simplest = insertRanked(newest, ref, compareRecency), insertRanked(simplest, ref, compareSimplicity)
+		branch, isBranch := strings.CutPrefix(ref.Name, branchPrefix)
+		if !isBranch {
+			continue
+		}
+		rankings.newest, rankings.simplest = insertRanked(rankings.newest, ref, compareRecency), insertRanked(rankings.simplest, ref, compareSimplicity)
+		if slices.ContainsFunc(releasePrefixes, func(prefix string) bool { return strings.HasPrefix(branch, prefix) }) {
+			rankings.releases = insertRanked(rankings.releases, ref, compareReleases)
 		}
 	}
-	return sortRefs(append(newest, simplest...))
+	return rankings
 }
 
 func insertRanked(ranking []Ref, ref Ref, compare func(left, right Ref) int) []Ref {
@@ -114,6 +131,11 @@ func insertRanked(ranking []Ref, ref Ref, compare func(left, right Ref) int) []R
 
 func compareRecency(left, right Ref) int {
 	return cmp.Or(cmp.Compare(right.Slot, left.Slot), compareNames(left, right))
+}
+
+// compareReleases prefers the higher version among the branches of one slot, as after an import.
+func compareReleases(left, right Ref) int {
+	return cmp.Or(cmp.Compare(right.Slot, left.Slot), compareNames(right, left))
 }
 
 func compareSimplicity(left, right Ref) int {

@@ -2,16 +2,19 @@ package repostate
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// Replace swaps Inputs for Operation.Pack, which holds all their objects.
+// Replace swaps Inputs for Operation.Pack, which holds all their objects that Holders lack. It has no pack if those lack none.
 type Replace struct {
 	// Inputs holds the keys of packs that must be live and not condemned. A key
 	// may omit its manifest, so it must be compared by keys.GetIdentity.
 	Inputs KeyList `cbor:"1,keyasint"`
+	// Holders holds the keys of promoted segments besides Inputs, which must be live and not condemned too.
+	Holders KeyList `cbor:"2,keyasint,omitempty"`
 }
 
 // NewReplace returns the replacement of inputs. It omits their manifests, which would double the size of a busy log.
@@ -24,31 +27,63 @@ func NewReplace(inputs []*Pack) *Replace {
 }
 
 func (r *Replace) evaluateOperation(state *State, operation *Operation) Verdict {
-	if operation.Pack == nil {
+	if operation.Pack == nil && len(r.Holders) == 0 {
 		return reject(Invalid, "replace has no output pack")
 	}
-	isInput, usableCount := newKeyMatcher(r.Inputs), 0
-	for _, pack := range state.Packs {
-		if isInput(pack) && !pack.Condemned {
-			usableCount++
-		}
+	if countPromoted(state.findPacks(r.Holders, state.Slot)) != len(r.Holders) {
+		return reject(Superseded, "a segment that holds omitted objects is no longer live, or is condemned")
 	}
+	usableCount := len(slices.DeleteFunc(state.findInputs(operation), isCondemned))
 	if usableCount == 0 || usableCount != len(r.Inputs) {
 		return reject(Superseded, "%d of %d input packs are live and not condemned", usableCount, len(r.Inputs))
 	}
 	return Verdict{}
 }
 
-func (r *Replace) apply(state draftState, _ *Operation) {
-	// Each input is live once, and is usually among the oldest of many packs.
-	isInput, remainingCount := newKeyMatcher(r.Inputs), len(r.Inputs)
+func (r *Replace) apply(state draftState, operation *Operation) {
+	inputs := state.findInputs(operation)
 	state.Packs = state.removePacks(state.Packs, func(pack *Pack) bool {
-		if remainingCount == 0 || !isInput(pack) {
-			return false
+		isInput := len(inputs) > 0 && pack == inputs[0]
+		if isInput {
+			inputs = inputs[1:]
 		}
-		remainingCount--
-		return true
+		return isInput
 	})
+	if len(r.Holders) > 0 {
+		state.DeduplicatedSlot = state.Slot
+	}
+}
+
+// findInputs returns, oldest first, the live packs that operation replaces, condemns or retires.
+func (s *State) findInputs(operation *Operation) []*Pack {
+	switch {
+	case operation.Replace != nil:
+		return s.findPacks(operation.Replace.Inputs, operation.ValidatedAt)
+	case operation.Condemn != nil:
+		return s.findPacks(operation.Condemn.Inputs, operation.ValidatedAt)
+	case operation.Retire != nil:
+		return copyWithout(s.Packs, func(pack *Pack) bool { return !pack.Condemned })
+	}
+	return nil
+}
+
+// findPacks returns, oldest first, the live packs among packKeys. It searches backward from lastSlot first, because a
+// pack merge is validated at the slot of its newest input, and a busy repository has thousands of packs on both sides.
+func (s *State) findPacks(packKeys []string, lastSlot uint64) (found []*Pack) {
+	isNamed := newKeyMatcher(packKeys)
+	end := sort.Search(len(s.Packs), func(index int) bool { return s.Packs[index].Slot > lastSlot })
+	for index := end - 1; index >= 0 && len(found) < len(packKeys); index-- {
+		if isNamed(s.Packs[index]) {
+			found = append(found, s.Packs[index])
+		}
+	}
+	slices.Reverse(found)
+	for index := end; index < len(s.Packs) && len(found) < len(packKeys); index++ {
+		if isNamed(s.Packs[index]) {
+			found = append(found, s.Packs[index])
+		}
+	}
+	return found
 }
 
 // Fence raises the floors, to at most its own slot. It is valid in every Status.
@@ -79,7 +114,7 @@ type Condemn struct {
 	SegmentNumber uint64 `cbor:"4,keyasint,omitempty"`
 	// SurveyedSegmentCount is the last SegmentNumber that the pruning has searched or added.
 	SurveyedSegmentCount uint64 `cbor:"5,keyasint,omitempty"`
-	// KeepsObjects means that the repository loses no object, as in a split. It affects no verdict, and release 0.4.0 drops it.
+	// KeepsObjects means that the repository loses no object, as in a split. It affects no verdict.
 	KeepsObjects bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -96,7 +131,7 @@ func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict 
 	if state.HasCondemnedPacks() {
 		return reject(Superseded, "pruning is already in progress")
 	}
-	return getFirstRejection(state.checkExists(), state.checkValidation(operation))
+	return getFirstRejection(state.checkExists(), state.checkValidation(operation), state.checkDeduplication(operation))
 }
 
 func (c *Condemn) apply(state draftState, _ *Operation) {

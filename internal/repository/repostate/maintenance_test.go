@@ -1,6 +1,8 @@
 package repostate
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -138,4 +140,25 @@ func TestReplaceOmitsTheManifestsOfItsInputs(t *testing.T) {
 
 	assert.Less(t, len(record.Encode()), 40*len(state.Packs))
 	assert.Equal(t, map[string]bool{state.Packs[0].Key: true, "merged": true}, NewKeySet(state.Apply(record).Packs))
+}
+
+// A busy repository has old packs that no merge takes, and uploads after those of a merge.
+func BenchmarkApplyPackMerge(b *testing.B) {
+	const inputCount, uploadCount = 64, 1000
+	for _, oldCount := range []int{500, 5000, 50000} {
+		state := &State{}
+		for index := range uint64(oldCount + uploadCount) {
+			key := keys.GetPackKey("acme/app", index, sha256.Sum256(fmt.Append(nil, index)))
+			state.Packs, state.Slot = append(state.Packs, &Pack{Key: key, Base: index, Slot: index + 1, AddedAt: index + 1}), index+1
+		}
+		inputs := state.Packs[oldCount : oldCount+inputCount]
+		output := &Pack{Key: keys.GetPackKey("acme/app", state.Slot, [32]byte{}), Base: state.Slot}
+		operation := &Operation{ValidatedAt: inputs[inputCount-1].Slot, Replace: NewReplace(inputs), Pack: output}
+		record := state.Decide([]Proposal{{UploadWindow: newWindow(state, 0), Operation: operation}}, Stamp{})
+		b.Run(fmt.Sprint(oldCount, " old packs"), func(b *testing.B) {
+			for b.Loop() {
+				require.Len(b, state.Apply(record).Packs, len(state.Packs)-inputCount+1)
+			}
+		})
+	}
 }

@@ -28,7 +28,7 @@ type MergeRequestID [16]byte
 // MergeBatch holds the answers to the merge requests that one push decides.
 type MergeBatch struct {
 	Outcomes []MergeOutcome `cbor:"1,keyasint"`
-	// RequiredRefs holds the refs of the merged sources. Release 0.4.0 drops the field, and decides an upload without it.
+	// RequiredRefs holds the refs of the merged sources.
 	RequiredRefs []RequiredRef `cbor:"2,keyasint,omitempty"`
 }
 
@@ -58,6 +58,16 @@ type MergeResult struct {
 	// Tip is the value of the ref after this source.
 	Tip object.ID
 }
+
+// SupersedeMerges rejects every push that decides merge requests and was built on an earlier state.
+// Another repository submits it after it has withdrawn a source of such a push.
+type SupersedeMerges struct{}
+
+func (*SupersedeMerges) evaluateOperation(state *State, _ *Operation) Verdict {
+	return state.checkExists()
+}
+
+func (*SupersedeMerges) apply(state draftState, _ *Operation) { state.EmptyMergeSlot = state.Slot }
 
 // checkMergesUnchanged rejects a push that may decide a merge request a second time.
 // The precondition on its ref covers only the earlier decisions that moved the ref.

@@ -1,6 +1,10 @@
 package repostate
 
-import "github.com/veltrane/packlog/internal/git/object"
+import (
+	"cmp"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
 
 const mergeRequestMagic = "PLMR"
 
@@ -20,8 +24,9 @@ type MergeRequest struct {
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
 	// ResultsSlot, unless 0, replaces ObservedSlot as the slot of the state that gave Results.
 	ResultsSlot uint64 `cbor:"20,keyasint,omitempty"`
-	// Decided, if not nil, replaces the other fields. Release 0.3.0 stored a first copy with Results in this way.
-	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
+	// Version2Decided and Version2IsSquash are read only by DecodeMergeRequest. The first replaces the other fields.
+	Version2Decided  *MergeRequest `cbor:"10,keyasint,omitempty"`
+	Version2IsSquash bool          `cbor:"4,keyasint,omitempty"`
 	// SourceDetails is the stored form of that part of each source. Only Encode and DecodeMergeRequest use it.
 	SourceDetails []MergeSourceDetails `cbor:"11,keyasint,omitempty"`
 	Method        MergeMethod          `cbor:"12,keyasint,omitempty"`
@@ -95,9 +100,15 @@ func (r *MergeRequest) Encode() []byte {
 
 // DecodeMergeRequest parses the stored form of a request.
 func DecodeMergeRequest(data []byte) (*MergeRequest, error) {
-	request, err := decodeFrame(mergeRequestMagic, data, func(r *MergeRequest) bool { return len(r.SourceDetails) <= len(r.Sources) })
+	request, err := decodeFrame(mergeRequestMagic, data, func(r *MergeRequest) bool {
+		r = cmp.Or(r.Version2Decided, r)
+		return len(r.SourceDetails) <= len(r.Sources)
+	})
 	if err != nil {
 		return nil, err
+	}
+	if request = cmp.Or(request.Version2Decided, request); request.Version2IsSquash {
+		request.Method, request.Version2IsSquash = BySquash, false
 	}
 	for index, details := range request.SourceDetails {
 		request.Sources[index].MergeSourceDetails = details

@@ -16,38 +16,44 @@ type Operation struct {
 	// RequestID, unless 0, makes the operation a Duplicate if a copy of its request was decided after ExpiredSlot.
 	RequestID   RequestID `cbor:"20,keyasint,omitempty"`
 	ExpiredSlot uint64    `cbor:"21,keyasint,omitempty"`
-	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
-	// and Retire may carry one. The log assigns its Key and Base.
+	// Pack becomes live if the operation is accepted. Push, Replace, Promote,
+	// Condemn and Retire may carry one. The log assigns its Key and Base.
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
 	// IsVersion1 gives a Push the effect that it has in format version 1.
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
-	// Merges is set on a Push of one ref that decides merge requests. A slot also gives an empty one to an accepted Push with ChecksPeeledTags.
+	// Merges is set on a Push of one ref that decides merge requests. Version 3 also has an empty one on a Push with ChecksPeeledTags.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
 	// Position names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
-	// It is nil in an upload of an earlier format version, which must not be proposed.
+	// It is nil in an upload of version 1 or 2, which must not be proposed.
 	Position *Position `cbor:"24,keyasint,omitempty"`
 	// Version2Position is read only by CutPosition.
 	Version2Position *legacyPosition `cbor:"0,keyasint,omitempty"`
 
-	Push            *Push            `cbor:"4,keyasint,omitempty"`
-	Replace         *Replace         `cbor:"5,keyasint,omitempty"`
-	Fence           *Fence           `cbor:"6,keyasint,omitempty"`
-	Condemn         *Condemn         `cbor:"7,keyasint,omitempty"`
-	Retire          *Retire          `cbor:"8,keyasint,omitempty"`
-	Create          *Create          `cbor:"9,keyasint,omitempty"`
-	Delete          *Delete          `cbor:"10,keyasint,omitempty"`
-	Configure       *Configure       `cbor:"11,keyasint,omitempty"`
-	Freeze          *Freeze          `cbor:"12,keyasint,omitempty"`
-	AddPin          *AddPin          `cbor:"13,keyasint,omitempty"`
-	Unpin           *Unpin           `cbor:"14,keyasint,omitempty"`
-	ReleaseSource   *ReleaseSource   `cbor:"15,keyasint,omitempty"`
-	AddLargeObjects *AddLargeObjects `cbor:"16,keyasint,omitempty"`
-	Refusal         *Refusal         `cbor:"22,keyasint,omitempty"`
-	JoinRename      *JoinRename      `cbor:"23,keyasint,omitempty"`
-	ReserveRef      *ReserveRef      `cbor:"25,keyasint,omitempty"`
-	Reset           *Reset           `cbor:"26,keyasint,omitempty"`
-	ReplaceLayers   *ReplaceLayers   `cbor:"35,keyasint,omitempty"`
-	ReserveSlot     *ReserveSlot     `cbor:"32,keyasint,omitempty"`
+	Push          *Push          `cbor:"4,keyasint,omitempty"`
+	Replace       *Replace       `cbor:"5,keyasint,omitempty"`
+	Promote       *Promote       `cbor:"70,keyasint,omitempty"`
+	Fence         *Fence         `cbor:"6,keyasint,omitempty"`
+	Condemn       *Condemn       `cbor:"7,keyasint,omitempty"`
+	Retire        *Retire        `cbor:"8,keyasint,omitempty"`
+	Create        *Create        `cbor:"9,keyasint,omitempty"`
+	Delete        *Delete        `cbor:"10,keyasint,omitempty"`
+	Configure     *Configure     `cbor:"11,keyasint,omitempty"`
+	Freeze        *Freeze        `cbor:"12,keyasint,omitempty"`
+	AddPin        *AddPin        `cbor:"13,keyasint,omitempty"`
+	Unpin         *Unpin         `cbor:"14,keyasint,omitempty"`
+	ReleaseSource *ReleaseSource `cbor:"15,keyasint,omitempty"`
+	AddLFSObjects *AddLFSObjects `cbor:"16,keyasint,omitempty"`
+	Refusal       *Refusal       `cbor:"22,keyasint,omitempty"`
+	JoinRename    *JoinRename    `cbor:"23,keyasint,omitempty"`
+	ReserveRef    *ReserveRef    `cbor:"25,keyasint,omitempty"`
+	Reset         *Reset         `cbor:"26,keyasint,omitempty"`
+	ReplaceLayers *ReplaceLayers `cbor:"35,keyasint,omitempty"`
+	ReserveSlot   *ReserveSlot   `cbor:"32,keyasint,omitempty"`
+
+	SupersedeMerges   *SupersedeMerges   `cbor:"41,keyasint,omitempty"`
+	CondemnLFSObjects *CondemnLFSObjects `cbor:"80,keyasint,omitempty"`
+	RetireLFSObjects  *RetireLFSObjects  `cbor:"81,keyasint,omitempty"`
+	ReleaseLFSKeys    *ReleaseLFSKeys    `cbor:"82,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -59,7 +65,7 @@ type change interface {
 }
 
 // getChange returns the field that is set and its name, or a nil change.
-func (o *Operation) getChange() (change, string) {
+func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one case for each kind.
 	switch {
 	case o.Push != nil && o.IsVersion1:
 		return version1Push{o.Push}, "push"
@@ -67,6 +73,8 @@ func (o *Operation) getChange() (change, string) {
 		return o.Push, "push"
 	case o.Replace != nil:
 		return o.Replace, "replace"
+	case o.Promote != nil:
+		return o.Promote, "promote"
 	case o.Fence != nil:
 		return o.Fence, "fence"
 	case o.Condemn != nil:
@@ -87,14 +95,22 @@ func (o *Operation) getChange() (change, string) {
 		return o.Unpin, "unpin"
 	case o.ReleaseSource != nil:
 		return o.ReleaseSource, "release_source"
-	case o.AddLargeObjects != nil:
-		return o.AddLargeObjects, "add_large_objects"
+	case o.AddLFSObjects != nil:
+		return o.AddLFSObjects, "add_large_objects"
+	case o.CondemnLFSObjects != nil:
+		return o.CondemnLFSObjects, "condemn_large_objects"
+	case o.RetireLFSObjects != nil:
+		return o.RetireLFSObjects, "retire_large_objects"
+	case o.ReleaseLFSKeys != nil:
+		return o.ReleaseLFSKeys, "release_large_objects"
 	case o.Refusal != nil:
 		return o.Refusal, "refusal"
 	case o.JoinRename != nil:
 		return o.JoinRename, "join_rename"
 	case o.ReserveRef != nil:
 		return o.ReserveRef, "reserve_ref"
+	case o.SupersedeMerges != nil:
+		return o.SupersedeMerges, "supersede_merges"
 	case o.ReplaceLayers != nil:
 		return o.ReplaceLayers, "replace_layers"
 	case o.Reset != nil:
@@ -113,7 +129,7 @@ func (o *Operation) GetKind() string {
 
 // EvaluateOperation returns the verdict that operation would get as the next one after s.
 func (s *State) EvaluateOperation(operation *Operation) Verdict {
-	return s.evaluateStoredOperation(s.advanceRequiredRefs(operation, s, &Record{}))
+	return s.evaluateStoredOperation(s.advanceRequiredRefs(operation, s, &SlotRecord{}))
 }
 
 // evaluateStoredOperation applies only the rules, which read nothing that a checkpoint lacks.

@@ -28,6 +28,8 @@ type Pack struct {
 	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
 	// Contents is set if the pack replaced others. It spans the AddedAt of the packs that first held its objects.
 	Contents SequenceRange `cbor:"10,keyasint,omitzero"`
+	// IsPromoted means that the default branch reached every object of the pack: a Promote added it, or it replaced only such packs.
+	IsPromoted bool `cbor:"70,keyasint,omitempty"`
 	// Sections is set only in the packs of a Layer.
 	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }
@@ -72,7 +74,7 @@ func (s draftState) addPack(pack *Pack, addedAt uint64) *Pack {
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
 	} else {
-		added.Contents = SequenceRange{} // Those of an inherited pack refer to another log.
+		added.Contents, added.IsPromoted = SequenceRange{}, false // Those of an inherited pack refer to another log.
 	}
 	if added.IsLFSPrefix() {
 		s.LFSPrefixes = append(s.LFSPrefixes, &added)

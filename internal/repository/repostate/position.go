@@ -36,9 +36,9 @@ func (m *Metadata) GetPosition() Position {
 }
 
 // GetPosition returns the position of the record. It encodes a record that is from neither DecodeRecord nor Seal.
-func (r *Record) GetPosition() Position {
+func (r *SlotRecord) GetPosition() Position {
 	switch {
-	case r.LegacyVersion != 0:
+	case r.IsLegacy():
 		return newLegacyPosition(r.Slot, r.Stamp)
 	case r.hash.IsZero():
 		return Position{Slot: r.Slot, Hash: hashSlot(r.Encode())}
@@ -48,7 +48,7 @@ func (r *Record) GetPosition() Position {
 }
 
 // Seal is Encode for the writer of the slot. It retains the hash, so the record must not change afterwards.
-func (r *Record) Seal() []byte {
+func (r *SlotRecord) Seal() []byte {
 	data := r.Encode()
 	r.hash = hashSlot(data)
 	return data
@@ -56,7 +56,7 @@ func (r *Record) Seal() []byte {
 
 // FollowsState reports whether r, the record of slot state.Slot+1, may be applied to state. That
 // is false if r was written on other content of the slot of state, or is a placeholder.
-func (r *Record) FollowsState(state *State) bool {
+func (r *SlotRecord) FollowsState(state *State) bool {
 	switch {
 	case r.IsPlaceholder:
 		return false
@@ -68,13 +68,13 @@ func (r *Record) FollowsState(state *State) bool {
 }
 
 // FollowsRecord is FollowsState for the state after predecessor.
-func (r *Record) FollowsRecord(predecessor *Record) bool {
+func (r *SlotRecord) FollowsRecord(predecessor *SlotRecord) bool {
 	return r.FollowsState(new(State).beginSlot(predecessor.Slot, predecessor.Stamp, predecessor.getStateHash()).State)
 }
 
 // getStateHash returns the Metadata.Hash of the state after r.
-func (r *Record) getStateHash() SlotHash {
-	if r.LegacyVersion != 0 {
+func (r *SlotRecord) getStateHash() SlotHash {
+	if r.IsLegacy() {
 		return SlotHash{}
 	}
 	return r.GetPosition().Hash

@@ -25,7 +25,7 @@ func (o *Operation) SetObservedSlot(slot uint64) {
 func (s *State) checkPreconditions(operation *Operation) Verdict {
 	check := preconditionCheck{s, operation.GetObservedSlot()}
 	switch {
-	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.JoinRename != nil:
+	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.ReleaseLFSKeys != nil, operation.JoinRename != nil:
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
 		return check.checkNotCreated()
@@ -35,7 +35,7 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 		return getFirstRejection(check.checkSameRepository(), check.checkRefsUnchanged(operation.Push), check.checkSettingsUnchanged())
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
 		return getFirstRejection(check.checkNotDeleted(), s.checkMergesUnchanged(operation), check.checkRefsUnchanged(operation.Push))
-	case operation.AddLargeObjects != nil: // So do uploads of Git LFS objects.
+	case operation.AddLFSObjects != nil: // So do uploads of Git LFS objects.
 		return check.checkNotDeleted()
 	case operation.Configure != nil, operation.Freeze != nil && operation.Freeze.Target != "":
 		return getFirstRejection(check.checkSameRepository(), check.checkSettingsUnchanged())
@@ -106,8 +106,8 @@ func (c preconditionCheck) checkRefsUnchanged(push *Push) (verdict Verdict) {
 		if ref.Slot > c.observedSlot {
 			return rejectChangedRef(name, ref.Slot)
 		}
-		if !isKnown && c.DeltaHorizon > c.observedSlot {
-			verdict = reject(Unverified, "observed at slot %d, and ref deletions through slot %d are forgotten", c.observedSlot, c.DeltaHorizon)
+		if !isKnown && c.TombstoneHorizon > c.observedSlot {
+			verdict = reject(Unverified, "observed at slot %d, and ref deletions through slot %d are forgotten", c.observedSlot, c.TombstoneHorizon)
 		}
 	}
 	return verdict
@@ -144,7 +144,7 @@ func rejectChangedRef(name string, slot uint64) Verdict {
 
 // CheckRecord resolves an Unverified verdict. It rejects the operation if record, which
 // follows its observed slot, may change one of its refs or settings.
-func (o *Operation) CheckRecord(record *Record) Verdict {
+func (o *Operation) CheckRecord(record *SlotRecord) Verdict {
 	if record.IsLost {
 		return Verdict{Code: Stale, ChangedSlot: record.Slot, Message: "stale info: the history after the observed slot is lost"}
 	}

@@ -44,8 +44,12 @@ type Push struct {
 	RefQuota *RefQuota `cbor:"6,keyasint,omitempty"`
 	// RetainedIDs holds the heads of an import's batches. They count as ref values that this slot discards.
 	RetainedIDs []object.ID `cbor:"7,keyasint,omitempty"`
-	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags. Release 0.4.0 drops the field, and decides an upload without it.
+	// ChecksPeeledTags lets the required checks of a commit count for its annotated tags.
 	ChecksPeeledTags bool `cbor:"20,keyasint,omitempty"`
+	// TrustedBranches is nil unless the check of denied paths depends on more than the updated refs.
+	TrustedBranches *TrustedBranches `cbor:"80,keyasint,omitempty"`
+	// KeptHead, in a rewind of the default branch, is zero or a former value of that branch which its new value reaches.
+	KeptHead object.ID `cbor:"81,keyasint,omitzero"`
 }
 
 // GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
@@ -114,7 +118,7 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	if verdict := p.RefQuota.CheckUpdates(RefView{state}, p.Updates, maxQuotaScanCount); !verdict.IsAccepted() {
 		return verdict
 	}
-	return getFirstRejection(state.checkMergedSources(operation.Merges), state.checkValidation(operation))
+	return getFirstRejection(state.checkMergedSources(operation.Merges), state.checkValidation(operation), state.CheckTrustedBranches(p.TrustedBranches, p.Updates))
 }
 
 // getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".
@@ -203,7 +207,7 @@ func (p *Push) apply(state draftState, operation *Operation) {
 		state.recordDiscard() // No ref reaches the copied source of a merge after a squash or a conflict.
 	}
 	if operation.Merges != nil {
-		state.dropDecidedReservations(operation.Merges)
+		state.dropDecidedLeases(operation.Merges)
 	}
 	if p.Configure != nil {
 		p.Configure.apply(state, operation)

@@ -23,7 +23,7 @@ type recentChanges struct {
 
 type slotChanges struct {
 	// settings has only the decisions that changed settings or started a rename.
-	settings Record
+	settings SlotRecord
 	// deletedNameHashes and rewoundNameHashes are sorted. The latter covers the other updates that may be no fast-forward.
 	deletedNameHashes, rewoundNameHashes []uint64
 	size                                 int
@@ -33,9 +33,9 @@ var refNameSeed = maphash.MakeSeed()
 
 func hashRefName(name string) uint64 { return maphash.String(refNameSeed, name) }
 
-func listSlotChanges(record *Record) *slotChanges {
+func listSlotChanges(record *SlotRecord) *slotChanges {
 	const bytesPerHash, bytesPerOperation = 8, 512
-	changes := &slotChanges{settings: Record{Slot: record.Slot}}
+	changes := &slotChanges{settings: SlotRecord{Slot: record.Slot}}
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
 		if !decision.Verdict.IsAccepted() {
@@ -95,7 +95,7 @@ func (r recentChanges) alignTo(slot uint64) recentChanges {
 }
 
 // addRecord returns the changes up to record.
-func (r recentChanges) addRecord(record *Record) recentChanges {
+func (r recentChanges) addRecord(record *SlotRecord) recentChanges {
 	r = r.alignTo(record.Slot - 1)
 	r.lastSlot = record.Slot
 	if changes := listSlotChanges(record); changes.size > 0 {
@@ -129,7 +129,7 @@ func (s *State) provesPreconditions(operation *Operation) bool {
 
 // isIndependentOf is stricter than CheckRecord: it also excludes a setting that got the same value. The operation
 // may then be an abandoned one that was repeated, and accepting it would supersede its client's next change.
-func (o *Operation) isIndependentOf(record *Record) bool {
+func (o *Operation) isIndependentOf(record *SlotRecord) bool {
 	own := o.GetConfigure()
 	isRepetition := func(decision Decision) bool {
 		other := decision.Operation.GetConfigure()

@@ -8,7 +8,7 @@ import (
 // ErrLostHistory reports that an answer depends on the decisions of a slot that no repair could rebuild.
 var ErrLostHistory = errors.New("the store has lost a part of the repository's history")
 
-// UploadID identifies an announcement: it is the start of the SHA-256 in its key.
+// UploadID identifies an upload: it is the start of the SHA-256 in its key.
 type UploadID [16]byte
 
 // UploadWindow admits an operation to one of the slots Base+1 through Expiry.
@@ -34,8 +34,8 @@ type Stamp struct {
 	IsEstablished                bool   `cbor:"8,keyasint,omitempty"`
 }
 
-// Record is the content of a slot.
-type Record struct {
+// SlotRecord is the content of a slot.
+type SlotRecord struct {
 	Slot      uint64 `cbor:"1,keyasint"`
 	Stamp     `cbor:"2,keyasint"`
 	Decisions DecisionList `cbor:"3,keyasint"`
@@ -47,7 +47,7 @@ type Record struct {
 	IsPlaceholder bool `cbor:"7,keyasint,omitempty"`
 	// LastResetSlot is the slot of the last Reset up to this one, or 0.
 	LastResetSlot uint64 `cbor:"8,keyasint,omitempty"`
-	// AcceptedDigest covers the uploads that this and the earlier slots of version 3 accepted after LastResetSlot.
+	// AcceptedDigest covers the uploads that this and the earlier slots since version 3 accepted after LastResetSlot.
 	AcceptedDigest UploadDigest `cbor:"9,keyasint,omitzero"`
 	// IsLost means that the record is the Substitute of a slot whose decisions are unknown.
 	IsLost bool `cbor:"10,keyasint,omitempty"`
@@ -59,17 +59,17 @@ type Record struct {
 	// It takes the place of the record's own, so the next slot still follows it.
 	OriginalHash SlotHash `cbor:"22,keyasint,omitzero"`
 
-	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
-	LegacyVersion byte `cbor:"-"`
+	// EarlierVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
+	EarlierVersion byte `cbor:"-"`
 	// Version2Digest is how format version 2 stores PredecessorHash. Decoding converts it.
 	Version2Digest uint32 `cbor:"5,keyasint,omitempty"`
 
-	// hash is set by Seal, and by DecodeRecord unless the record has a LegacyVersion.
+	// hash is set by Seal, and by DecodeRecord unless the record IsLegacy.
 	hash SlotHash
 }
 
 // GetLatestTime returns the latest time at which r may have been written. It ignores a LatestTime that is not before limit, as from a fast clock.
-func (r *Record) GetLatestTime(limit time.Time) time.Time {
+func (r *SlotRecord) GetLatestTime(limit time.Time) time.Time {
 	if r.LatestTime > r.Time && r.LatestTime.ToTime().Before(limit) {
 		return r.LatestTime.ToTime()
 	}
@@ -90,6 +90,8 @@ type Decision struct {
 	Expiry    uint64
 	Operation *Operation
 	Verdict   Verdict
+	// RefLookups is nil if applying the decision reads no ref, and before format version 4. DecisionList stores it.
+	RefLookups *RefLookups `cbor:"-"`
 }
 
 // NeedsDecision reports whether some slot after s may hold a decision on window.
@@ -98,22 +100,23 @@ func (s *State) NeedsDecision(window UploadWindow) bool {
 }
 
 // Apply returns the state after record, which must be that of slot s.Slot+1 unless it holds a Reset.
-func (s *State) Apply(record *Record) *State {
+func (s *State) Apply(record *SlotRecord) *State {
 	next := s.beginSlot(record.Slot, record.Stamp, record.getStateHash())
+	next.hasEarlierVersion = record.EarlierVersion != 0
 	for _, decision := range record.Decisions {
 		next.applyDecision(decision)
 	}
 	next.AcceptedDigest, next.IsIncomplete = record.AcceptedDigest, next.IsIncomplete || record.IsLost
 	next.decided = next.decided.add(record.Slot, record.Decisions)
 	next.recent = next.recent.addRecord(record)
-	if record.LegacyVersion == 1 {
+	if record.EarlierVersion == 1 {
 		next.completeVersion1()
 	}
 	return next.State
 }
 
 // ApplyThrough is Apply, but stops after the operation that raises State.Sequence to sequence.
-func (s *State) ApplyThrough(record *Record, sequence uint64) *State {
+func (s *State) ApplyThrough(record *SlotRecord, sequence uint64) *State {
 	prefix := *record
 	prefix.Decisions = copyWithout(record.Decisions, func(decision Decision) bool { return !decision.Verdict.IsAccepted() })[:sequence-s.Sequence]
 	return s.Apply(&prefix)
@@ -127,21 +130,29 @@ type Proposal struct {
 
 // CountContradictions decides the operations of record again, which no reader does. It counts
 // those that were decided twice or too late, or whose verdict does not follow from s.
-func (s *State) CountContradictions(record *Record) int {
-	if record.LegacyVersion == 1 || record.GetReset() != nil || s.IsIncomplete { // The current rules did not decide these on s.
+func (s *State) CountContradictions(record *SlotRecord) int {
+	if record.EarlierVersion == 1 || record.GetReset() != nil || s.IsIncomplete { // The current rules did not decide these on s.
 		return 0
 	}
+	count := s.countChangedVerdicts(record)
+	if expired := s.withExpiredClaims(record); count > 0 && expired != nil {
+		return min(count, expired.countChangedVerdicts(record))
+	}
+	return count
+}
+
+func (s *State) countChangedVerdicts(record *SlotRecord) int {
 	proposals := make([]Proposal, len(record.Decisions))
 	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
 	for index, decision := range record.Decisions {
-		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.getVerifiableOperation()}
+		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: record.getVerifiableOperation(decision)}
 		if decision.Verdict.Code != Fenced { // A slot does not store the base of a window.
 			proposals[index].UploadWindow.Base = s.Slot
 		}
 		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
 	}
 	count := len(record.Decisions)
-	for _, decision := range s.decideProposals(proposals, record.Stamp, false).Decisions {
+	for _, decision := range s.decideProposals(proposals, record.Stamp, record).Decisions {
 		if decision.Verdict.IsAccepted() == wasAccepted[decision.ID] {
 			count--
 		}
@@ -152,15 +163,22 @@ func (s *State) CountContradictions(record *Record) int {
 // Decide evaluates proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
 // slot may not hold, and repeated ones.
-func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
-	return s.decideProposals(proposals, stamp, true)
+func (s *State) Decide(proposals []Proposal, stamp Stamp) *SlotRecord {
+	return s.decideProposals(proposals, stamp, nil)
 }
 
-// decideProposals with isWriter moves the observed slot of an Unverified operation to the record's, if its
-// preconditions are known to hold, and advances required refs. The stored operation then gets its verdict from the rules alone.
-func (s *State) decideProposals(proposals []Proposal, stamp Stamp, isWriter bool) *Record {
-	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash, LastResetSlot: s.LastReset.Slot}
-	scratch := s.beginSlot(record.Slot, stamp, SlotHash{}) // No rule reads the hash, or a field that depends on it.
+// pendingHash stands for the hash of a slot that is being decided, which no rule reads. A zero one would mean format version 2.
+var pendingHash = SlotHash{1}
+
+// decideProposals decides the operations of stored again, unless that is nil. It is then the slot's writer, and moves the observed slot
+// of an Unverified operation to the record's, if its preconditions are known to hold, and advances required refs.
+// The stored operation then gets its verdict from the rules alone.
+func (s *State) decideProposals(proposals []Proposal, stamp Stamp, stored *SlotRecord) *SlotRecord {
+	record := &SlotRecord{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash, LastResetSlot: s.LastReset.Slot}
+	scratch, isWriter := s.beginSlot(record.Slot, stamp, pendingHash), stored == nil
+	if !isWriter && stored.EarlierVersion != 0 { // Those writers left HeadHistory unchanged within their slot.
+		scratch.Hash = SlotHash{}
+	}
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
 		window := proposal.UploadWindow
@@ -184,10 +202,7 @@ func (s *State) decideProposals(proposals []Proposal, stamp Stamp, isWriter bool
 		if slot := scratch.FindRequest(proposal.Operation); slot != 0 {
 			decision.Verdict = Verdict{Code: Duplicate, ChangedSlot: slot, Message: "a copy of the request has a verdict"}
 		}
-		if isWriter {
-			decision.Operation = scratch.newCompatibleOperation(decision.Operation, decision.Verdict)
-		}
-		scratch.applyDecision(decision)
+		decision.RefLookups = scratch.applyAndRecordLookups(decision)
 		record.Decisions = append(record.Decisions, decision)
 	}
 	record.AcceptedDigest = s.AcceptedDigest.Xor(record.Decisions.ComputeDigest())

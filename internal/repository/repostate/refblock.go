@@ -32,6 +32,23 @@ func encodeRefs(refs []Ref) []byte {
 	return writer.data
 }
 
+// encodeSingleRef returns the block of ref, or nil if its ID is zero.
+func encodeSingleRef(ref Ref) []byte {
+	if ref.ID.IsZero() {
+		return nil
+	}
+	return encodeRefs([]Ref{ref})
+}
+
+// parseSingleRef is the inverse of encodeSingleRef.
+func parseSingleRef(block []byte) (Ref, error) {
+	refs, err := parseRefs(block)
+	if err != nil || len(refs.offsets) == 0 {
+		return Ref{}, err
+	}
+	return refs.getRef(0), nil
+}
+
 // parseRefs validates and indexes the result of encodeRefs, which it retains.
 func parseRefs(data []byte) (*packedRefs, error) {
 	packed, reader := &packedRefs{data: data}, fieldReader{data: data}

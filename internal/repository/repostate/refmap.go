@@ -124,6 +124,22 @@ func (m *RefMap) get(name string) (Ref, bool) {
 	}
 }
 
+// supplyRef makes get need no block for the name of current, whose ID is zero if it is absent. It takes from current only what m lacks.
+func (m *RefMap) supplyRef(slot uint64, current Ref) {
+	if len(m.partitions) == 0 {
+		return
+	}
+	partition := &m.partitions[m.searchPartition(current.Name)]
+	switch change, isChanged := partition.changes.Get(current.Name); {
+	case partition.getStoredRefs() != nil:
+	case !isChanged:
+		m.override(slot, current)
+	case change.isPartial:
+		change.RequestIDs, change.isPartial = current.RequestIDs, false
+		m.override(slot, change)
+	}
+}
+
 // add creates ref in the unpublished state of slot. Like update and remove, it needs no block.
 func (m *RefMap) add(slot uint64, ref Ref) {
 	m.length++

@@ -39,7 +39,16 @@ func (r *lazyReader) readRefs(read func(RefView)) {
 }
 
 func applyOperation(state *State, operation Operation) *State {
-	return state.Apply(&Record{Slot: state.Slot + 1, Decisions: DecisionList{{Operation: &operation}}})
+	return state.Apply(&SlotRecord{Slot: state.Slot + 1, Decisions: DecisionList{{Operation: &operation}}})
+}
+
+// decideOperation returns the stored record of operation after state, which must be loaded whole and accept it.
+func decideOperation(t require.TestingT, state *State, operation Operation) *SlotRecord {
+	operation.ValidatedAt = state.Slot
+	record, err := DecodeRecord(state.Decide([]Proposal{{UploadWindow: newWindow(state, 0), Operation: &operation}}, Stamp{}).Encode(), state.Slot+1)
+	require.NoError(t, err)
+	require.Zero(t, record.Decisions[0].Verdict)
+	return record
 }
 
 func newStateWithBranches(branchCount int) *State {
@@ -157,5 +166,27 @@ func BenchmarkListLikelyBases(b *testing.B) {
 	for b.Loop() {
 		state = applyOperation(state, newPush(newUpdate(fmt.Sprint("agent/", state.Slot, "/work"), 0, 1)))
 		state.ListLikelyBases()
+	}
+}
+
+// BenchmarkWriteRefTable replaces the table of a million refs, of which 8,192 have changed.
+func BenchmarkWriteRefTable(b *testing.B) {
+	const branchCount = 1_000_000
+	state := &State{}
+	for first := 0; first < branchCount; first += 1000 {
+		push := Operation{Actor: fmt.Sprint("agent-", first), Pack: &Pack{}, Push: &Push{}}
+		for index := first; index < first+1000; index++ {
+			push.Push.Updates = append(push.Push.Updates, newUpdate(fmt.Sprint("agent-", index%5000, "/task-", index), 0, 1))
+		}
+		state = applyOperationAt(state, first, push)
+	}
+	var updates []RefUpdate
+	for index := range 8192 {
+		updates = append(updates, newUpdate(fmt.Sprint("agent-", index%5000, "/task-", index), 1, 2))
+	}
+	state = applyOperation(new(State).ApplyCheckpoint(state.NewCheckpoint(0)), newPush(updates...))
+	b.ReportAllocs()
+	for b.Loop() {
+		b.ReportMetric(float64(len(state.NewCheckpoint(0).DetachRefs())), "stored-bytes")
 	}
 }

@@ -16,7 +16,6 @@ const (
 	MaxRefRuleCount       = 100
 	maxRequiredCheckCount = 20
 	maxCheckNameLength    = 100
-	minExpirySeconds      = 60
 	maxExpirySeconds      = 100 * 365 * 24 * 60 * 60
 )
 
@@ -50,8 +49,8 @@ func (r RefRule) checkFields() Verdict {
 	if err := refname.ValidatePattern(r.Pattern); err != nil {
 		return reject(Invalid, "%v", err)
 	}
-	if seconds := r.ExpireAfterSeconds; seconds != 0 && (seconds < minExpirySeconds || seconds > maxExpirySeconds) {
-		return reject(Invalid, "refs cannot expire after %d seconds: expected %d seconds to 100 years", seconds, minExpirySeconds)
+	if seconds := r.ExpireAfterSeconds; seconds < 0 || seconds > maxExpirySeconds {
+		return reject(Invalid, "refs cannot expire after %d seconds: expected a positive time of at most 100 years", seconds)
 	}
 	if len(r.RequiredChecks) > maxRequiredCheckCount {
 		return reject(Invalid, "count of required checks exceeds the limit of %d", maxRequiredCheckCount)
@@ -140,7 +139,7 @@ func (s *Settings) ListRequiredChecks(name string, commit object.ID) (required [
 func (v RefView) MayHaveChangedChecks(name string, commit object.ID, afterSlot uint64) bool {
 	return max(v.ConfiguredSlot, v.DeletedSlot) > afterSlot || slices.ContainsFunc(v.ListRequiredChecks(name, commit), func(checkName string) bool {
 		ref, isKnown := v.findLastChange(checkName, afterSlot)
-		return ref.Slot > afterSlot || !isKnown && v.DeltaHorizon > afterSlot
+		return ref.Slot > afterSlot || !isKnown && v.TombstoneHorizon > afterSlot
 	})
 }
 
@@ -164,24 +163,4 @@ func (s *State) checkRequiredChecks(update *RefUpdate, operation *Operation) Ver
 		}
 	}
 	return Verdict{}
-}
-
-// HasExpiringRefs reports whether a rule lets any ref expire.
-func (s *Settings) HasExpiringRefs() bool {
-	return slices.ContainsFunc(s.RefRules, func(rule RefRule) bool { return rule.ExpireAfterSeconds != 0 })
-}
-
-// GetExpiry returns the time from which collection may delete ref, or the zero time if it never may.
-func (s *State) GetExpiry(ref Ref) (expiry time.Time) {
-	updatedAt := cmp.Or(ref.UpdatedAt, s.RefRulesChangedAt).ToTime()
-	for _, rule := range s.RefRules {
-		ruleExpiry := updatedAt.Add(rule.getLifetime())
-		if rule.ExpireAfterSeconds != 0 && (expiry.IsZero() || ruleExpiry.Before(expiry)) && refname.Match(rule.Pattern, ref.Name) {
-			expiry = ruleExpiry
-		}
-	}
-	if expiry.IsZero() || ref.Name == s.Head || s.IsProtected(ref.Name) {
-		return time.Time{}
-	}
-	return expiry
 }

@@ -12,7 +12,7 @@ import (
 // Release 0.4.0 rejects the tag, and stores the push without ChecksPeeledTags.
 func TestVerdictOnAnAnnotatedTagFollowsFromItsStoredPush(t *testing.T) {
 	commit, tag := object.SHA1.HashObject(object.TypeCommit, nil), object.SHA1.HashObject(object.TypeTag, nil)
-	decide := func(state *repostate.State, operation repostate.Operation) *repostate.Record {
+	decide := func(state *repostate.State, operation repostate.Operation) *repostate.SlotRecord {
 		operation.ValidatedAt = state.Slot
 		window := repostate.UploadWindow{ID: repostate.UploadID{byte(state.Slot)}, Base: state.Slot, Expiry: state.Slot + 1}
 		return state.Decide([]repostate.Proposal{{UploadWindow: window, Operation: &operation}}, repostate.Stamp{})

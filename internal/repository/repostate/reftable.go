@@ -22,6 +22,8 @@ type RefTable struct {
 	Data []byte `cbor:"2,keyasint,omitempty"`
 	// Excerpt is set if the table is detached. It holds the likely bases, encoded as a block.
 	Excerpt []byte `cbor:"3,keyasint,omitempty"`
+	// BlockExpiries is set if the table was stored detached and refs may expire. It holds the earliest State.GetExpiry of each block, or 0.
+	BlockExpiries []Timestamp `cbor:"4,keyasint,omitempty"`
 
 	// slot is that of the table's checkpoint.
 	slot uint64
@@ -69,30 +71,34 @@ func LoadBlocks(blocks []*RefBlock, data []byte, offset int64) error {
 // newRefTable returns the table of about refCount sorted refs for the checkpoint of slot.
 func newRefTable(slot uint64, refs iter.Seq[Ref], refCount int) RefTable {
 	var table RefTable
+	var encodedBlocks [][]byte
+	appendBlock := func(refs []Ref) {
+		data := encodeRefs(refs)
+		block := &RefBlock{FirstName: refs[0].Name, RefCount: uint32(len(refs)), Size: uint32(len(data)), Checksum: crc32.Checksum(data, checksumTable)}
+		table.Blocks, encodedBlocks = append(table.Blocks, block), append(encodedBlocks, data)
+	}
 	blockRefCount := max(minBlockRefCount, refCount/maxBlockCount+1)
 	pending := make([]Ref, 0, min(refCount, blockRefCount))
 	for ref := range refs {
 		pending = append(pending, ref)
 		if len(pending) == blockRefCount {
-			table.appendBlock(pending)
+			appendBlock(pending)
 			pending = pending[:0]
 		}
 	}
 	if len(pending) > 0 {
-		table.appendBlock(pending)
+		appendBlock(pending)
 	}
+	table.Data = slices.Concat(encodedBlocks...)
 	_ = table.openBlocks(slot) // It parses what appendBlock has just encoded.
 	return table
 }
 
-func (t *RefTable) appendBlock(refs []Ref) {
-	data := encodeRefs(refs)
-	block := &RefBlock{FirstName: refs[0].Name, RefCount: uint32(len(refs)), Size: uint32(len(data)), Checksum: crc32.Checksum(data, checksumTable)}
-	t.Blocks, t.Data = append(t.Blocks, block), append(t.Data, data...)
-}
-
 // openBlocks sets the fields that are not stored, and loads the blocks unless the table is detached.
 func (t *RefTable) openBlocks(slot uint64) error {
+	if len(t.BlockExpiries) > 0 && len(t.BlockExpiries) != len(t.Blocks) {
+		return errMalformedField
+	}
 	t.slot = slot
 	offset := int64(0)
 	for index, block := range t.Blocks {

@@ -23,13 +23,22 @@ func (s *State) ReadRefs(read func(RefView)) (missing []*RefBlock) {
 	return slices.SortedFunc(maps.Keys(recorder.blocks), func(left, right *RefBlock) int { return cmp.Compare(left.Offset, right.Offset) })
 }
 
-// TryApply is Apply for a state that need not be loaded whole. It returns either the next state or the blocks to load first.
-func (s *State) TryApply(record *Record) (next *State, missing []*RefBlock) {
-	if missing = s.ReadRefs(func(refs RefView) { next = refs.Apply(record) }); len(missing) > 0 {
-		return nil, missing
+// TryApply is Apply for a state that need not be loaded whole. It returns nil if record needs an unloaded block.
+func (s *State) TryApply(record *SlotRecord) (next *State) {
+	if missing := s.ReadRefs(func(refs RefView) { next = refs.Apply(record) }); len(missing) > 0 {
+		return nil
 	}
 	next.Refs.misses = nil
-	return next, nil
+	return next
+}
+
+// ApplyRecords returns the state after records, which follow v in order. One call finds the unloaded blocks of all of them.
+func (v RefView) ApplyRecords(records []*SlotRecord) *State {
+	state := v.State
+	for _, record := range records {
+		state = state.Apply(record)
+	}
+	return state
 }
 
 // ListUnloadedBlocks returns the blocks that a read of the refs in names would have to load.

@@ -33,7 +33,7 @@ func (s *State) findChangedSource(batch *MergeBatch) (changed *RequiredRef) {
 
 // advanceRequiredRefs returns operation with the current value of each required ref that is known to have had only fast-forwards
 // after the observed slot. Pushes to a source then reject no merge. s is previous after the decisions of record.
-func (s *State) advanceRequiredRefs(operation *Operation, previous *State, record *Record) *Operation {
+func (s *State) advanceRequiredRefs(operation *Operation, previous *State, record *SlotRecord) *Operation {
 	if s.findChangedSource(operation.Merges) == nil {
 		return operation
 	}

@@ -74,9 +74,9 @@ func (s ResetSummary) InterruptsChainAt(slot uint64) bool {
 }
 
 // NewRecord returns the record of the slot after r.State, which holds r as an operation of actor.
-func (r *Reset) NewRecord(actor string, stamp Stamp) *Record {
+func (r *Reset) NewRecord(actor string, stamp Stamp) *SlotRecord {
 	slot := r.State.Metadata.Slot + 1
-	return &Record{
+	return &SlotRecord{
 		Slot: slot, Stamp: stamp, LastResetSlot: slot,
 		Decisions: DecisionList{{Expiry: slot, Operation: &Operation{Actor: actor, ValidatedAt: slot - 1, Reset: r}}},
 	}
@@ -95,7 +95,7 @@ func (r *Reset) GetSummary() ResetSummary {
 }
 
 // GetReset returns the Reset that the record holds, or nil.
-func (r *Record) GetReset() *Reset {
+func (r *SlotRecord) GetReset() *Reset {
 	if len(r.Decisions) != 1 || !r.Decisions[0].Verdict.IsAccepted() {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (r *Record) GetReset() *Reset {
 }
 
 // GetLastResetSlot returns the slot of the last Reset up to the record, or 0.
-func (r *Record) GetLastResetSlot() uint64 { return r.LastResetSlot }
+func (r *SlotRecord) GetLastResetSlot() uint64 { return r.LastResetSlot }
 
 func (*Reset) evaluateOperation(*State, *Operation) Verdict {
 	return reject(Invalid, "a reset cannot be proposed")
@@ -112,8 +112,9 @@ func (*Reset) evaluateOperation(*State, *Operation) Verdict {
 // apply raises both floors to its own slot, which no floor of a lost slot exceeds. No delta checkpoint spans it.
 func (r *Reset) apply(state draftState, _ *Operation) {
 	next := new(State).ApplyCheckpoint(r.State).beginSlot(state.Slot, state.Stamp, state.Hash)
-	next.Sequence++
-	next.Floor, next.ValidationFloor, next.DeltaHorizon = next.Slot, next.Slot, next.Slot
+	next.Sequence, next.hasEarlierVersion = next.Sequence+1, state.hasEarlierVersion
+	next.Floor, next.ValidationFloor = next.Slot, next.Slot
+	next.raiseDeltaHorizon()
 	next.LastReset = r.GetSummary()
 	next.replaceWithCopies(r.PackCopies)
 	if r.IsErasure {

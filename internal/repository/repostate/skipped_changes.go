@@ -7,7 +7,7 @@ import (
 
 // FindSkippedSlots returns the slots that s has skipped by a checkpoint, and that may show a merge which record rejects to have
 // only fast-forwarded sources. record follows s. firstSlot exceeds lastSlot if there are none.
-func (s *State) FindSkippedSlots(record *Record) (firstSlot, lastSlot uint64) {
+func (s *State) FindSkippedSlots(record *SlotRecord) (firstSlot, lastSlot uint64) {
 	lastSlot = s.recent.alignTo(s.Slot).horizon
 	firstSlot = lastSlot + 1
 	for _, decision := range record.Decisions {
@@ -23,7 +23,7 @@ func (s *State) FindSkippedSlots(record *Record) (firstSlot, lastSlot uint64) {
 }
 
 // WithSkippedSlots returns a copy of s that knows the changes of records, which are those of a result of FindSkippedSlots, oldest first.
-func (s *State) WithSkippedSlots(records iter.Seq2[*Record, error]) (*State, error) {
+func (s *State) WithSkippedSlots(records iter.Seq2[*SlotRecord, error]) (*State, error) {
 	var earlier recentChanges
 	for record, err := range records {
 		if err != nil {

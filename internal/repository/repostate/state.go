@@ -3,7 +3,7 @@
 // no I/O, clock or goroutine.
 //
 // The writer of a slot decides operations with State.Decide. Every reader applies
-// the resulting Record with State.Apply and never evaluates a rule again.
+// the resulting SlotRecord with State.Apply and never evaluates a rule again.
 package repostate
 
 import (
@@ -41,12 +41,15 @@ func (s Status) String() string {
 type State struct {
 	Metadata
 	Refs RefMap
-	// LargeObjects holds the Git LFS objects by their hexadecimal SHA-256.
-	LargeObjects Map[LargeObject]
-	// IsIncomplete means that a Record with IsLost was applied after the last Reset. Only past states can be.
+	// LFSObjects holds the Git LFS objects by their hexadecimal SHA-256.
+	LFSObjects Map[LFSObject]
+	// IsIncomplete means that a SlotRecord with IsLost was applied after the last Reset. Only past states can be.
 	IsIncomplete bool
-	decided      decidedSet
-	recent       recentChanges
+	// hasEarlierVersion means that the last applied slot or checkpoint is stored in a format version before FormatVersion.
+	hasEarlierVersion bool
+	decided           decidedSet
+	recent            recentChanges
+	evicted           evictedTombstones
 }
 
 // GetHeadID returns the value of the default branch, or the zero ID if it does not exist.
@@ -74,7 +77,7 @@ type Metadata struct {
 
 	// Packs holds the live packs, oldest first.
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
-	// LFSPrefixes holds the key prefixes under which LargeObjects are stored. They
+	// LFSPrefixes holds the key prefixes under which LFSObjects are stored. They
 	// have no Base, Size or Summary. Pins protect an LFS prefix as they protect a pack.
 	LFSPrefixes []*Pack `cbor:"11,keyasint,omitempty"`
 	// Retained holds the packs and LFS prefixes that are no longer live but pinned.
@@ -90,12 +93,22 @@ type Metadata struct {
 	// Pruning has work to do while it is greater than PrunedThroughSlot.
 	LastDiscardSlot   uint64 `cbor:"17,keyasint,omitempty"`
 	PrunedThroughSlot uint64 `cbor:"18,keyasint,omitempty"`
+	// LFSFloor is the slot of the last CondemnLFSObjects or RetireLFSObjects. No Git LFS key with a lower base can be registered.
+	LFSFloor uint64 `cbor:"80,keyasint,omitempty"`
+	// CondemnedLFSObjects holds the sorted OIDs of the objects that a purge is about to remove.
+	CondemnedLFSObjects []string `cbor:"81,keyasint,omitempty"`
+	// RemovedLFSObjects holds the first 64 bits of the OIDs of the last objects that purges have removed, oldest first.
+	RemovedLFSObjects []uint64 `cbor:"82,keyasint,omitempty"`
 	// StagedSegmentCount counts the accepted Condemn operations that had a SegmentNumber.
 	StagedSegmentCount uint64 `cbor:"60,keyasint,omitempty"`
+	// LastPromotion may be outdated: see GetPromotedCommit.
+	LastPromotion Promotion `cbor:"70,keyasint,omitzero"`
+	// DeduplicatedSlot is the slot of the last Replace with Holders.
+	DeduplicatedSlot uint64 `cbor:"71,keyasint,omitempty"`
 
-	// Tombstones lists every ref deletion after slot DeltaHorizon, for delta checkpoints.
-	Tombstones   []Tombstone `cbor:"19,keyasint,omitempty"`
-	DeltaHorizon uint64      `cbor:"20,keyasint,omitempty"`
+	// Tombstones lists every ref deletion after slot TombstoneHorizon, oldest first.
+	Tombstones       []Tombstone `cbor:"19,keyasint,omitempty"`
+	TombstoneHorizon uint64      `cbor:"20,keyasint,omitempty"`
 
 	// DeletedSlot is the slot of the last Delete, and ConfiguredSlot that of the last Configure or Freeze.
 	DeletedSlot    uint64 `cbor:"21,keyasint,omitempty"`
@@ -114,8 +127,8 @@ type Metadata struct {
 	// Hash is that of Slot, or zero if that has an earlier format version. Compare states by GetPosition.
 	Hash      SlotHash     `cbor:"26,keyasint,omitzero"`
 	LastReset ResetSummary `cbor:"27,keyasint,omitzero"`
-	// Reservations holds those that had not expired at Time, oldest first.
-	Reservations []Reservation `cbor:"28,keyasint,omitempty"`
+	// RefLeases holds those that had not expired at Time, oldest first.
+	RefLeases []RefLease `cbor:"28,keyasint,omitempty"`
 	// AcceptedDigest is that of the record in Slot.
 	AcceptedDigest UploadDigest `cbor:"29,keyasint,omitzero"`
 	HeadHistory    HeadHistory  `cbor:"35,keyasint,omitzero"`

@@ -23,29 +23,14 @@ func (p *Pack) getContents() SequenceRange {
 	return cmp.Or(p.Contents, SequenceRange{First: p.AddedAt, Last: p.AddedAt})
 }
 
-// getContentRange returns the Pack.Contents of the pack of operation, which s has not applied yet.
-func (s *State) getContentRange(operation *Operation) (union SequenceRange) {
-	var isInput func(*Pack) bool
-	remainingCount := len(s.Packs)
-	switch {
-	case s.isLegacy():
-		return union
-	case operation.Replace != nil:
-		isInput, remainingCount = newKeyMatcher(operation.Replace.Inputs), len(operation.Replace.Inputs)
-	case operation.Condemn != nil:
-		isInput = newKeyMatcher(operation.Condemn.Inputs)
-	case operation.Retire != nil:
-		isInput = isCondemned
-	default:
+// getContentRange returns the Pack.Contents of the pack that takes the objects of inputs.
+func (s *State) getContentRange(inputs []*Pack) (union SequenceRange) {
+	if s.isLegacy() {
 		return union
 	}
-	for _, pack := range s.Packs {
-		if contents := pack.getContents(); isInput(pack) {
-			union.First, union.Last = min(cmp.Or(union.First, contents.First), contents.First), max(union.Last, contents.Last)
-			if remainingCount--; remainingCount == 0 { // The inputs of a merge are usually among the oldest of many packs.
-				break
-			}
-		}
+	for _, input := range inputs {
+		contents := input.getContents()
+		union.First, union.Last = min(cmp.Or(union.First, contents.First), contents.First), max(union.Last, contents.Last)
 	}
 	return union
 }

@@ -54,28 +54,28 @@ func (o *Objects) AddCommit(timeOffset int, tree object.ID, parents ...object.ID
 	return o.AddObject(object.TypeCommit, object.EncodeCommit(commit))
 }
 
-// OpenSnapshot stores the objects as one pack. With tips it repacks that into an optimized one.
-func (o *Objects) OpenSnapshot(t testing.TB, tips ...object.ID) *odb.Snapshot {
+// OpenView stores the objects as one pack. With tips it repacks that into an optimized one.
+func (o *Objects) OpenView(t testing.TB, tips ...object.ID) *odb.View {
 	t.Helper()
 	store := objstore.NewMemory()
 	cache, err := odb.NewCache(store, odb.CacheOptions{})
 	require.NoError(t, err)
 	t.Cleanup(cache.Close)
-	openPack := func(key string, stored *repostate.Pack, body *io.SectionReader) *odb.Snapshot {
+	openPack := func(key string, stored *repostate.Pack, body *io.SectionReader) *odb.View {
 		stored.Key = key
 		require.NoError(t, store.Put(t.Context(), key, body))
-		return cache.OpenSnapshot(&repostate.State{Metadata: repostate.Metadata{Packs: []*repostate.Pack{stored}}}, nil)
+		return cache.OpenView(&repostate.State{Metadata: repostate.Metadata{Packs: []*repostate.Pack{stored}}}, nil)
 	}
 	indexed, err := pack.Index(t.Context(), bytes.NewReader(o.builder.BuildPack()), pack.IndexOptions{})
 	require.NoError(t, err)
 	defer indexed.Spool.Close()
 	stored, err := trailer.Write(t.Context(), indexed.Spool, trailer.Input{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
 	require.NoError(t, err)
-	snapshot := openPack("upload", stored, indexed.Spool.NewReader())
+	view := openPack("upload", stored, indexed.Spool.NewReader())
 	if len(tips) == 0 {
-		return snapshot
+		return view
 	}
-	output, err := repack.OptimizePacks(t.Context(), snapshot, []*repostate.Pack{stored}, repack.Options{Tips: tips})
+	output, err := repack.OptimizePacks(t.Context(), view, []*repostate.Pack{stored}, repack.Options{Tips: tips})
 	require.NoError(t, err)
 	defer output.Close()
 	return openPack("optimized", output.Pack, output.NewReader())

@@ -45,7 +45,7 @@ func TestFindAncestorsDoesNotWalkOncePerQuery(t *testing.T) {
 	checkCount := 0
 	ctx := revwalk.WithGrowthCheck(t.Context(), func(int) error { checkCount++; return nil })
 	descendants := map[object.ID]uint64{commits[historyLength]: ^uint64(0)}
-	foundMask, err := revwalk.NewWalker(objects.OpenSnapshot(t)).FindAncestors(ctx, commits[:revwalk.MaxAncestorQueryCount], descendants)
+	foundMask, err := revwalk.NewWalker(objects.OpenView(t)).FindAncestors(ctx, commits[:revwalk.MaxAncestorQueryCount], descendants)
 	require.NoError(t, err)
 	require.Equal(t, ^uint64(0), foundMask)
 	require.Less(t, checkCount*visitsPerCheck, maxWalkCount*historyLength)

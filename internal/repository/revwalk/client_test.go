@@ -21,7 +21,7 @@ func newDirectoryEntry(name string, id object.ID) object.TreeEntry {
 	return object.TreeEntry{Mode: object.ModeTree, Name: []byte(name), ID: id}
 }
 
-func listSelectedIDs(t *testing.T, snapshot *odb.Snapshot, query revwalk.Query) []object.ID {
+func listSelectedIDs(t *testing.T, snapshot *odb.View, query revwalk.Query) []object.ID {
 	t.Helper()
 	selection, err := revwalk.NewWalker(snapshot).SelectObjects(t.Context(), query)
 	require.NoError(t, err)
@@ -50,10 +50,10 @@ func TestFetchVisitsOnlyChangedPaths(t *testing.T) {
 	} {
 		tip := objects.AddCommit(1, expected[0], have)
 		query := revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{tip}}, Haves: []object.ID{have}, IsThin: true}
-		require.ElementsMatch(t, append(expected, tip), listSelectedIDs(t, objects.OpenSnapshot(t), query), name)
+		require.ElementsMatch(t, append(expected, tip), listSelectedIDs(t, objects.OpenView(t), query), name)
 
 		query.ClientShallow, query.ShallowUpdate.Shallow = []object.ID{have}, []object.ID{tip}
-		require.ElementsMatch(t, append(expected, tip), listSelectedIDs(t, objects.OpenSnapshot(t), query), "shallow %s", name)
+		require.ElementsMatch(t, append(expected, tip), listSelectedIDs(t, objects.OpenView(t), query), "shallow %s", name)
 	}
 }
 
@@ -69,7 +69,7 @@ func TestFetchUsesOnlyNearBitmaps(t *testing.T) {
 	}
 	near, distant := commits[commitCount-bitmapDistance+1000], commits[commitCount-bitmapDistance+2000]
 	reverts := map[object.ID]object.ID{near: objects.AddCommit(commitCount, trees[0], near), distant: objects.AddCommit(commitCount, trees[0], distant)}
-	snapshot := objects.OpenSnapshot(t, commits[commitCount-1])
+	snapshot := objects.OpenView(t, commits[commitCount-1])
 
 	for have, expectedCount := range map[object.ID]int{near: 1, distant: 3} {
 		query := revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{reverts[have]}}, Haves: []object.ID{have}}
@@ -84,10 +84,10 @@ func TestOnlyShortRangesAreSelectedFromTheirOwnPacks(t *testing.T) {
 	for index := range revwalk.MaxRecentCommitCount + 2 {
 		commits = append(commits, objects.AddCommit(index, objects.AddTree(), commits[max(index-1, 0):]...))
 	}
-	history, recent := objects.OpenSnapshot(t), objects.OpenSnapshot(t)
-	for count, expected := range map[int]*odb.Snapshot{revwalk.MaxRecentCommitCount: recent, revwalk.MaxRecentCommitCount + 1: history} {
+	history, recent := objects.OpenView(t), objects.OpenView(t)
+	for count, expected := range map[int]*odb.View{revwalk.MaxRecentCommitCount: recent, revwalk.MaxRecentCommitCount + 1: history} {
 		query := revwalk.Query{Wants: revwalk.Roots{Commits: commits[count : count+1]}, Haves: commits[:1]}
-		query.OpenCommitPacks = func([]*repostate.Pack) *odb.Snapshot { return recent }
+		query.OpenCommitPacks = func([]*repostate.Pack) *odb.View { return recent }
 		selection, err := revwalk.NewWalker(history).SelectObjects(t.Context(), query)
 		require.NoError(t, err)
 		locations, err := selection.Objects.GetSelection(nil)

@@ -79,7 +79,7 @@ func (d treeDiffer) listChanges(ctx context.Context, oldTree, newTree object.ID,
 
 // treeDiffer compares pairs of trees.
 type treeDiffer struct {
-	objects *odb.Snapshot
+	objects *odb.View
 	// isApproximate saves parsing every entry. Malformed trees may then give additional changes.
 	isApproximate bool
 	// isSkipped, unless nil, selects the changes, without their paths, that walkChanges does not visit.

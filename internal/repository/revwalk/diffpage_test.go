@@ -32,7 +32,7 @@ func TestDiffPagesContinuePastEmptyDirectories(t *testing.T) {
 	var objects repotest.Objects
 	random := rand.New(rand.NewPCG(1, 2))
 	oldTrees, newTree := []object.ID{{}, addSparseTree(&objects, random, 3)}, addSparseTree(&objects, random, 3)
-	walker := revwalk.NewWalker(objects.OpenSnapshot(t))
+	walker := revwalk.NewWalker(objects.OpenView(t))
 	for _, oldTree := range oldTrees {
 		expected, err := walker.DiffTrees(t.Context(), oldTree, newTree, 1<<20)
 		require.NoError(t, err)

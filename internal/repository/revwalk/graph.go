@@ -3,6 +3,7 @@ package revwalk
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -21,6 +22,8 @@ const (
 	maxNodesPerAllocation = 128
 	maxReservedNodes      = 2048
 )
+
+var errRoundLimit = errors.New("the walk exceeds its limit of sequential store reads")
 
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
@@ -57,13 +60,15 @@ func (t *commitTable[T]) set(commit *Commit, value T) {
 // commitGraph reads each commit once. One that is in memory is read by itself. Only one that
 // needs the store starts a batch, which also reads ahead: see journal/merge-histories.md.
 type commitGraph struct {
-	objects     *odb.Snapshot
+	objects     *odb.View
 	nodes       map[object.ID]*Commit
 	unusedNodes []Commit
 	// frontier includes the unread parents of all commits that have been read.
 	frontier []*Commit
 	// usedCount is the number of calls of readNode.
 	usedCount int
+	// roundLimit, unless 0, is the blockcache.Reader.CountRounds from which loadChains fails with errRoundLimit.
+	roundLimit int
 	// extraParentCount sums the parents beyond MaxUnchargedParentCount. checkedParentCount is its value at the last checkGrowth.
 	extraParentCount, checkedParentCount int
 
@@ -150,7 +155,7 @@ func (g *commitGraph) tryReadNode(ctx context.Context, node *Commit) bool {
 	return isRead
 }
 
-// setReader forgets all locations if the snapshot has moved to other packs.
+// setReader forgets all locations if the view has moved to other packs.
 func (g *commitGraph) setReader(ctx context.Context, reader *packreader.Reader) {
 	if g.reader == reader {
 		return
@@ -163,6 +168,9 @@ func (g *commitGraph) setReader(ctx context.Context, reader *packreader.Reader) 
 
 // loadChains reads ids in one batch, with first-parent ancestors in proportion to the commits used so far.
 func (g *commitGraph) loadChains(ctx context.Context, ids []object.ID) error {
+	if g.roundLimit > 0 && g.objects.GetReader().Blocks.CountRounds() >= g.roundLimit {
+		return errRoundLimit
+	}
 	chains, err := odb.RetryWithResult(ctx, g.objects, func(reader *packreader.Reader) ([][]odb.Commit, error) {
 		g.setReader(ctx, reader)
 		for _, id := range ids {

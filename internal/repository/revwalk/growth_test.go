@@ -20,7 +20,7 @@ func TestWalkReservesMemoryForItsCommits(t *testing.T) {
 	for index := range commitCount {
 		tip = objects.AddCommit(1+index, tree, tip)
 	}
-	snapshot := objects.OpenSnapshot(t)
+	snapshot := objects.OpenView(t)
 	for name, reachesRoot := range map[string]func(context.Context) (bool, error){
 		"ancestor": func(ctx context.Context) (bool, error) { return revwalk.NewWalker(snapshot).IsAncestor(ctx, root, tip) },
 		"merge base": func(ctx context.Context) (bool, error) {

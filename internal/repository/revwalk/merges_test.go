@@ -25,7 +25,7 @@ func addMerges(source *repotest.Objects, base object.ID, mergeCount int) []objec
 func TestWorkOfAFetchIsLinearInMerges(t *testing.T) {
 	var source repotest.Objects
 	tips := addMerges(&source, source.AddCommit(0, source.AddTree()), 1000)
-	objects := source.OpenSnapshot(t, tips[1000])
+	objects := source.OpenView(t, tips[1000])
 	allocationCount := testing.AllocsPerRun(1, func() {
 		selection, err := revwalk.NewWalker(objects).SelectObjects(t.Context(), revwalk.Query{Wants: revwalk.Roots{Commits: tips[1000:]}, Haves: tips[:1]})
 		require.NoError(t, err)
@@ -37,7 +37,7 @@ func TestWorkOfAFetchIsLinearInMerges(t *testing.T) {
 func TestPagesOfHistoryRestartNearTheirEnd(t *testing.T) {
 	var source repotest.Objects
 	tip := addMerges(&source, source.AddCommit(0, source.AddTree()), 100)[100]
-	ids, maxOffset := listAllPages(t, source.OpenSnapshot(t, tip), tip, 7)
+	ids, maxOffset := listAllPages(t, source.OpenView(t, tip), tip, 7)
 	require.Len(t, ids, 201)
 	require.LessOrEqual(t, maxOffset, 1)
 }
@@ -47,7 +47,7 @@ func TestPagesOfHistoryAfterARootUseTheCachedOrder(t *testing.T) {
 	var source repotest.Objects
 	root := source.AddCommit(1e6, source.AddTree())
 	tip := source.AddCommit(0, source.AddTree(), addMerges(&source, root, 900)[900], root)
-	objects := source.OpenSnapshot(t, tip)
+	objects := source.OpenView(t, tip)
 	expected, _ := listAllPages(t, objects, tip, 1e4)
 	require.Len(t, expected, 1802)
 	actual, _ := listAllPages(t, objects, tip, 100)
@@ -60,7 +60,7 @@ func TestMergeOfAnOldBranchDoesNotWalkTheHistorySinceItsFork(t *testing.T) {
 	tips := addMerges(&source, source.AddCommit(0, tree), 2000)
 	branch := source.AddCommit(1e6, tree, tips[3])
 	merge := source.AddCommit(1e6, tree, tips[2000], branch)
-	objects := source.OpenSnapshot(t, merge)
+	objects := source.OpenView(t, merge)
 	allocationCount := testing.AllocsPerRun(1, func() {
 		selection, err := revwalk.NewWalker(objects).SelectObjects(t.Context(), revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{merge}}, Haves: tips[2000:]})
 		require.NoError(t, err)
@@ -87,7 +87,7 @@ func TestSourcesOfConsecutiveMergesLoadTogether(t *testing.T) {
 		f.AddPack(f.ListReachable([]object.ID{tip}, sources...), nil)
 		branch := f.AddPush(base)
 
-		bases, err := revwalk.NewWalker(f.OpenColdSnapshot()).FindMergeBases(f.Context, revwalk.CommitChain{Base: tip}, branch)
+		bases, err := revwalk.NewWalker(f.OpenColdView()).FindMergeBases(f.Context, revwalk.CommitChain{Base: tip}, branch)
 
 		require.NoError(t, err)
 		require.Equal(t, []object.ID{base}, bases)

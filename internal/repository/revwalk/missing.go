@@ -2,6 +2,7 @@ package revwalk
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -21,17 +22,38 @@ type missingHistory struct {
 	hasOnlyBlobs bool
 }
 
+// getCommitRange omits the parents of q.ShallowUpdate.Unshallow from the included commits.
+func (q *Query) getCommitRange() commitRange {
+	return commitRange{
+		included:     slices.Clone(q.Wants.Commits),
+		excluded:     slices.Concat(q.Haves, q.ShallowUpdate.Unshallow),
+		includedCuts: newIDSet(q.ClientShallow, q.ShallowUpdate.Shallow),
+		excludedCuts: newIDSet(q.ClientShallow),
+	}
+}
+
+// IsRangeWithin reports whether query selects only commits for which isExpected is true. It is also false if the walk
+// starts more than one batch of store reads, which can load the parents of the haves, after that of the wants and haves.
+func (w *Walker) IsRangeWithin(ctx context.Context, query Query, isExpected func(object.ID) bool) (bool, error) {
+	bounds := query.getCommitRange()
+	if _, err := w.readCommits(ctx, slices.Concat(bounds.included, bounds.excluded)); err != nil {
+		return false, err
+	}
+	w.graph.roundLimit = w.objects.GetReader().Blocks.CountRounds() + 1
+	defer func() { w.graph.roundLimit = 0 }()
+	commits, err := w.listRange(ctx, bounds)
+	if errors.Is(err, errRoundLimit) {
+		return false, nil
+	}
+	return err == nil && !slices.ContainsFunc(commits, func(commit *Commit) bool { return !isExpected(commit.ID) }), err
+}
+
 func (s objectSelector) findMissingHistory(ctx context.Context, query *Query) (*missingHistory, error) {
 	unshallowed, err := s.readCommits(ctx, query.ShallowUpdate.Unshallow)
 	if err != nil {
 		return nil, err
 	}
-	bounds := commitRange{
-		included:     slices.Clone(query.Wants.Commits),
-		excluded:     slices.Concat(query.Haves, query.ShallowUpdate.Unshallow),
-		includedCuts: newIDSet(query.ClientShallow, query.ShallowUpdate.Shallow),
-		excludedCuts: newIDSet(query.ClientShallow),
-	}
+	bounds := query.getCommitRange()
 	for _, commit := range unshallowed {
 		bounds.included = append(bounds.included, commit.Parents...)
 	}

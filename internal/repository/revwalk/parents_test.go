@@ -28,7 +28,7 @@ func TestWalkReservesMemoryForManyParents(t *testing.T) {
 		reservedBytes = byteCount
 		return nil
 	}, func(ctx context.Context) (bool, error) {
-		return revwalk.NewWalker(fixture.OpenColdSnapshot()).IsAncestor(ctx, root, tip)
+		return revwalk.NewWalker(fixture.OpenColdView()).IsAncestor(ctx, root, tip)
 	})
 
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ type pathVersions struct {
 // pathWalk compares the trees of missing commits with those of the client's commits. Like git's
 // pack.useSparse, it enters only the paths at which they differ, so its cost follows the change.
 type pathWalk struct {
-	objects *odb.Snapshot
+	objects *odb.View
 	// isRelevant, unless nil, selects the client's objects that are visited even at an unchanged path.
 	isRelevant func(id object.ID) bool
 	// visit reports whether to enter path, if it is a directory. It receives each missing version once.

@@ -156,8 +156,12 @@ func (r *rangeWalk) mayReachUnorderedCandidate() bool {
 	if !slices.ContainsFunc(r.queue.commits, func(queued *Commit) bool { return queued.Time > r.minUnorderedTime }) {
 		return false
 	}
+	packs := r.walker.objects.GetReader().Packs
+	if packs.GetFirstLiveOrdinal() > 0 { // A segment may have the commit of a layer or an upload.
+		return true
+	}
 	var lastOptimized, firstUnoptimized uint64 = 0, math.MaxUint64
-	for _, pack := range r.walker.objects.GetReader().Packs.Ordered {
+	for _, pack := range packs.Live {
 		if odb.IsOptimized(pack) {
 			lastOptimized = max(lastOptimized, cmp.Or(pack.Contents.Last, pack.AddedAt))
 		} else {

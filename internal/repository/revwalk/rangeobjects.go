@@ -15,12 +15,13 @@ const (
 	MaxRecentCommitCount = 2048
 	// MaxSegmentCommitCount applies otherwise.
 	MaxSegmentCommitCount = 16
-	maxCommitPackCount    = 64
+	// maxCommitPackCount does not apply among many merged packs, of which a search in their order would read more.
+	maxCommitPackCount = 64
 )
 
-// openRangeObjects returns the snapshot in which to find the trees and blobs of history, also after an error.
+// openRangeObjects returns the view in which to find the trees and blobs of history, also after an error.
 // The pack of a push also holds the client's versions, as the bases of its deltas.
-func (s objectSelector) openRangeObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.Snapshot, error) {
+func (s objectSelector) openRangeObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.View, error) {
 	commitCount, reader := len(history.commits), s.objects.GetReader()
 	if query.OpenCommitPacks == nil || len(history.clientCommits) == 0 || commitCount > MaxRecentCommitCount {
 		return s.objects, nil
@@ -35,9 +36,9 @@ func (s objectSelector) openRangeObjects(ctx context.Context, query *Query, hist
 	recentOrdinals := reader.Packs.ListRecentPacks()
 	for index, at := range locations {
 		ordinal, _ := reader.Packs.SplitLocation(at)
-		pack, isMissing := reader.Packs.Ordered[ordinal], index < commitCount
+		pack, isMissing := reader.Packs.GetPack(ordinal), index < commitCount
 		switch isOld := odb.IsOptimized(pack) && !slices.Contains(recentOrdinals, ordinal); {
-		case pack.Condemned || len(packs) > maxCommitPackCount || isOld && isMissing && commitCount > MaxSegmentCommitCount:
+		case pack.Condemned || len(packs) > maxCommitPackCount && !reader.Packs.HasManyMergedPacks() || isOld && isMissing && commitCount > MaxSegmentCommitCount:
 			return s.objects, nil
 		case !slices.Contains(packs, pack) && (isMissing || !isOld):
 			packs = append(packs, pack)

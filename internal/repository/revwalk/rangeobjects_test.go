@@ -19,9 +19,9 @@ import (
 
 // countCommitPacks fetches the last of commits, which each add 3 objects, for a client with the first.
 // It returns the number of packs that are searched first.
-func countCommitPacks(t *testing.T, openObjects func() *odb.Snapshot, commits []object.ID) (packCount int) {
+func countCommitPacks(t *testing.T, openObjects func() *odb.View, commits []object.ID) (packCount int) {
 	query := revwalk.Query{Wants: revwalk.Roots{Commits: commits[len(commits)-1:]}, Haves: commits[:1]}
-	query.OpenCommitPacks = func(packs []*repostate.Pack) *odb.Snapshot {
+	query.OpenCommitPacks = func(packs []*repostate.Pack) *odb.View {
 		packCount = len(packs)
 		return openObjects()
 	}
@@ -38,7 +38,7 @@ func TestOnlyShortRangesOfAnOldSegmentAreSelectedFromIt(t *testing.T) {
 		file := object.TreeEntry{Name: []byte("file"), Mode: object.ModeFile, ID: objects.AddObject(object.TypeBlob, fmt.Append(nil, index))}
 		commits = append(commits, objects.AddCommit(index, objects.AddTree(file), commits[max(index-1, 0):]...))
 	}
-	openObjects := func() *odb.Snapshot { return objects.OpenSnapshot(t, commits[len(commits)-1]) }
+	openObjects := func() *odb.View { return objects.OpenView(t, commits[len(commits)-1]) }
 
 	assert.Equal(t, 1, countCommitPacks(t, openObjects, commits[1:]))
 	assert.Zero(t, countCommitPacks(t, openObjects, commits))
@@ -55,7 +55,7 @@ func TestOnlyRangesOfFewPacksAreSelectedFromThem(t *testing.T) {
 			instance.Push(name, "main", tip, next)
 			tip, commits = next, append(commits, next.ID)
 		}
-		openObjects := func() *odb.Snapshot { return instance.Open(name).OpenObjects(instance.Sync(name)) }
+		openObjects := func() *odb.View { return instance.Open(name).OpenObjects(instance.Sync(name)) }
 
 		assert.Equal(t, maxPackCount, countCommitPacks(t, openObjects, commits[1:]))
 		assert.Zero(t, countCommitPacks(t, openObjects, commits))

@@ -26,9 +26,9 @@ type Query struct {
 	IsThin bool
 	// HasHistoryLimit requests the new deltas of a shallow fetch, even if the whole history is within the limit.
 	HasHistoryLimit bool
-	// OpenCommitPacks, unless nil, returns a snapshot that searches packs first. It supplies the objects of a short range of
-	// commits, which those packs hold. That snapshot cannot move to other packs: after such an error, repeat the query without it.
-	OpenCommitPacks func(packs []*repostate.Pack) *odb.Snapshot
+	// OpenCommitPacks, unless nil, returns a view that searches packs first. It supplies the objects of a short range of
+	// commits, which those packs hold. That view cannot move to other packs: after such an error, repeat the query without it.
+	OpenCommitPacks func(packs []*repostate.Pack) *odb.View
 }
 
 func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpdate.Shallow) > 0 }
@@ -44,7 +44,7 @@ type Selection struct {
 // SelectObjects returns the objects that are reachable from query.Wants, less
 // those that the filter omits or that the client is known to have. As in git,
 // the filter does not apply to query.Wants themselves. Call it inside
-// odb.Snapshot.Retry.
+// odb.View.Retry.
 func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
 	selector := objectSelector{w}
 	if len(query.Haves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || selector.needsLimitedWalk(query.Filter) {

@@ -22,7 +22,7 @@ func TestShallowExcludeIgnoresCommitTimes(t *testing.T) {
 		excluded = objects.AddCommit(timeOffset, tree, excluded)
 	}
 	for _, optimizedTips := range [][]object.ID{nil, {excluded}} {
-		walker := revwalk.NewWalker(objects.OpenSnapshot(t, optimizedTips...))
+		walker := revwalk.NewWalker(objects.OpenView(t, optimizedTips...))
 		update, err := walker.FindShallowUpdate(t.Context(), tips, nil, revwalk.HistoryLimit{Excluded: []object.ID{excluded}})
 		require.NoError(t, err)
 		require.Equal(t, tips, update.Shallow)
@@ -35,7 +35,7 @@ func TestShallowExcludeDoesNotDependOnPacks(t *testing.T) {
 	for seed := range uint64(8) {
 		f := odbtest.NewFixture(t, object.SHA1, seed, 0)
 		f.AddRandomPacks()
-		snapshot := f.OpenColdSnapshot()
+		snapshot := f.OpenColdView()
 		for range 30 {
 			tips, excluded := []object.ID{odbtest.PickRandom(f.Random, f.Commits)}, []object.ID{odbtest.PickRandom(f.Random, f.Commits)}
 

@@ -16,7 +16,7 @@ import (
 const maxConcurrentPathSearches = 64
 
 // MarkPossibleChanges returns, for each of commits, false if the changed-path indexes show that all of paths are the same in its first parent.
-func MarkPossibleChanges(ctx context.Context, objects *odb.Snapshot, commits []object.ID, paths []string) ([]bool, error) {
+func MarkPossibleChanges(ctx context.Context, objects *odb.View, commits []object.ID, paths []string) ([]bool, error) {
 	return odb.RetryWithResult(ctx, objects, func(reader *packreader.Reader) ([]bool, error) {
 		locations, err := reader.Commits.RequireAll(ctx, commits)
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // AddUnstoredCommit lets IsAncestor and the methods of this file walk through the commit id, which the
-// snapshot may lack. Each of its parents must be stored, or be added before the next walk.
+// view may lack. Each of its parents must be stored, or be added before the next walk.
 func (w *Walker) AddUnstoredCommit(id object.ID, commit object.Commit) {
 	w.graph.setCommit(w.graph.getOrAddNode(id), odb.Commit{Tree: commit.Tree, Parents: commit.Parents, Time: commit.GetCommitTime()})
 }

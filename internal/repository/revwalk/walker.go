@@ -12,15 +12,15 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
-// Walker runs walks over one snapshot. It keeps every commit that it has read,
+// Walker runs walks over one view. It keeps every commit that it has read,
 // so it should live for one request. It is not safe for concurrent use.
 type Walker struct {
-	objects *odb.Snapshot
+	objects *odb.View
 	graph   commitGraph
 }
 
 // NewWalker returns a Walker of objects.
-func NewWalker(objects *odb.Snapshot) *Walker {
+func NewWalker(objects *odb.View) *Walker {
 	return &Walker{objects: objects, graph: commitGraph{objects: objects, nodes: map[object.ID]*Commit{}}}
 }
 

@@ -19,7 +19,7 @@ import (
 const commitCount = 40
 
 // storeHistory returns a random history, of which the older half is compacted.
-func storeHistory(t *testing.T, clock repotest.Clock) (*repotest.History, *odb.Snapshot) {
+func storeHistory(t *testing.T, clock repotest.Clock) (*repotest.History, *odb.View) {
 	t.Helper()
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: commitCount, Clock: clock})
 	repo := repotest.OpenRepository(t, repotest.StoreHistory(t, history, commitCount/2))
@@ -52,7 +52,7 @@ func TestPagesOfHistoryHaveGitLogOrder(t *testing.T) {
 	}
 }
 
-func listAllPages(t *testing.T, objects *odb.Snapshot, tip object.ID, pageSize int) (ids []object.ID, maxOffset int) {
+func listAllPages(t *testing.T, objects *odb.View, tip object.ID, pageSize int) (ids []object.ID, maxOffset int) {
 	for position := (revwalk.HistoryPosition{Tip: tip}); !position.Tip.IsZero(); {
 		page, next, err := revwalk.NewWalker(objects).ListHistory(t.Context(), position, pageSize)
 		require.NoError(t, err)

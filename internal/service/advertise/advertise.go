@@ -6,6 +6,7 @@ package advertise
 import (
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
@@ -37,6 +38,8 @@ type Client struct {
 	AcceptsGzip bool
 	// UserAgent is the HTTP header, or the SSH identification string.
 	UserAgent string
+	// CredentialIssuedAt, unless zero, suggests when a pusher has cloned.
+	CredentialIssuedAt time.Time
 }
 
 // PlanPush returns the advertisement of git-receive-pack. It adds the
@@ -58,7 +61,8 @@ func PlanPush(refs repostate.RefView, client Client, capabilities protocol.Capab
 		listing.addRange(refs, repostate.NewPrefixRange(""))
 	}
 	listing.addPendingCapabilities(refs.Format, placeholder)
-	listing.formerHeads, listing.idSize = refs.HeadHistory.FormerIDs, refs.Format.Size()
+	listing.idSize = refs.Format.Size()
+	listing.AddFormerHeads(refs.HeadHistory.OlderHeads.IDs, refs.HeadHistory.FormerIDs)
 	return listing
 }
 

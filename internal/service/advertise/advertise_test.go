@@ -29,7 +29,7 @@ func makeID(seed string) object.ID { return object.SHA1.HashObject(object.TypeBl
 // applyUpdates returns the state after an accepted push of updates.
 func applyUpdates(state *repostate.State, updates ...repostate.RefUpdate) *repostate.State {
 	operation := &repostate.Operation{Push: &repostate.Push{Updates: updates}}
-	return state.Apply(&repostate.Record{Slot: state.Slot + 1, Decisions: []repostate.Decision{{Operation: operation}}})
+	return state.Apply(&repostate.SlotRecord{Slot: state.Slot + 1, Decisions: []repostate.Decision{{Operation: operation}}})
 }
 
 // makeState returns a state with branchCount branches and tagCount annotated tags.

@@ -19,16 +19,23 @@ type Listing struct {
 	text []byte
 	// maxRefCount is an upper bound of the refs in sections.
 	maxRefCount int
-	// formerHeads concatenates the IDs of the ".have" lines that follow text.
-	formerHeads []byte
-	// InheritedHeads, which is immutable, precedes formerHeads in a push advertisement.
-	InheritedHeads []byte
-	idSize         int
+	// formerHeads holds the arguments of AddFormerHeads, whose lines follow text.
+	formerHeads [][]byte
+	idSize      int
 }
 
 type section struct {
 	precedingText []byte
 	refs          repostate.RefRun
+}
+
+// AddFormerHeads adds ".have" lines to a push advertisement. Each of idLists concatenates commit IDs, and is immutable.
+func (l *Listing) AddFormerHeads(idLists ...[]byte) {
+	for _, ids := range idLists {
+		if len(ids) > 0 {
+			l.formerHeads = append(l.formerHeads, ids)
+		}
+	}
 }
 
 func (l *Listing) addRef(ref repostate.Ref) {

@@ -77,12 +77,10 @@ func (c *Cache) Encode(ctx context.Context, listing *Listing) *Response {
 		appendSegment(c.getSegment(section.refs, listing.style, response.IsGzip))
 	}
 	text := listing.text
-	if len(listing.InheritedHeads)+len(listing.formerHeads) > 0 {
+	if len(listing.formerHeads) > 0 {
 		appendSegment(newSegment(text, response.IsGzip))
-		for _, ids := range [][]byte{listing.InheritedHeads, listing.formerHeads} {
-			if len(ids) > 0 {
-				appendSegment(c.getFormerHeadSegment(ids, listing.idSize, response.IsGzip))
-			}
+		for _, ids := range listing.formerHeads {
+			appendSegment(c.getFormerHeadSegment(ids, listing.idSize, response.IsGzip))
 		}
 		text = nil
 	}

@@ -22,7 +22,7 @@ func TestHistoryReservesMemoryOnlyForManyParents(t *testing.T) {
 			tip = fixture.AddCommit(nil, slices.Repeat([]object.ID{tip}, parentCount)...)
 		}
 		fixture.AddPack(fixture.ListReachable([]object.ID{tip}), nil)
-		reader := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot())
+		reader := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdView())
 		reader.ReserveMemory = func(int64) error { return admission.ErrTooLarge }
 
 		for _, path := range []string{"", "file"} {

@@ -93,13 +93,13 @@ func (h *malformedHistory) addReachable(reachable map[object.ID]bool, tree objec
 }
 
 // runOnMalformedHistories runs test before and after a repack.
-func runOnMalformedHistories(t *testing.T, test func(*testing.T, *malformedHistory, *odb.Snapshot)) {
+func runOnMalformedHistories(t *testing.T, test func(*testing.T, *malformedHistory, *odb.View)) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			h := generateMalformedHistory(seed)
-			test(t, h, h.OpenSnapshot(t))
-			test(t, h, h.OpenSnapshot(t, h.commits[len(h.commits)-1]))
+			test(t, h, h.OpenView(t))
+			test(t, h, h.OpenView(t, h.commits[len(h.commits)-1]))
 		})
 	}
 }
@@ -118,7 +118,7 @@ func collectPages[T any](t *testing.T, getPath func(T) string, list func(after s
 }
 
 func TestChangesOfMalformedTrees(t *testing.T) {
-	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
+	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.View) {
 		reader := browse.NewReader(nil, &repostate.State{}, objects)
 		for index, newTree := range h.trees[1:] {
 			files := h.listFiles(h.trees[index], "")
@@ -141,7 +141,7 @@ func TestChangesOfMalformedTrees(t *testing.T) {
 }
 
 func TestPathsOfMalformedTrees(t *testing.T) {
-	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
+	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.View) {
 		reader := browse.NewReader(nil, &repostate.State{}, objects)
 		for _, tree := range h.trees {
 			for path, expected := range h.listFiles(tree, "") {
@@ -166,7 +166,7 @@ func TestPathsOfMalformedTrees(t *testing.T) {
 }
 
 func TestArchiveOfMalformedTreesOmitsDotGit(t *testing.T) {
-	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
+	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.View) {
 		for _, tree := range h.trees {
 			archive, err := browse.NewReader(nil, &repostate.State{}, objects).PrepareArchive(t.Context(), &browse.Commit{}, browse.Entry{ID: tree}, "")
 			require.NoError(t, err)
@@ -190,7 +190,7 @@ func TestArchiveOfMalformedTreesOmitsDotGit(t *testing.T) {
 }
 
 func TestCommitOnMalformedTreesKeepsTheVisibleFiles(t *testing.T) {
-	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
+	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.View) {
 		signature := object.Signature{Name: "C", Email: "c@example.com", Time: time.Unix(1, 0)}
 		for _, tree := range h.trees {
 			request := commitbuilder.Request{BaseTree: tree, Author: signature, Committer: signature, Message: "m"}
@@ -213,7 +213,7 @@ func TestCommitOnMalformedTreesKeepsTheVisibleFiles(t *testing.T) {
 
 // Unlike a path, a fetch needs every one of the entries that share a name.
 func TestFetchOfMalformedTreesIsComplete(t *testing.T) {
-	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
+	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.View) {
 		listReachable := func(commitCount int) map[object.ID]bool {
 			reachable := map[object.ID]bool{}
 			for index, tree := range h.trees[:commitCount] {

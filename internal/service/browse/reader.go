@@ -36,11 +36,11 @@ type Reader struct {
 	// ReserveMemory, if not nil, is called before the Reader loads objects that need byteCount of memory.
 	ReserveMemory func(byteCount int64) error
 	// OpenRecentTrees is Repository.OpenRecentTrees of the state. Only PreferRecentTrees needs it.
-	OpenRecentTrees func() *odb.Snapshot
+	OpenRecentTrees func() *odb.View
 
 	log     *repolog.Log
 	state   *repostate.State
-	objects *odb.Snapshot
+	objects *odb.View
 	// retainedBytes is the memory of results that outlive the step that made them. Each later reservation includes it.
 	retainedBytes int64
 	// largeReadMutex is held by a read of reserveForObjects that needs a reservation.
@@ -48,7 +48,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of a state of log, whose objects are in objects.
-func NewReader(log *repolog.Log, state *repostate.State, objects *odb.Snapshot) *Reader {
+func NewReader(log *repolog.Log, state *repostate.State, objects *odb.View) *Reader {
 	return &Reader{log: log, state: state, objects: objects}
 }
 

@@ -20,7 +20,7 @@ func TestSearchPageEndsInsideAFileAfterItsTimeLimit(t *testing.T) {
 		block := "1\n" + strings.Repeat(strings.Repeat("a", 999)+"\n", 100)
 		tip := fixture.AddCommit(map[string]object.ID{"file": fixture.AddObject(object.TypeBlob, "file", []byte(strings.Repeat(block, 3)))})
 		fixture.AddPack(fixture.ListReachable([]object.ID{tip}), nil)
-		reader := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot())
+		reader := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdView())
 		reader.ReserveMemory = func(int64) error {
 			time.Sleep(time.Minute) // The time of each page ends before its first line.
 			return nil
@@ -68,7 +68,7 @@ func TestSearchPageEndsInsideALineAfterItsTimeLimit(t *testing.T) {
 			query := browse.SearchQuery{Tree: fixture.GetTree(tip), Matcher: matcher, Limit: limit}
 			var lineNumbers []int
 			for pageCount := 0; pageCount == 0 || query.Start != (browse.SearchPosition{}); pageCount++ {
-				reader, startedAt := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdSnapshot()), time.Now()
+				reader, startedAt := browse.NewReader(nil, &repostate.State{}, fixture.OpenColdView()), time.Now()
 				page, err := reader.SearchFiles(slowContext{t.Context(), 100 * time.Millisecond}, query)
 				require.NoError(t, err)
 				require.Less(t, time.Since(startedAt), 20*time.Second)

@@ -21,9 +21,6 @@ const (
 	maxCheckRate   = 8 << 20
 )
 
-// checkScope marks the claim of a check. It is no new keys.CloneFileType, which release 0.4.0 would never delete.
-const checkScope = "check"
-
 // startCheck verifies an offered pack in the background, unless it was written or checked in the current period.
 // Clients have no fallback for a damaged pack, and do not report it to an instance.
 func (s *packSearch) startCheck(pack listedFile) {
@@ -34,7 +31,7 @@ func (s *packSearch) startCheck(pack listedFile) {
 	if _, isRunning := s.runningChecks.LoadOrStore(pack.Key, true); isRunning {
 		return
 	}
-	claim := keys.CloneFile{ExpiresAt: now.Truncate(period).Add(period), ID: pack.ID, Scope: checkScope, Type: keys.CloneClaim}
+	claim := keys.CloneFile{ExpiresAt: now.Truncate(period).Add(period), ID: pack.ID, Type: keys.CloneCheck}
 	s.writes.Go(func() {
 		defer s.runningChecks.Delete(pack.Key)
 		err := panicguard.Wrap(func() error { return s.checkPack(s.writeContext, s.clone.Repository, pack, claim) })()

@@ -21,8 +21,8 @@ func (s Scope) getName() string {
 	return map[Scope]string{{true, false}: "tree", {true, true}: "bloblesstree", {false, true}: "blobless"}[s]
 }
 
-// FindObjects returns what a pack of tips holds. With OmitsBlobs, the set may have blobs too. Call it inside odb.Snapshot.Retry.
-func (s Scope) FindObjects(ctx context.Context, objects *odb.Snapshot, tips []object.ID) (*reach.Set, error) {
+// FindObjects returns what a pack of tips holds. With OmitsBlobs, the set may have blobs too. Call it inside odb.View.Retry.
+func (s Scope) FindObjects(ctx context.Context, objects *odb.View, tips []object.ID) (*reach.Set, error) {
 	if !s.IsShallow || len(tips) == 0 {
 		history := reach.NewSet(objects)
 		return history, history.AddHistory(ctx, tips)
@@ -46,7 +46,7 @@ func (s Scope) removeOmittedObjects(ctx context.Context, objects *reach.Set) (si
 	return size, err
 }
 
-func (c Clone) openObjects() *odb.Snapshot {
+func (c Clone) openObjects() *odb.View {
 	if c.IsShallow {
 		return c.Repository.OpenHeadObjects(c.State)
 	}
@@ -100,7 +100,7 @@ func (c Clone) acceptsPackOf(ctx context.Context, tips []object.ID, slot uint64)
 	return isAccepted, err
 }
 
-func (c Clone) hasTips(ctx context.Context, objects *odb.Snapshot, requested *reach.Set, tips []object.ID) (bool, error) {
+func (c Clone) hasTips(ctx context.Context, objects *odb.View, requested *reach.Set, tips []object.ID) (bool, error) {
 	if c.IsShallow {
 		infos, err := objects.Lookup(ctx, tips)
 		return err == nil && !slices.ContainsFunc(infos, odb.Info.IsAbsent), err

@@ -45,7 +45,7 @@ func (s *packSearch) listFiles(ctx context.Context) error {
 		}
 		switch file, ok := keys.ParseCloneKey(info.Key); {
 		case !ok || !file.ExpiresAt.After(s.options.Clock.ReadTime()):
-		case file.Scope == checkScope:
+		case file.Type == keys.CloneCheck:
 			s.checkedPackIDs = append(s.checkedPackIDs, file.ID)
 		case file.Scope == s.clone.getName():
 			s.files[file.Type] = append(s.files[file.Type], listedFile{file, info})

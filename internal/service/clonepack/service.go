@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -68,7 +69,7 @@ type Service struct {
 // NewService returns a Service. It starts no goroutine.
 func NewService(options Options) *Service {
 	options.MinRepositorySize = cmp.Or(options.MinRepositorySize, DefaultMinRepositorySize)
-	ctx, cancel := context.WithCancel(options.Budget.NewContext(context.Background(), "", admission.Low))
+	ctx, cancel := context.WithCancel(options.Budget.NewContext(trace.WithCause(context.Background(), trace.CauseClone), "", admission.Low))
 	return &Service{options: options, writeContext: ctx, cancelWrites: cancel}
 }
 

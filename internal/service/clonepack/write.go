@@ -73,7 +73,7 @@ func (s *Service) writePack(ctx context.Context, clone Clone) error {
 
 // chooseTips returns those of the clone's commits that are the default branch or older than minTipAge.
 // For a shallow clone it returns the default branch.
-func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now time.Time) ([]object.ID, error) {
+func chooseTips(ctx context.Context, objects *odb.View, clone Clone, now time.Time) ([]object.ID, error) {
 	if head := clone.State.GetHeadID(); clone.IsShallow {
 		return slices.DeleteFunc([]object.ID{head}, object.ID.IsZero), nil
 	}
@@ -90,7 +90,7 @@ func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now tim
 	return tips, nil
 }
 
-func (s Scope) planPack(ctx context.Context, objects *odb.Snapshot, tips []object.ID) (plan *packgen.Plan, err error) {
+func (s Scope) planPack(ctx context.Context, objects *odb.View, tips []object.ID) (plan *packgen.Plan, err error) {
 	err = objects.Retry(ctx, func() error {
 		members, err := s.FindObjects(ctx, objects, tips)
 		if err == nil && s.OmitsBlobs {

@@ -60,7 +60,7 @@ func (r *Result) WritePack(ctx context.Context, output io.Writer, maxDeltaBaseSi
 
 // Build reads from objects only the directories on the changed paths. The
 // result is untrusted input like any other pack, and needs the same validation.
-func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result, error) {
+func Build(ctx context.Context, objects *odb.View, request Request) (*Result, error) {
 	commit, err := NewCommitHeaders(request)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ func TestOnlyAConversionOfTheEncodingReservesMemory(t *testing.T) {
 	signature := object.Signature{Name: "C", Email: "c@example.com", Time: time.Unix(1e9, 0)}
 	for unit, expectsReservation := range map[string]bool{"ab": false, "a\x00": true} {
 		hasReserved := false
-		_, err := commitbuilder.Build(t.Context(), objects.OpenSnapshot(t), commitbuilder.Request{
+		_, err := commitbuilder.Build(t.Context(), objects.OpenView(t), commitbuilder.Request{
 			Author: signature, Committer: signature, Message: "m",
 			Changes: []commitbuilder.Change{
 				{Path: ".gitattributes", Content: []byte("file working-tree-encoding=UTF-16LE\n")}, {Path: "file", Content: bytes.Repeat([]byte(unit), 100_000)},

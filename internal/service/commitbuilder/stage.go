@@ -12,7 +12,7 @@ import (
 
 // Stage holds new objects in memory, over the stored objects of a repository.
 type Stage struct {
-	stored    *odb.Snapshot
+	stored    *odb.View
 	added     map[object.ID]stagedObject
 	byteCount int
 	// replacedIDs maps a new object of Build to the earlier version of its path.
@@ -50,7 +50,7 @@ func (o stagedObject) writeEntry(ctx context.Context, writer *pack.Writer) error
 }
 
 // NewStage returns a Stage without new objects.
-func NewStage(stored *odb.Snapshot) *Stage {
+func NewStage(stored *odb.View) *Stage {
 	return &Stage{stored: stored, added: map[object.ID]stagedObject{}, replacedIDs: map[object.ID]object.ID{}}
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-func TestRevokedPushIsNotAnnouncedAgain(t *testing.T) {
+func TestRevokedPushIsNotUploadedAgain(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		other, errRevoked := startInstance(t, store, ingest.Options{}), errors.New("token is revoked")
 		var isRevoked atomic.Bool

@@ -21,7 +21,7 @@ const maxOptionalSearchCount = 100
 type ancestryProver struct {
 	// parents describes the pushed commits.
 	parents         map[object.ID][]object.ID
-	getObjects      func() *odb.Snapshot
+	getObjects      func() *odb.View
 	remainingVisits int
 	// optionalSearchCount counts toward maxOptionalSearchCount.
 	optionalSearchCount int
@@ -31,7 +31,7 @@ type ancestryProver struct {
 	movedTags []*repostate.RefUpdate
 }
 
-func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, reservation *admission.Reservation, updateCount int) *ancestryProver {
+func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.View, reservation *admission.Reservation, updateCount int) *ancestryProver {
 	return &ancestryProver{parents: parents, getObjects: getObjects, reservation: reservation, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
 }
 

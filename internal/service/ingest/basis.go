@@ -37,6 +37,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	repo.Log.Reader.ExpectUpload()
 	if request.Pack != nil {
 		repo.Tip.StartTipLoad()
+		repo.Log.Writer.ExpectUpload()
 	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
@@ -82,7 +83,7 @@ func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) 
 	}
 	return b.cursor.AdvanceUntil(ctx, func(state *repostate.State) bool {
 		isUnknown := func(id object.ID) bool { return id != b.firstUpdate.Old && !state.WasHead(id) }
-		return !repository.HasSnapshot(state) || !slices.ContainsFunc(parents, isUnknown)
+		return !repository.HasTreeCache(state) || !slices.ContainsFunc(parents, isUnknown)
 	})
 }
 
@@ -98,22 +99,15 @@ func (b *validationBasis) runCheck(ctx context.Context, check func() error) erro
 	}, dependsOnState)
 }
 
-// confirmTrustedBranches makes runCheck start again if a fresh state has other settings than the basis, or has
-// rewound or replaced the default branch. It is for a check that depends on those, and that the log does not repeat.
-func (b *validationBasis) confirmTrustedBranches(ctx context.Context) error {
+// confirmTrustedBranches makes runCheck start again if trusted does not hold in a fresh state. That spares the upload of a push which the log would return.
+func (b *validationBasis) confirmTrustedBranches(ctx context.Context, trusted *repostate.TrustedBranches, updates []repostate.RefUpdate) error {
 	if err := b.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	if !mayChangeTrustedBranches(b.state, b.cursor.State) {
-		return nil
+	if verdict := b.cursor.State.CheckTrustedBranches(trusted, updates); !verdict.IsAccepted() && b.cursor.State.Slot > b.state.Slot {
+		return &rejectionError{verdict}
 	}
-	return &rejectionError{repostate.Verdict{Code: repostate.Revalidate, Message: "the default branch or the settings changed during validation"}}
-}
-
-// mayChangeTrustedBranches reports whether later follows earlier, and has other settings, or has rewound or replaced the default branch.
-func mayChangeTrustedBranches(earlier, later *repostate.State) bool {
-	hasOtherHead := later.Head != earlier.Head || later.GetHeadID().IsZero() != earlier.GetHeadID().IsZero()
-	return later.Slot > earlier.Slot && (hasOtherHead || max(later.ConfiguredSlot, later.HeadHistory.RewindSlot) > earlier.Slot)
+	return nil
 }
 
 func dependsOnState(err error) bool {

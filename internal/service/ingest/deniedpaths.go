@@ -17,18 +17,21 @@ import (
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
-// checkDeniedPaths requires checkClosure and describeUpdates to have passed.
-func (p *pendingPush) checkDeniedPaths(ctx context.Context) error {
+// checkDeniedPaths sets p.trustedBranches. It requires checkClosure and describeUpdates to have passed.
+func (p *pendingPush) checkDeniedPaths(ctx context.Context) (err error) {
+	p.trustedBranches = p.request.TrustedBranches
+	if verdict := p.basis.state.CheckTrustedBranches(p.trustedBranches, p.request.Updates); !verdict.IsAccepted() {
+		return &rejectionError{repostate.Verdict{Code: repostate.Stale, Message: verdict.Message}}
+	}
 	if len(p.request.Policy.DeniedPaths) == 0 {
 		return nil
 	}
 	prover := newAncestryProver(nil, nil, &p.reservation, 0)
 	reserve := func(byteCount int64) error { return prover.reserveMemory(ctx, byteCount) }
-	dependsOnSettings, err := revwalk.RunWithinBudget(ctx, reserve, p.runPathCheck)
-	if err != nil || !dependsOnSettings {
+	if p.trustedBranches, err = revwalk.RunWithinBudget(ctx, reserve, p.runPathCheck); err != nil || p.trustedBranches == nil {
 		return err
 	}
-	return p.basis.confirmTrustedBranches(ctx)
+	return p.basis.confirmTrustedBranches(ctx, p.trustedBranches, p.request.Updates)
 }
 
 // mayPromoteUncheckedBranch reports whether the push must not choose the default branch, because it could
@@ -39,20 +42,25 @@ func (p *pendingPush) mayPromoteUncheckedBranch() bool {
 	})
 }
 
-func (p *pendingPush) runPathCheck(ctx context.Context) (dependsOnSettings bool, _ error) {
+// runPathCheck returns nil if the push is valid whatever happens to other branches and to the settings.
+func (p *pendingPush) runPathCheck(ctx context.Context) (*repostate.TrustedBranches, error) {
 	differ := newDeniedPathDiffer(p.request.Format, p.request.Policy.Limits, p.newObjectReader().readObject)
 	check := newPathCheck(differ, p.repo, p.basis.state, p.graph.parents, func() *revwalk.Walker { return revwalk.NewWalker(p.basis.objects.GetLive()) })
 	for _, commit := range slices.SortedFunc(maps.Keys(p.graph.parents), object.ID.Compare) {
 		if err := p.excuseStoredCommit(ctx, commit, check.checkNewCommit(ctx, commit)); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
 	for _, update := range p.request.Updates {
 		if err := p.checkUpdatePaths(ctx, check, update); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	return check.dependsOnSettings, nil
+	if !check.dependsOnSettings {
+		return nil, nil
+	}
+	trusted := check.state.NewTrustedBranches(p.request.Updates...)
+	return trusted, check.recordTrust(ctx, trusted)
 }
 
 // checkUpdatePaths checks an update of a branch, or of a tag of a commit.
@@ -127,6 +135,8 @@ type MergedUpdate struct {
 	ReadObject func(context.Context, object.ID) (object.Type, []byte, error)
 	// Walker receives NewCommits. Those of earlier sources must have been added to it.
 	Walker *revwalk.Walker
+	// TrustedBranches receives what the check of an allowed update has relied on.
+	TrustedBranches *repostate.TrustedBranches
 }
 
 // ListDeniedChanges returns the paths for which a push of update with limits would be rejected in state.
@@ -140,6 +150,9 @@ func ListDeniedChanges(ctx context.Context, repo *repository.Repository, state *
 	}
 	if err == nil {
 		err = check.checkRefUpdate(ctx, update.Name, update.Old, update.New)
+	}
+	if err == nil {
+		err = check.recordTrust(ctx, update.TrustedBranches)
 	}
 	if denied, found := errors.AsType[*deniedChangeError](err); found {
 		return denied.paths, nil

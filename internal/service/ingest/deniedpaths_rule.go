@@ -35,6 +35,10 @@ type pathCheck struct {
 	getUncheckedParents func() map[object.ID]bool
 	// dependsOnSettings means that a ref was accepted which a later default branch, rewind or protection could reject.
 	dependsOnSettings bool
+	// trustedCommits holds the commits of the default branch whose history has allowed an update.
+	trustedCommits []object.ID
+	// usesProtectedBranches is that of repostate.TrustedBranches.
+	usesProtectedBranches bool
 }
 
 func newPathCheck(
@@ -130,6 +134,9 @@ func (c *pathCheck) checkRefUpdate(ctx context.Context, refName string, oldID, n
 	if c.dependsOnSettings = true; !c.isTrustedBranch(refName) {
 		return nil
 	}
+	if refName != c.state.Head {
+		c.trustedCommits = append(c.trustedCommits, c.state.GetHeadID())
+	}
 	return c.checkAddedHistory(ctx, refName, slices.DeleteFunc([]object.ID{oldID, c.state.GetHeadID()}, object.ID.IsZero), newID)
 }
 
@@ -142,6 +149,7 @@ func (c *pathCheck) listUntrustedChangesOfNewRef(ctx context.Context, refName st
 		if bases, err = c.findMergeBases(ctx, []object.ID{headID}, []object.ID{newID}); err != nil {
 			return nil, err
 		}
+		c.trustedCommits = append(c.trustedCommits, bases...)
 	}
 	changes, err := c.mergeVersions(ctx, newID, bases, 0)
 	if err != nil {
@@ -176,17 +184,38 @@ func (c *pathCheck) removeTrustedChanges(ctx context.Context, changes entryVersi
 	c.dependsOnSettings = true
 	tips, err := c.listTrustedTips(ctx, refName)
 	for index := 0; index < len(tips) && len(changes) > 0 && err == nil; index++ {
-		tip := tips[index : index+1]
-		if err = c.removeSupersededVersions(ctx, changes, newID, previous, tip, true); err != nil || len(changes) == 0 {
-			break
-		}
-		var bases []object.ID
-		if bases, err = c.findMergeBases(ctx, tip, []object.ID{newID}); err == nil {
-			// An earlier version must not replace the own change of a protected branch, which may be the backport of a later one.
-			err = c.removeSupersededVersions(ctx, changes, newID, previous, bases, !c.isTrustedBranch(refName))
+		var usedCommits []object.ID
+		if usedCommits, err = c.removeChangesOfBranch(ctx, changes, refName, previous, newID, tips[index]); index == 0 {
+			c.trustedCommits = append(c.trustedCommits, usedCommits...)
+		} else if len(usedCommits) > 0 {
+			c.usesProtectedBranches = true
 		}
 	}
 	return err
+}
+
+// removeChangesOfBranch is removeTrustedChanges for the branch at tip. It returns the commits from which the ref takes a change.
+// It tries the merge bases first, because fewer rewinds discard those.
+func (c *pathCheck) removeChangesOfBranch(
+	ctx context.Context, changes entryVersions, refName string, previous []object.ID, newID, tip object.ID,
+) (usedCommits []object.ID, _ error) {
+	removeVersions := func(commits []object.ID, allowsConflict bool) error {
+		changeCount := len(changes)
+		err := c.removeSupersededVersions(ctx, changes, newID, previous, commits, allowsConflict)
+		if len(changes) < changeCount {
+			usedCommits = append(usedCommits, commits...)
+		}
+		return err
+	}
+	bases, err := c.findMergeBases(ctx, []object.ID{tip}, []object.ID{newID})
+	if err == nil {
+		// An earlier version must not replace the own change of a protected branch, which may be the backport of a later one.
+		err = removeVersions(bases, !c.isTrustedBranch(refName))
+	}
+	if err == nil && len(changes) > 0 {
+		err = removeVersions([]object.ID{tip}, true)
+	}
+	return usedCommits, err
 }
 
 // checkAddedHistory checks the stored commits that newID reaches and trustedTips do not. They may make a change that one of trustedTips has too.

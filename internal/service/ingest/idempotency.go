@@ -87,7 +87,7 @@ func (t *transaction) refusePush(ctx context.Context, rejection repostate.Verdic
 	if err := t.request.ConfirmAccess(); err != nil {
 		return repolog.Result{}, err
 	}
-	return t.write.Refuse(ctx, repostate.NewRefusal(rejection, t.request.Updates))
+	return t.write.RecordRejection(ctx, repostate.NewRefusal(rejection, t.request.Updates))
 }
 
 // refusePack returns the result of an earlier copy, or else packErr. The bases of a thin pack may have been deleted since that copy.

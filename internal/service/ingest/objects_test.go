@@ -97,13 +97,13 @@ func TestUploadFromBeforePruningDoesNotProveThatAnObjectExists(t *testing.T) {
 	})
 }
 
-// largeObjectCount gives a pack that is not read whole, and that has a prefix lookup table.
-const largeObjectCount = 30_000
+// lfsObjectCount gives a pack that is not read whole, and that has a prefix lookup table.
+const lfsObjectCount = 30_000
 
 func generateLargeRepository(t *testing.T) *repogen.Repository {
 	shape, err := repogen.GetShape("small")
 	require.NoError(t, err)
-	shape.ObjectCount = largeObjectCount
+	shape.ObjectCount = lfsObjectCount
 	source, err := repogen.Generate(shape, 1)
 	require.NoError(t, err)
 	return source
@@ -142,7 +142,7 @@ func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
 		server := startSyncedInstance(t, store)
 		server.createBranch(topicBranch, push.ID, push.Pack)
 		const rowSize = 34
-		require.Less(t, server.recorder.GetStats().BytesRead, int64(largeObjectCount*rowSize))
+		require.Less(t, server.recorder.GetStats().BytesRead, int64(lfsObjectCount*rowSize))
 	})
 }
 

@@ -2,13 +2,11 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"math"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
 // newLimitRejection returns the rejection for limitErr, a result of package writelimit, or nil if that is nil.
@@ -19,22 +17,24 @@ func newLimitRejection(refName string, limitErr error) error {
 	return &rejectionError{repostate.Verdict{Code: repostate.Restricted, Ref: refName, Message: limitErr.Error()}}
 }
 
-// limitOptions returns the options for a push with policy.
-func (s *Service) limitOptions(policy writelimit.Policy) *Options {
-	if policy.MaxPushSize == 0 {
-		return &s.options
-	}
-	options := s.options
-	options.Limits.MaxPackSize = policy.LimitPackSize(options.Limits.MaxPackSize)
-	return &options
+// exceedsPushSizeLimit reports whether the credential may store only a part of the received pack.
+func (p *pendingPush) exceedsPushSizeLimit() bool {
+	return p.request.Policy.CheckPushSize(p.receivedSize) != nil
 }
 
-// attributePackSizeError returns err, or a rejection if it reports the limit that limitOptions took from policy.
-func attributePackSizeError(err error, policy writelimit.Policy) error {
-	if exceeded, found := errors.AsType[*pack.LimitError](err); found && exceeded.Name == pack.LimitPackSize && exceeded.Limit == policy.MaxPushSize {
-		return newLimitRejection("", policy.NewPushSizeError())
+// checkPushSize applies the credential's limit to the received bytes that the upload must hold: the objects that the repository
+// lacks, and their delta bases. The bases that completed a thin pack are exempt, because the server has encoded them.
+func (p *pendingPush) checkPushSize(ctx context.Context) error {
+	if p.received == nil || !p.exceedsPushSizeLimit() {
+		return nil
 	}
-	return err
+	newIDs, err := p.basis.selectNewObjects(ctx, listEntryIDs(p.received.Entries))
+	if err != nil {
+		return err
+	}
+	newEntries, thinBaseSize := selectEntries(p.received.Entries, newIDs), max(p.received.size-p.receivedSize, 0)
+	size := max(sumLengths(newEntries), sumLengths(p.received.addDeltaBases(newEntries))-thinBaseSize)
+	return newLimitRejection("", p.request.Policy.CheckPushSize(pack.HeaderSize+size+int64(p.request.Format.Size())))
 }
 
 // checkCreation rejects a push that would create the repository after state, and may not.

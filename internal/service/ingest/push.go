@@ -3,6 +3,7 @@ package ingest
 import (
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
@@ -16,8 +17,11 @@ type pendingPush struct {
 	request     Request
 	basis       *validationBasis
 	reservation admission.Reservation
-	// endedReservations is that of the Service.
-	endedReservations *reservationSet
+	// endedLeases is that of the Service.
+	endedLeases *leaseSet
+	// trustedBranches and keptHead are those of the repostate.Push after the last validation.
+	trustedBranches *repostate.TrustedBranches
+	keptHead        object.ID
 	indexedPack
 }
 
@@ -25,7 +29,9 @@ type pendingPush struct {
 type indexedPack struct {
 	// received is the client's pack, or nil.
 	received *spooledPack
-	graph    *objectGraph
+	// receivedSize is the size of that pack before its completion.
+	receivedSize int64
+	graph        *objectGraph
 	// externalReferences holds what the received objects refer to outside their pack.
 	externalReferences []typedID
 	// thinBases holds the commits, trees and tags that completed the pack. Their
@@ -70,7 +76,7 @@ func (p *pendingPush) buildOperation() repostate.Operation {
 		Push: &repostate.Push{
 			Format: p.request.Format, Updates: p.request.Updates, Options: p.request.Options, Configure: p.request.Configure,
 			DependsOnSettings: p.request.DependsOnSettings, RefQuota: p.getRefQuota(), RetainedIDs: p.request.RetainedIDs,
-			ChecksPeeledTags: p.mayNeedChecksOfTags(),
+			ChecksPeeledTags: p.mayNeedChecksOfTags(), TrustedBranches: p.trustedBranches, KeptHead: p.keptHead,
 		},
 	}
 }

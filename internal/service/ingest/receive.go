@@ -31,7 +31,8 @@ func (x *packIndexer) indexPack(ctx context.Context, source completePack, class 
 	x.uploads.setUpload(nil)
 	x.received.close()
 	x.received, x.baseIDs, x.baseSlot = nil, nil, 0
-	_, objectCount := measurePack(source)
+	size, objectCount := measurePack(source)
+	x.receivedSize = size
 	x.graph = newObjectGraph(&x.request, x.options.Limits.MaxObjectCount)
 	x.graph.remainingMemory.Store(minGraphMemory + memoryPerItem*objectCount + class.extraGraphMemory)
 	if source == nil {
@@ -104,7 +105,7 @@ func (x *packIndexer) openLargeBase(ctx context.Context, id object.ID) (int64, i
 	} else if err != nil {
 		return 0, nil, &baseReadError{err}
 	}
-	if !pack.IsLargeBlob(info.Type, info.Size) { // It was absent for readBases, and the snapshot has moved since.
+	if !pack.IsLargeBlob(info.Type, info.Size) { // It was absent for readBases, and the view has moved since.
 		return 0, nil, content.Close()
 	}
 	x.baseIDs = append(x.baseIDs, id)

@@ -36,7 +36,7 @@ type Options struct {
 	MaxIndexMemory int64
 	// MergeForHolder, if not nil, tries to end a reservation that has delayed a push for takeoverDelay.
 	// The push no longer waits for a holder that isDecided. The error is ignored.
-	MergeForHolder func(context.Context, *repository.Repository, repostate.Reservation) (isDecided bool, _ error)
+	MergeForHolder func(context.Context, *repository.Repository, repostate.RefLease) (isDecided bool, _ error)
 	// FenceWithdrawnSources, if not nil, implements the method of the Service.
 	FenceWithdrawnSources func(context.Context, *repository.Repository, *repostate.State, []repostate.RefUpdate) error
 	// OnPhase, if not nil, receives the duration of each phase of each push.
@@ -46,8 +46,8 @@ type Options struct {
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
 	options Options
-	// endedReservations have outlived their lifetime on the monotonic clock. After a step of the store's clock, the state keeps them.
-	endedReservations *reservationSet
+	// endedLeases have outlived their lifetime on the monotonic clock. After a step of the store's clock, the state keeps them.
+	endedLeases *leaseSet
 }
 
 // NewService returns a Service.
@@ -58,7 +58,7 @@ func NewService(options Options) *Service {
 	if options.OnPhase == nil {
 		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
-	return &Service{options: options, endedReservations: otter.Must(&otter.Options[reservationKey, struct{}]{MaximumSize: maxEndedReservationCount})}
+	return &Service{options: options, endedLeases: otter.Must(&otter.Options[leaseKey, struct{}]{MaximumSize: maxEndedLeaseCount})}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
@@ -73,8 +73,8 @@ func (s *Service) NewSpool(ctx context.Context) *pack.Spool {
 }
 
 // ReceivePack is for a transport on which the input ends after the pack. The caller closes the result.
-func (s *Service) ReceivePack(ctx context.Context, input io.Reader, policy writelimit.Policy) (*pack.Spool, error) {
-	return clientio.Receive(ctx, s.options.SpoolDirectory, input, policy.LimitPackSize(s.options.Limits.MaxPackSize))
+func (s *Service) ReceivePack(ctx context.Context, input io.Reader) (*pack.Spool, error) {
+	return clientio.Receive(ctx, s.options.SpoolDirectory, input, s.options.Limits.MaxPackSize)
 }
 
 // Request is one atomic push.
@@ -90,8 +90,10 @@ type Request struct {
 	RetainedIDs       []object.ID
 	// Merges is that of the repostate.Operation.
 	Merges *repostate.MergeBatch
-	// SelectReservations, if not nil, returns those of the repository's reservations that may delay the push. It must not modify them.
-	SelectReservations func([]repostate.Reservation) []repostate.Reservation
+	// TrustedBranches is set by a caller that has checked the denied paths itself. The verdict is Stale once it no longer holds.
+	TrustedBranches *repostate.TrustedBranches
+	// SelectLeases, if not nil, returns those of the repository's reservations that may delay the push. It must not modify them.
+	SelectLeases func([]repostate.RefLease) []repostate.RefLease
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader
@@ -101,11 +103,13 @@ type Request struct {
 	ConfirmAccess func() error
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
-	// RequiresLargeObjects rejects new Git LFS pointers whose objects the client has not uploaded.
-	RequiresLargeObjects bool
-	// OnMissingLargeObjects, if not nil, receives the OIDs of those objects, possibly none, in each validation.
-	OnMissingLargeObjects func(oids []string)
-	// ImportedPointers, if not nil, collects the missing pointers of an import's pushes. OnMissingLargeObjects
+	// RequiresLFSObjects rejects new Git LFS pointers whose objects the client has not uploaded.
+	RequiresLFSObjects bool
+	// LFSCheckedSlot, unless 0, is the slot on which the caller has checked those pointers itself. A later purge of Git LFS objects rejects the push.
+	LFSCheckedSlot uint64
+	// OnMissingLFSObjects, if not nil, receives the OIDs of those objects, possibly none, in each validation.
+	OnMissingLFSObjects func(oids []string)
+	// ImportedPointers, if not nil, collects the missing pointers of an import's pushes. OnMissingLFSObjects
 	// is then called only for the push with Updates, and covers all of them.
 	ImportedPointers MissingPointers
 	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
@@ -133,8 +137,15 @@ type Request struct {
 // A malformed or oversized pack gives a *PackError. After an error nothing has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) Push(ctx context.Context, repo *repository.Repository, request Request) (result repolog.Result, err error) {
-	defer func() { TraceRefusal(ctx, request.Updates, result.Verdict, err) }()
-	defer s.fenceDiscardedSources(ctx, repo, &result)
+	defer func() {
+		traceSlot(ctx, result)
+		TraceRefusal(ctx, request.Updates, result.Verdict, err)
+	}()
+	defer func() {
+		if fenceErr := s.FenceDiscardedSources(ctx, repo, result); err == nil {
+			err = fenceErr
+		}
+	}()
 	limits := s.options.Limits
 	if request.RestoresRefs {
 		limits.MaxRefNameLength = RefNameLengthCeiling
@@ -146,7 +157,6 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	defer cancel()
 	transaction := s.newTransaction(ctx, repo, request)
 	result, err = transaction.commitPush(ctx)
-	err = attributePackSizeError(err, request.Policy)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil
 	}

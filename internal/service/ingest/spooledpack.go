@@ -53,7 +53,7 @@ func (p *spooledPack) getStoredPack() (*repostate.Pack, *io.SectionReader) {
 
 // appendTrailer gives a small pack a commit graph if validation has left all that it needs of
 // parents in memory. Merges keep its change lists, so no reader compares those trees.
-func (p *spooledPack) appendTrailer(ctx context.Context, parents *odb.Snapshot) (err error) {
+func (p *spooledPack) appendTrailer(ctx context.Context, parents *odb.View) (err error) {
 	if p == nil || p.descriptor != nil {
 		return nil
 	}

@@ -30,7 +30,7 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	if request.ConfirmAccess == nil {
 		request.ConfirmAccess = func() error { return nil }
 	}
-	push := &pendingPush{options: s.limitOptions(request.Policy), repo: repo, request: request, endedReservations: s.endedReservations}
+	push := &pendingPush{options: &s.options, repo: repo, request: request, endedLeases: s.endedLeases}
 	t := &transaction{pendingPush: push, phases: phaseTimer{onPhase: s.options.OnPhase}, uploads: uploadBuilder{pendingPush: push}}
 	t.indexer = packIndexer{pendingPush: push, phases: &t.phases, uploads: &t.uploads}
 	t.write = repo.Committer.StartWrite(ctx, commit.Request{
@@ -52,6 +52,10 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	}
 	if t.isProbableCreation() {
 		t.basis.assumeAbsence()
+	} else if t.mayHaveResentObjects() { // The cached state may lack the packs of other pushes of the same objects.
+		if err := t.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
+			return repolog.Result{}, err
+		}
 	}
 	result, err := t.write.Commit(ctx, t.preparePush)
 	if err == nil && t.hasMissedFirstRule(result) {
@@ -67,7 +71,9 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 
 // preparePush is the commit.PrepareFunc of the push.
 func (t *transaction) preparePush(ctx context.Context, minState *repostate.State) (commit.Upload, error) {
-	if minState != nil {
+	if minState == nil {
+		t.uploads.storedSlot = 0
+	} else {
 		t.basis.setState(minState)
 	}
 	if err := t.runValidation(ctx); err != nil {
@@ -77,18 +83,15 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	if err := t.waitForReservedRefs(ctx); err != nil {
 		return commit.Upload{}, err
 	}
-	if len(t.request.Policy.DeniedPaths) > 0 && mayChangeTrustedBranches(validated, t.basis.state) { // The log does not check those.
-		if err := t.runValidation(ctx); err != nil {
-			return commit.Upload{}, err
-		}
-		validated = t.basis.state
-	}
 	t.phases.startPhase(ctx, trace.PhaseCommit)
-	upload := commit.Upload{Operation: t.buildOperation()}
+	upload := commit.Upload{Operation: t.buildOperation(), KeepsPack: t.uploads.isStoredUploadValid(validated)}
 	upload.Operation.ValidatedAt = validated.Slot
 	// The log retains the operation, and another validation modifies the updates.
 	upload.Operation.Push.Updates = slices.Clone(t.request.Updates)
 	upload.Operation.Pack, upload.StoredPack = t.uploads.upload.getStoredPack()
+	if t.uploads.storedSlot = 0; t.trustedBranches != nil {
+		t.uploads.storedSlot = validated.Slot
+	}
 	return upload, t.request.ConfirmAccess()
 }
 
@@ -122,6 +125,9 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.indexer.checkBasesExist(ctx); err != nil {
 		return err
 	}
+	if err := t.checkPushSize(ctx); err != nil {
+		return err
+	}
 	if err := t.checkBlobSizes(ctx); err != nil {
 		return err
 	}
@@ -139,13 +145,14 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := (updateDescriber{t.pendingPush, closure.tipTypes}).describeUpdates(ctx); err != nil {
 		return err
 	}
+	t.keptHead = t.findKeptHead()
 	if err := t.checkRefCount(ctx); err != nil {
 		return err
 	}
 	if err := t.checkDeniedPaths(ctx); err != nil {
 		return err
 	}
-	if err := (largeObjectCheck{t.pendingPush}).checkLargeObjects(ctx); err != nil {
+	if err := (lfsObjectCheck{t.pendingPush}).checkLFSObjects(ctx); err != nil {
 		return err
 	}
 	if len(t.basis.state.Protected) > 0 || earlyErr != nil {

@@ -46,7 +46,7 @@ func (d updateDescriber) describeUpdates(ctx context.Context) error {
 		}
 	}
 	if slices.ContainsFunc(d.request.Updates, isUnprovenBranchUpdate) { // The branch may have become the default, whose forced updates are marked.
-		if err := d.basis.confirmTrustedBranches(ctx); err != nil {
+		if err := d.basis.confirmTrustedBranches(ctx, d.basis.state.NewTrustedBranches(d.request.Updates...), d.request.Updates); err != nil {
 			return err
 		}
 	}
@@ -92,12 +92,12 @@ func (d updateDescriber) findAncestry(ctx context.Context, prover *ancestryProve
 		return repostate.AncestryUnknown, nil
 	case d.basis.state.IsProtected(update.Name) || d.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
-	case update.Name == d.basis.state.Head: // Its snapshot and its former values last only through proven fast-forwards.
+	case update.Name == d.basis.state.Head: // Its tree cache and its former values last only through proven fast-forwards.
 		if ancestry, err := prover.searchHistory(ctx, update.Old, update.New); err == nil {
 			return ancestry, nil
 		}
 		return repostate.AncestryUnknown, ctx.Err()
-	case len(d.basis.state.Reservations) > 0: // A slow merge is running, and each unproven update of one of its sources rejects an attempt.
+	case len(d.basis.state.RefLeases) > 0: // A slow merge is running, and each unproven update of one of its sources rejects an attempt.
 		return prover.proveFastForward(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // uploadBuilder builds the pack that a validated push stores.
@@ -15,28 +16,39 @@ type uploadBuilder struct {
 	*pendingPush
 	// upload is the received pack, one that is built from it, or nil.
 	upload *spooledPack
+	// storedSlot, unless 0, is the slot on which a push with trusted branches was validated before it stored upload.
+	storedSlot uint64
+}
+
+// isStoredUploadValid reports whether the stored pack also serves a validation on state. Only a pruning, deletion or reset can outdate it.
+func (b *uploadBuilder) isStoredUploadValid(state *repostate.State) bool {
+	return b.storedSlot > 0 && b.storedSlot >= state.ValidationFloor
 }
 
 // prepareUpload sets b.upload to a stored pack of the received and the condemned objects.
 func (b *uploadBuilder) prepareUpload(ctx context.Context, condemned []object.ID) error {
+	if b.isStoredUploadValid(b.basis.state) {
+		return nil
+	}
 	b.setUpload(b.received)
-	if len(condemned) > 0 {
-		extended, err := b.extendPack(ctx, condemned)
-		if err != nil {
-			return fmt.Errorf("copy objects from condemned packs: %w", err)
-		}
-		b.setUpload(extended)
-	} else if b.hasResentTree() {
+	if b.mayHaveResentObjects() {
 		reduced, err := b.omitStoredObjects(ctx)
 		if err != nil {
 			return fmt.Errorf("omit stored objects: %w", err)
 		}
 		b.setUpload(reduced)
 	}
-	return b.upload.appendTrailer(ctx, b.basis.objects.Snapshot)
+	if len(condemned) > 0 {
+		extended, err := b.extendPack(ctx, condemned)
+		if err != nil {
+			return fmt.Errorf("copy objects from condemned packs: %w", err)
+		}
+		b.setUpload(extended)
+	}
+	return b.upload.appendTrailer(ctx, b.basis.objects.View)
 }
 
-// extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.
+// extendPack returns a pack of the entries of b.upload and of the stored objects ids, which may repeat.
 func (b *uploadBuilder) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
 	plan, err := packgen.PlanObjects(ctx, b.basis.objects.GetLive(), ids)
 	if err != nil {
@@ -51,11 +63,11 @@ func (b *uploadBuilder) extendPack(ctx context.Context, ids []object.ID) (*spool
 		return io.NewSectionReader(source, pack.HeaderSize, size-pack.HeaderSize-int64(b.request.Format.Size()))
 	}
 	body := getBody(copied, copied.Size())
-	if b.received != nil {
-		body = io.MultiReader(getBody(b.received.Spool, b.received.size), body)
+	if b.upload != nil {
+		body = io.MultiReader(getBody(b.upload.Spool, b.upload.size), body)
 	}
 	// Offset deltas stay valid when the entries of two packs are concatenated.
-	objectCount := len(b.received.getEntries()) + plan.GetObjectCount()
+	objectCount := len(b.upload.getEntries()) + plan.GetObjectCount()
 	return b.buildPack(ctx, objectCount, func(writer *pack.Writer) error { return writer.CopyEntries(body, objectCount) })
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -12,24 +13,31 @@ import (
 )
 
 // FenceWithdrawnSources keeps the running merges of other repositories from landing what updates, or a deletion or rename of repo, has removed.
-// state follows the updates or the rename's freeze, or precedes the deletion. A failure is only logged, because the write has been committed.
-func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
+// state follows the updates or the rename's freeze, or precedes the deletion. The write has been committed, but after an error it
+// must not be acknowledged, since such a merge may still land. So the error wraps repolog.ErrOutcomeUnknown.
+func (s *Service) FenceWithdrawnSources(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
 	if s.options.FenceWithdrawnSources == nil {
-		return
+		return nil
 	}
-	if err := s.options.FenceWithdrawnSources(context.WithoutCancel(ctx), repo, state, updates); err != nil { // A repeated push would be up to date.
-		trace.AddAttributes(ctx, slog.String("merge_fence_error", err.Error()))
+	err := s.options.FenceWithdrawnSources(context.WithoutCancel(ctx), repo, state, updates) // A repeated push would be up to date.
+	if err == nil {
+		return nil
 	}
+	trace.AddAttributes(ctx, slog.String("merge_fence_error", err.Error()))
+	// The cause may concern another tenant's repository, so it is not wrapped, and selects no client's message or status.
+	return fmt.Errorf("%w: a running merge of the removed commits could not be stopped: %s", repolog.ErrOutcomeUnknown, err.Error())
 }
 
-// fenceDiscardedSources calls FenceWithdrawnSources if result is that of an accepted push that may have removed commits from a ref.
-func (s *Service) fenceDiscardedSources(ctx context.Context, repo *repository.Repository, result *repolog.Result) {
+// FenceDiscardedSources calls FenceWithdrawnSources if result is that of an accepted push that may have removed commits from a ref.
+// It precedes every acknowledgement of such a push, also that of a later copy.
+func (s *Service) FenceDiscardedSources(ctx context.Context, repo *repository.Repository, result repolog.Result) error {
 	if result.Record == nil || !result.Verdict.IsAccepted() {
-		return
+		return nil
 	}
 	mayDiscard := func(update repostate.RefUpdate) bool { return update.MayDiscardObjects() }
-	// A merge discards nothing. A push with ChecksPeeledTags is stored with an empty batch of merges.
-	if operation := result.GetOperation(); operation.Push != nil && (operation.Merges == nil || operation.Push.ChecksPeeledTags) && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
-		s.FenceWithdrawnSources(ctx, repo, result.State, operation.Push.Updates)
+	// A merge discards nothing.
+	if operation := result.GetOperation(); operation.Push != nil && operation.Merges == nil && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
+		return s.FenceWithdrawnSources(ctx, repo, result.State, operation.Push.Updates)
 	}
+	return nil
 }

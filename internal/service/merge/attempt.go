@@ -15,11 +15,11 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.reservation == nil {
-		c.reservation = c.target.startReservation(ctx, c.target.refName, c.own.ID)
+	if c.lease == nil {
+		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID)
 	}
 	basisSlot, startedAt := c.target.state.Slot, time.Now()
-	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectReservations)
+	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectLeases)
 	switch refusal := getRefusal(err); {
 	case err == nil:
 		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: basisSlot}, outcomes...)
@@ -30,7 +30,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return c.target.advanceState(ctx)
 	}
 	c.builder.releaseIfOwned(c)
-	c.isAlone, c.others = true, nil
+	c.isUnbatched, c.others = true, nil
 	if syncErr := c.target.syncState(ctx); syncErr != nil {
 		return syncErr
 	}

@@ -34,6 +34,8 @@ type batch struct {
 	samplePaths map[treePair]string
 	// basisSlot, unless 0, is the slot of the state on which a merge that the batch repeats was decided.
 	basisSlot uint64
+	// trustedBranches is nil until the denied paths of a merged source are checked.
+	trustedBranches *repostate.TrustedBranches
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, target *target, tip object.ID) (*batch, error) {

@@ -57,22 +57,22 @@ type queuedCall struct {
 	others  []*repostate.MergeRequest
 	// olderEntries holds the pending requests that preceded own when mergeAt was set.
 	olderEntries []queueEntry
-	// isAlone makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
-	isAlone bool
+	// isUnbatched makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
+	isUnbatched bool
 	// unservedIDs holds the listed requests that precede a pruning.
 	unservedIDs []repostate.MergeRequestID
 	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
 	failure error
-	// reservation is nil until the call has tried to merge.
-	reservation *refReservation
-	// sourceReservations is nil until an attempt has lost to an update of a source.
-	sourceReservations map[string]*refReservation
+	// lease is nil until the call has tried to merge.
+	lease *refLease
+	// sourceLeases is nil until an attempt has lost to an update of a source.
+	sourceLeases map[string]*refLease
 }
 
 func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
 	return &queuedCall{
 		target: target, own: own, sources: sources, builders: &s.builders,
-		queue: s.openQueue(target), history: newRefHistory(target), isAlone: own.RequiresUnchangedRef,
+		queue: s.openQueue(target), history: newRefHistory(target), isUnbatched: own.RequiresUnchangedRef,
 	}
 }
 
@@ -131,7 +131,7 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	}
 	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
 	defer closeBuilder()
-	defer c.stopReservations()
+	defer c.stopLeases()
 	c.builder = builder
 	return c.waitForDecision(ctx)
 }
@@ -141,11 +141,11 @@ func (c *queuedCall) waitForDecision(ctx context.Context) error {
 		if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
 			return err
 		}
-		if c.reservation != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The owner of the builder may be waiting for this call.
+		if c.lease != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The owner of the builder may be waiting for this call.
 			c.builder.releaseIfOwned(c)
-			c.isAlone, c.others, c.mergeAt = true, nil, time.Time{}
+			c.isUnbatched, c.others, c.mergeAt = true, nil, time.Time{}
 		}
-		if !c.isAlone && len(c.history.outcomes) != rankedOutcomeCount {
+		if !c.isUnbatched && len(c.history.outcomes) != rankedOutcomeCount {
 			if err := c.scheduleMerge(ctx); err != nil {
 				return err
 			}
@@ -169,10 +169,10 @@ func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err err
 
 func (c *queuedCall) runStep(ctx context.Context) error {
 	switch {
-	case time.Now().Before(c.mergeAt) || !c.isAlone && (c.awaitsOtherBuilder() || !c.builder.tryAcquire(c)):
+	case time.Now().Before(c.mergeAt) || !c.isUnbatched && (c.awaitsOtherBuilder() || !c.builder.tryAcquire(c)):
 		ctxtime.Sleep(ctx, pollInterval)
 		return c.target.syncState(ctx)
-	case c.others == nil && !c.isAlone:
+	case c.others == nil && !c.isUnbatched:
 		return c.readOtherRequests(ctx)
 	default:
 		return c.mergePending(ctx)
@@ -182,8 +182,8 @@ func (c *queuedCall) runStep(ctx context.Context) error {
 // awaitsOtherBuilder reports whether the call of an older request has reserved the ref, which shows that it is building a batch.
 // On a saturated store, a second batch would only slow that one down.
 func (c *queuedCall) awaitsOtherBuilder() bool {
-	return c.builder.owner.Load() != c && time.Since(c.mergeAt) < maxBuilderWait && slices.ContainsFunc(c.target.state.Reservations, func(reservation repostate.Reservation) bool {
-		return reservation.Ref == c.target.refName && slices.ContainsFunc(c.olderEntries, func(entry queueEntry) bool { return entry.ID == reservation.Holder })
+	return c.builder.owner.Load() != c && time.Since(c.mergeAt) < maxBuilderWait && slices.ContainsFunc(c.target.state.RefLeases, func(lease repostate.RefLease) bool {
+		return lease.Ref == c.target.refName && slices.ContainsFunc(c.olderEntries, func(entry queueEntry) bool { return entry.ID == lease.Holder })
 	})
 }
 

@@ -173,7 +173,7 @@ func measurePush(t *testing.T, instance *maintenancetest.Instance, content strin
 	return time.Since(startedAt)
 }
 
-func TestReservationWithoutRenewalsEndsAfterABackwardStepOfTheStoreClock(t *testing.T) {
+func TestLeaseWithoutRenewalsEndsAfterABackwardStepOfTheStoreClock(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for _, test := range []struct {
 		step, expectedDelay time.Duration

@@ -56,19 +56,19 @@ func (h *mergeHead) addCommit(tree object.ID, commit revwalk.UnstoredCommit) {
 
 // commitMerger merges stored commits. It is not safe for concurrent use.
 type commitMerger struct {
-	objects *odb.Snapshot
+	objects *odb.View
 	walker  *revwalk.Walker
 	stage   *meteredStage
 	// chargedCommitCount is the number of walker's commits that are charged to the memory of stage.
 	chargedCommitCount int
 }
 
-func newCommitMerger(objects *odb.Snapshot, memory *memoryAccount) *commitMerger {
+func newCommitMerger(objects *odb.View, memory *memoryAccount) *commitMerger {
 	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: newMeteredStage(objects, memory)}
 }
 
-// newMerger walks commits in objects, and prefers the snapshot of the default branch for trees and blobs.
-func (t *target) newMerger(ctx context.Context, objects *odb.Snapshot, memory *memoryAccount) *commitMerger {
+// newMerger walks commits in objects, and prefers the tree cache of the default branch for trees and blobs.
+func (t *target) newMerger(ctx context.Context, objects *odb.View, memory *memoryAccount) *commitMerger {
 	merger := newCommitMerger(cmp.Or(t.repo.OpenRecentTrees(ctx, t.state), objects), memory)
 	merger.walker = revwalk.NewWalker(objects)
 	return merger

@@ -40,7 +40,7 @@ func (t *target) copyHistory(ctx context.Context, source *repository.Repository,
 
 // mayFollowPruning reports whether err can mean that an object which no ref reaches was removed.
 func mayFollowPruning(err error) bool {
-	return errors.Is(err, odb.ErrNotFound) || getRefusal(err).Code == repostate.Invalid
+	return errors.Is(err, odb.ErrNotFound) || errors.Is(err, repository.ErrLFSKeyFenced) || getRefusal(err).Code == repostate.Invalid
 }
 
 // copySourcesAgain restores the commits of resolved, which is parallel to sources, that come from other repositories.
@@ -92,17 +92,17 @@ func (t *target) copyMissingObjects(ctx context.Context, source *repository.Repo
 	if err != nil {
 		return err
 	}
-	if err := t.copyLargeObjects(ctx, state, oids); err != nil || spool.Size() == 0 {
+	if err := t.copyLFSObjects(ctx, state, oids); err != nil || spool.Size() == 0 {
 		return err
 	}
-	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader(), Policy: t.policy})
+	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader(), Policy: t.policy, LFSCheckedSlot: t.state.Slot})
 	return err
 }
 
 // listMissingObjects returns what tips reach in source and destination lacks. Live packs are closed, so
 // the walk ends at each object that destination has. types also has those objects.
 func listMissingObjects(
-	ctx context.Context, source, destination *odb.Snapshot, tips []object.ID, memory *memoryAccount,
+	ctx context.Context, source, destination *odb.View, tips []object.ID, memory *memoryAccount,
 ) (missing []object.ID, types map[object.ID]object.Type, err error) {
 	types = map[object.ID]object.Type{}
 	missing, err = walkObjects(ctx, source, tips, types, memory, func(level []object.ID) (selected []object.ID, err error) {
@@ -123,7 +123,7 @@ func listMissingObjects(
 // walkObjects walks breadth first from the commits tips, and adds what it reaches to types.
 // It returns, and continues from, only the objects that selectObjects returns for each level.
 func walkObjects(
-	ctx context.Context, objects *odb.Snapshot, tips []object.ID, types map[object.ID]object.Type, memory *memoryAccount,
+	ctx context.Context, objects *odb.View, tips []object.ID, types map[object.ID]object.Type, memory *memoryAccount,
 	selectObjects func(level []object.ID) ([]object.ID, error),
 ) (selected []object.ID, err error) {
 	for _, tip := range tips {
@@ -146,7 +146,7 @@ func walkObjects(
 }
 
 // listNewReferences returns the objects that referrers name and types lacks, and adds them to types.
-func listNewReferences(ctx context.Context, objects *odb.Snapshot, referrers []object.ID, types map[object.ID]object.Type) (ids []object.ID, err error) {
+func listNewReferences(ctx context.Context, objects *odb.View, referrers []object.ID, types map[object.ID]object.Type) (ids []object.ID, err error) {
 	if err := objects.Prefetch(ctx, referrers); err != nil {
 		return nil, err
 	}

@@ -20,9 +20,9 @@ import (
 
 // uploadToFork adds a Git LFS object to testFork, and returns its OID.
 func uploadToFork(t *testing.T, instance *maintenancetest.Instance, content string) string {
-	added := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(testFork, 1)}
+	added := repostate.LFSObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(testFork, 1)}
 	require.NoError(t, instance.Recorder.Put(t.Context(), added.LFSPrefix+added.OID, objstore.NewBody([]byte(content))))
-	instance.Submit(testFork, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}})
+	instance.Submit(testFork, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{added}}})
 	return added.OID
 }
 
@@ -40,7 +40,7 @@ func forkWithPointer(t *testing.T, instance *maintenancetest.Instance, content s
 	return oid
 }
 
-func TestMergedLargeObjectsOutliveTheirFork(t *testing.T) {
+func TestMergedLFSObjectsOutliveTheirFork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		instance := maintenancetest.StartInstance(t, store)
@@ -51,9 +51,9 @@ func TestMergedLargeObjectsOutliveTheirFork(t *testing.T) {
 		instance.Submit(testFork, repostate.Operation{Delete: &repostate.Delete{}})
 		instance.RequireCollect(testFork, maintenance.Policy{Exhaustive: true})
 
-		largeObjects := instance.Sync(testRepository).LargeObjects
-		require.Equal(t, 1, largeObjects.Len())
-		copied, _ := largeObjects.Get(oid)
+		lfsObjects := instance.Sync(testRepository).LFSObjects
+		require.Equal(t, 1, lfsObjects.Len())
+		copied, _ := lfsObjects.Get(oid)
 		content, err := store.Get(t.Context(), copied.LFSPrefix+oid, objstore.Range{})
 		require.NoError(t, err)
 		assert.Equal(t, "model", string(content))
@@ -61,7 +61,7 @@ func TestMergedLargeObjectsOutliveTheirFork(t *testing.T) {
 	})
 }
 
-func TestPausedCopyAddsNoLargeObjectToTheNextRepository(t *testing.T) {
+func TestPausedCopyAddsNoLFSObjectToTheNextRepository(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		other, paused := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
@@ -75,7 +75,7 @@ func TestPausedCopyAddsNoLargeObjectToTheNextRepository(t *testing.T) {
 		}()
 		_, err := sendKeyedRequest(t, paused)
 		require.ErrorContains(t, err, "deleted")
-		assert.Zero(t, other.Sync(testRepository).LargeObjects.Len())
+		assert.Zero(t, other.Sync(testRepository).LFSObjects.Len())
 	})
 }
 
@@ -91,7 +91,7 @@ func TestSourcesOfOneForkAreCopiedOnce(t *testing.T) {
 	})
 }
 
-func TestMergeCopiesLargeObjectWhosePointerTheTargetStores(t *testing.T) {
+func TestMergeCopiesLFSObjectWhosePointerTheTargetStores(t *testing.T) {
 	base := maintenancetest.NewCommit("base")
 	added := maintenancetest.NewCommit(formatPointer("model"), base)
 	replaced := maintenancetest.NewCommit("replaced", added)
@@ -119,15 +119,15 @@ func TestMergeCopiesLargeObjectWhosePointerTheTargetStores(t *testing.T) {
 			}
 			_, err := sendKeyedRequest(t, instance)
 			require.NoError(t, err, name)
-			largeObjects := instance.Sync(testRepository).LargeObjects
-			_, isCopied := largeObjects.Get(oid)
+			lfsObjects := instance.Sync(testRepository).LFSObjects
+			_, isCopied := lfsObjects.Get(oid)
 			assert.True(t, isCopied, name)
-			assert.Equal(t, 1, largeObjects.Len(), name)
+			assert.Equal(t, 1, lfsObjects.Len(), name)
 		})
 	}
 }
 
-func TestDamagedLargeObjectIsNotCopied(t *testing.T) {
+func TestDamagedLFSObjectIsNotCopied(t *testing.T) {
 	for _, damaged := range []string{"mod", "wrong"} {
 		synctest.Test(t, func(t *testing.T) {
 			instance := maintenancetest.StartInstance(t, objstore.NewMemory())
@@ -135,7 +135,7 @@ func TestDamagedLargeObjectIsNotCopied(t *testing.T) {
 			require.NoError(t, instance.Recorder.Put(t.Context(), keys.GetLFSPrefix(testFork, 1)+oid, objstore.NewBody([]byte(damaged))))
 			_, err := sendKeyedRequest(t, instance)
 			require.ErrorContains(t, err, "SHA-256")
-			assert.Zero(t, instance.Sync(testRepository).LargeObjects.Len())
+			assert.Zero(t, instance.Sync(testRepository).LFSObjects.Len())
 		})
 	}
 }

@@ -63,7 +63,7 @@ func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash b
 	if d.laterSource != "" {
 		writer.Push(testRepository, "0", readBranch("0"), readBranch(d.laterSource))
 	}
-	precondition := stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{})
+	precondition := stalled.Open(testRepository).Committer.BindPrecondition(t.Context(), commit.Precondition{})
 	time.Sleep(4 * time.Second)
 	err := mergeBranch(precondition, stalled, "0")
 	require.Equal(t, err != nil, readMain(writer).ID == base.ID)
@@ -129,7 +129,7 @@ func TestDelayedMergeFailsAfterAMergeOnlyIfThatHadItsSource(t *testing.T) {
 
 			repo := stalled.Open(testRepository)
 			request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Sources: []merge.Source{{Repository: repo, Revision: "0"}}}
-			request.Precondition = repo.Committer.Observe(t.Context(), commit.Precondition{})
+			request.Precondition = repo.Committer.BindPrecondition(t.Context(), commit.Precondition{})
 			time.Sleep(4 * time.Second)
 			_, err = stalled.Node.Merger.MergeSources(t.Context(), repo, request)
 			require.ErrorIs(t, err, expected)
@@ -157,7 +157,7 @@ func TestMergeWithAShortStallUndoesNoChangeAfterItsArrival(t *testing.T) {
 					change(t, writer)
 				}
 				request, resumedAt := newRequest(stalled, repostate.BySquash, "0"), time.Now().Add(1500*time.Millisecond)
-				if request.Precondition = stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{}); !isChangedFirst {
+				if request.Precondition = stalled.Open(testRepository).Committer.BindPrecondition(t.Context(), commit.Precondition{}); !isChangedFirst {
 					change(t, writer)
 				}
 				time.Sleep(time.Until(resumedAt))

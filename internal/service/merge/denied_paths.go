@@ -95,6 +95,10 @@ func (b *batch) listDeniedChanges(ctx context.Context, limits writelimit.Limits,
 		RefUpdate: repostate.RefUpdate{Name: b.target.refName, Old: oldTip, New: b.tip}, NewCommits: map[object.ID][]object.ID{},
 		ReadObject: b.stage.ReadObject, Walker: b.walker, // The comparison retains no object, and has its own limits.
 	}
+	if b.trustedBranches == nil {
+		b.trustedBranches = b.target.state.NewTrustedBranches(update.RefUpdate)
+	}
+	update.TrustedBranches = b.trustedBranches
 	for _, commit := range commits {
 		update.NewCommits[commit.id] = commit.Parents
 	}

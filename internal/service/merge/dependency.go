@@ -19,7 +19,7 @@ import (
 // repository, rewound the ref or merged a source of request. Other updates of the ref do not matter.
 func (t *target) checkDependencies(ctx context.Context, write *commit.Write, request *repostate.MergeRequest) error {
 	history := newRefHistory(t)
-	verdict, err := write.CheckRecords(ctx, max(t.ref.Slot, t.state.DeletedSlot), func(record *repostate.Record) (bool, error) {
+	verdict, err := write.CheckRecords(ctx, max(t.ref.Slot, t.state.DeletedSlot), func(record *repostate.SlotRecord) (bool, error) {
 		err := history.addRecord(ctx, record)
 		isMerged := func(source repostate.MergeSource) bool {
 			return history.mergeSlotByCommit[source.Commit] > 0 || len(history.mergedCommitsByRef[source.Ref]) > 0
@@ -32,7 +32,7 @@ func (t *target) checkDependencies(ctx context.Context, write *commit.Write, req
 // checkNotReplaced fails if the request of write may be meant for an earlier repository of the name. It precedes
 // the copy of a fork's history, which has the files of that repository, and which a refusal does not remove.
 func (t *target) checkNotReplaced(ctx context.Context, write *commit.Write) error {
-	verdict, err := write.CheckRecords(ctx, t.state.DeletedSlot, func(record *repostate.Record) (bool, error) { return record.Slot == t.state.DeletedSlot, nil })
+	verdict, err := write.CheckRecords(ctx, t.state.DeletedSlot, func(record *repostate.SlotRecord) (bool, error) { return record.Slot == t.state.DeletedSlot, nil })
 	if err == nil && verdict.IsAccepted() && t.state.DeletedSlot > write.GetObservedSlot() {
 		return t.newRejection(repostate.Stale, "repository was deleted or renamed during the request")
 	}
@@ -85,7 +85,7 @@ func (r *sourceRepository) checkRewrites(ctx context.Context, write *commit.Writ
 		}
 	}
 	var changedRef string
-	verdict, err := write.CheckLaterRecords(ctx, lastSlot, func(record *repostate.Record) (_ bool, err error) {
+	verdict, err := write.CheckLaterRecords(ctx, lastSlot, func(record *repostate.SlotRecord) (_ bool, err error) {
 		changedRef, err = search.findChangedRef(ctx, record)
 		return changedRef != "", err
 	})
@@ -149,7 +149,7 @@ func (s rewriteSearch) isChangedBy(ctx context.Context, update *repostate.RefUpd
 }
 
 // findChangedRef returns one of s.refs that record deletes, updates by other than a fast-forward or creates in front of another, or "".
-func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Record) (string, error) {
+func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.SlotRecord) (string, error) {
 	formerHead, err := s.readFormerHead(ctx, record)
 	if err != nil {
 		return "", err
@@ -179,7 +179,7 @@ func (s rewriteSearch) findChangedRef(ctx context.Context, record *repostate.Rec
 
 // readFormerHead returns the default branch whose deletion in record would change the source HEAD, or "".
 // Of the slots up to observedSlot, any may be the first after the arrival, so each counts against the state before it.
-func (s rewriteSearch) readFormerHead(ctx context.Context, record *repostate.Record) (string, error) {
+func (s rewriteSearch) readFormerHead(ctx context.Context, record *repostate.SlotRecord) (string, error) {
 	if !s.usesHead || record.Slot > s.observedSlot {
 		return s.formerHead, nil
 	}
@@ -197,7 +197,7 @@ func (s rewriteSearch) readFormerHead(ctx context.Context, record *repostate.Rec
 }
 
 // findDeletedBranch returns one of the branches that record deletes, or "".
-func findDeletedBranch(record *repostate.Record) string {
+func findDeletedBranch(record *repostate.SlotRecord) string {
 	for _, decision := range record.Decisions {
 		if !decision.Verdict.IsAccepted() || decision.Operation.Push == nil {
 			continue

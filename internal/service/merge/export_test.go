@@ -10,7 +10,7 @@ import (
 )
 
 // MergeCommits returns the merged tree, or the zero ID and the conflict.
-func MergeCommits(ctx context.Context, objects *odb.Snapshot, ours, theirs object.ID) (object.ID, Conflict, error) {
+func MergeCommits(ctx context.Context, objects *odb.View, ours, theirs object.ID) (object.ID, Conflict, error) {
 	merger := newCommitMerger(objects, &memoryAccount{})
 	var merged mergedTree
 	head, err := merger.readHead(ctx, ours)
@@ -21,7 +21,7 @@ func MergeCommits(ctx context.Context, objects *odb.Snapshot, ours, theirs objec
 }
 
 // PrefetchSources runs the first phase of a batch.
-func PrefetchSources(ctx context.Context, objects *odb.Snapshot, tip object.ID, commits []object.ID) {
+func PrefetchSources(ctx context.Context, objects *odb.View, tip object.ID, commits []object.ID) {
 	request := &repostate.MergeRequest{}
 	for _, commit := range commits {
 		request.Sources = append(request.Sources, repostate.MergeSource{Commit: commit})
@@ -39,12 +39,12 @@ func (s *Service) QueueSources(ctx context.Context, repo *repository.Repository,
 	return s.mergeSources(ctx, repo, request, func(context.Context, *target, *repostate.MergeRequest) {})
 }
 
-// NewUnusualPointerLister returns searches that share a cache. chargedTreeCount is at least the number of trees that a search read.
-func NewUnusualPointerLister(objects *odb.Snapshot) func(context.Context, object.ID) (oids []string, chargedTreeCount int64, err error) {
+// NewNoncanonicalPointerLister returns searches that share a cache. chargedTreeCount is at least the number of trees that a search read.
+func NewNoncanonicalPointerLister(objects *odb.View) func(context.Context, object.ID) (oids []string, chargedTreeCount int64, err error) {
 	finder := newPointerFinder()
 	return func(ctx context.Context, commit object.ID) (oids []string, chargedTreeCount int64, err error) {
 		err = runWithinBudget(ctx, 0, maxBatchSize, func(ctx context.Context, memory *memoryAccount) (err error) {
-			oids, err = finder.listUnusualPointerOIDs(ctx, "acme/app", objects, []object.ID{commit}, memory)
+			oids, err = finder.listNoncanonicalPointerOIDs(ctx, "acme/app", objects, []object.ID{commit}, memory)
 			chargedTreeCount = memory.usedBytes / memoryPerCopiedObject
 			return err
 		})

@@ -28,7 +28,7 @@ const ignoredConflictMessage = "CONFLICT (rename involved in collision)"
 // mergeComparison counts how packlog's merges differ from those of "git merge-tree".
 type mergeComparison struct {
 	git     gittest.Git
-	objects func() *odb.Snapshot
+	objects func() *odb.View
 	// isReferenceGit means that no difference is allowed.
 	isReferenceGit bool
 	// extraConflictCount counts the merges that only git finds clean.
@@ -40,7 +40,7 @@ func newMergeComparison(t *testing.T, git gittest.Git) *mergeComparison {
 	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	return &mergeComparison{
-		git: git, isReferenceGit: isReferenceGit(t), objects: func() *odb.Snapshot { return repo.OpenObjects(state) },
+		git: git, isReferenceGit: isReferenceGit(t), objects: func() *odb.View { return repo.OpenObjects(state) },
 	}
 }
 

@@ -30,7 +30,7 @@ type slotOutcome struct {
 	// basisSlot is the slot of the state on which the sources were merged.
 	basisSlot uint64
 	// unconfirmed has the number and the stamp of the slot if the call has only read it, and is otherwise nil.
-	unconfirmed *repostate.Record
+	unconfirmed *repostate.SlotRecord
 }
 
 func newRefHistory(target *target) *refHistory {
@@ -63,7 +63,7 @@ func (h *refHistory) readMissingSlots(ctx context.Context, afterSlot uint64) err
 	return nil
 }
 
-func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) error {
+func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord) error {
 	for _, decision := range record.Decisions {
 		push := decision.Operation.Push
 		if push == nil || !decision.Verdict.IsAccepted() {
@@ -74,7 +74,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			unconfirmed := &repostate.Record{Slot: record.Slot, Stamp: record.Stamp}
+			unconfirmed := &repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp}
 			h.addOutcomes(slotOutcome{slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(), unconfirmed: unconfirmed}, merges.Outcomes...)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
@@ -111,7 +111,7 @@ func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpda
 }
 
 // containsCommit reports whether the commit tip reaches commit. It is false if one of them was pruned.
-func containsCommit(ctx context.Context, objects *odb.Snapshot, tip, commit object.ID) (bool, error) {
+func containsCommit(ctx context.Context, objects *odb.View, tip, commit object.ID) (bool, error) {
 	if tip == commit {
 		return true, nil
 	}

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -69,7 +68,6 @@ func encodeFirstCopy(request repostate.MergeRequest) []byte {
 
 // restoreFirstCopy completes first, which was read from the store, with the fields of request and of own, its stored form.
 func restoreFirstCopy(first, own *repostate.MergeRequest, request Request) *repostate.MergeRequest {
-	first = cmp.Or(first.Decided, first)
 	first.Method, first.Message, first.Credential = own.Method, own.Message, own.Credential
 	for index := range first.Sources {
 		first.Sources[index].Message, first.Sources[index].Author = request.Sources[index].Message, request.Sources[index].Author

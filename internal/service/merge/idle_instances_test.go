@@ -98,7 +98,7 @@ func TestSlowRequestIsMergedIfAnotherInstanceServesEachAdvertisement(t *testing.
 	}
 }
 
-func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
+func TestLeaseDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 	const attemptDuration, remainingCallDuration = 100 * time.Second, 7 * time.Second
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
@@ -115,13 +115,13 @@ func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 		time.AfterFunc(remainingCallDuration, cancel)
 		duration := pushToMain(t, busy, maintenancetest.StartInstance(t, store), 3)
 		assert.Greater(t, duration, remainingCallDuration)
-		assert.Less(t, duration, remainingCallDuration+11*time.Second, "the reservation expires within 10 s")
+		assert.Less(t, duration, remainingCallDuration+11*time.Second, "the lease expires within 10 s")
 		assert.Less(t, pushToMain(t, busy, maintenancetest.StartInstance(t, store), 4), time.Second)
 		require.ErrorContains(t, <-result, context.Canceled.Error())
 	})
 }
 
-// pushThroughNode is pushToMain with the ingester of a server, which merges for the holder of a reservation.
+// pushThroughNode is pushToMain with the ingester of a server, which merges for the holder of a lease.
 func pushThroughNode(t *testing.T, instance *maintenancetest.Instance, round int) (time.Duration, repostate.Verdict) {
 	startedAt, tip := time.Now(), readMain(instance)
 	child := maintenancetest.NewCommit(strconv.Itoa(round), tip)
@@ -157,7 +157,7 @@ func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
 	require.NoError(t, checkPushesBesideASlowMerge(t, func(store objstore.Store) objstore.Store { return store }))
 }
 
-// The delay stands for a merge that takes minutes to compute. See journal/bugs/reservation-rejects-unchanged-ref.md.
+// The delay stands for a merge that takes minutes to compute. See journal/bugs/lease-rejects-unchanged-ref.md.
 func TestPushYieldsBrieflyToAMergeThatIsSlowOnEveryInstance(t *testing.T) {
 	violation := checkPushesBesideASlowMerge(t, func(store objstore.Store) objstore.Store {
 		return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
@@ -179,7 +179,7 @@ func TestWaitingPushMergesNoRequestOfARevokedCredential(t *testing.T) {
 		store := newStore(t)
 		committer, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
 		time.Sleep(attemptDuration / 2)
-		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its reservation.
+		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its lease.
 		time.Sleep(attemptDuration/2 + 10*time.Second)
 		require.NoError(t, revocation.AddEntry(t.Context(), store, revocation.NewSubjectTarget("agent-1"), revocation.Entry{RevokedAt: time.Now()}))
 		duration, verdict := pushThroughNode(t, committer, 1)

@@ -108,7 +108,7 @@ func TestRenewalThatOverlapsTheEndOfItsMergeReservesNothing(t *testing.T) {
 			})
 			require.NoError(t, <-startSecondMerge(t.Context(), t, slowSlots, attemptDuration))
 			time.Sleep(time.Second)
-			assert.Empty(t, maintenancetest.StartInstance(t, store).Sync(testRepository).Reservations, attemptDuration)
+			assert.Empty(t, maintenancetest.StartInstance(t, store).Sync(testRepository).RefLeases, attemptDuration)
 		})
 	}
 }

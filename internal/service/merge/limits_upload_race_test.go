@@ -1,7 +1,6 @@
 package merge_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -52,32 +50,24 @@ func (f *limitsFixture) writeDuringChange(isMerge bool, branch string, tip *mode
 	return rejection
 }
 
-func expectMissedDenial(t *testing.T, rejection string) {
-	var violation error
-	if rejection == "" {
-		violation = errors.New("the write changed a denied path")
-	}
-	knownbug.ExpectFailure(t, violation, "changed a denied path")
-}
-
 // The protected branch release may take the second workflow only while main is the default branch, and has it.
 func TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload(t *testing.T) {
 	for name, test := range map[string]struct {
-		change                        func(f *limitsFixture, root *modelCommit)
-		isDenied, isKnownBugForMerges bool
+		change   func(f *limitsFixture, root *modelCommit)
+		isDenied bool
 	}{
 		"new default branch": {func(f *limitsFixture, _ *modelCommit) {
 			f.configureRepository(&repostate.Configure{Head: "refs/heads/release"})
-		}, true, false},
+		}, true},
 		"rewind": {func(f *limitsFixture, root *modelCommit) {
 			require.Empty(f.t, f.pushRef(unlimitedPolicy, "main", root))
-		}, true, true},
+		}, true},
 		"other setting": {func(f *limitsFixture, _ *modelCommit) {
 			f.configureRepository(&repostate.Configure{Protect: []string{"refs/heads/other"}})
-		}, false, false},
+		}, false},
 		"fast-forward": {func(f *limitsFixture, _ *modelCommit) {
 			f.pushCommit(unlimitedPolicy, "main", files{"later": "later"}, f.refs["main"])
-		}, false, false},
+		}, false},
 	} {
 		for _, isMerge := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isMerge=%t", name, isMerge), func(t *testing.T) {
@@ -88,13 +78,10 @@ func TestWriteObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsUpload(t *test
 					changed := f.pushCommit(unlimitedPolicy, "main", describeWorkflow("2"), root)
 					rejection = f.writeDuringChange(isMerge, "release", changed, func() { test.change(f, root) })
 				})
-				switch {
-				case !test.isDenied:
-					assert.Empty(t, rejection)
-				case isMerge && !test.isKnownBugForMerges:
+				if test.isDenied {
 					assert.Contains(t, rejection, denyLimitName)
-				default:
-					expectMissedDenial(t, rejection)
+				} else {
+					assert.Empty(t, rejection)
 				}
 			})
 		}
@@ -112,7 +99,7 @@ func TestPushObeysDeniedPathsOfABranchThatBecomesTheImplicitDefaultDuringItsUplo
 			require.Equal(t, "refs/heads/main", f.repo.Log.NewCursor().State.Head)
 		})
 	})
-	expectMissedDenial(t, rejection)
+	assert.Contains(t, rejection, denyLimitName)
 }
 
 // A write that a change of main or of the settings makes upload again never commits while such changes continue.
@@ -151,7 +138,7 @@ func TestWriteWithDeniedPathsUploadsOnceDuringUnrelatedChanges(t *testing.T) {
 	}
 }
 
-func TestPushObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsWaitForAReservation(t *testing.T) {
+func TestPushObeysDeniedPathsOfTrustedBranchesThatChangeDuringItsWaitForALease(t *testing.T) {
 	for head, isDenied := range map[string]bool{"refs/heads/release": true, "refs/heads/main": false} {
 		synctest.Test(t, func(t *testing.T) {
 			f, root := newSlowLimitsFixture(t, "main")

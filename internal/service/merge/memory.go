@@ -104,7 +104,7 @@ type meteredStage struct {
 	format       object.Format
 }
 
-func newMeteredStage(objects *odb.Snapshot, memory *memoryAccount) *meteredStage {
+func newMeteredStage(objects *odb.View, memory *memoryAccount) *meteredStage {
 	return &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory, gitattributes: map[object.ID]bool{}, format: objects.GetFormat()}
 }
 

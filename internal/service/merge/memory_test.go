@@ -92,7 +92,7 @@ func TestConflictingPathsOfACallAreBounded(t *testing.T) {
 	assert.LessOrEqual(t, pathCount, 1<<20/pathLength+sourceCount)
 }
 
-func TestUnrelatedLargeObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
+func TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
 	history, content := &historyWriter{}, files{}
 	for index := range 10_000 {
 		content[fmt.Sprintf("%d/%d", index%50, index)] = strconv.Itoa(index)
@@ -100,11 +100,11 @@ func TestUnrelatedLargeObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
 	history.addCommit("main", content)
 	history.addCommit("0", content, "main")
 	newStore := exportBranches(t, history.createRepository(t))
-	measureMerge := func(hasLargeObject bool) (byteCount int64) {
+	measureMerge := func(hasLFSObject bool) (byteCount int64) {
 		synctest.Test(t, func(t *testing.T) {
 			instance := maintenancetest.StartInstance(t, newStore(t))
 			instance.Fork(testRepository, testFork)
-			if hasLargeObject {
+			if hasLFSObject {
 				uploadToFork(t, instance, "of another branch")
 			}
 			for range 2 { // The first call fills the caches.

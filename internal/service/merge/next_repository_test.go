@@ -28,7 +28,7 @@ func TestMergeForADeletedRepositoryCopiesNothingIntoTheNextOne(t *testing.T) {
 			request.Precondition = commit.AtSlot(instance.Sync(testRepository).Slot)
 		},
 		"first head": func(t *testing.T, instance *maintenancetest.Instance, request *merge.Request) {
-			request.Precondition = instance.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{}).WithFreshState(instance.Sync(testRepository))
+			request.Precondition = instance.Open(testRepository).Committer.BindPrecondition(t.Context(), commit.Precondition{}).WithFreshState(instance.Sync(testRepository))
 		},
 		"pause": func(_ *testing.T, _ *maintenancetest.Instance, request *merge.Request) {
 			request.Precondition = commit.Precondition{PausedAt: time.Now(), SentAt: time.Now()}

@@ -14,7 +14,7 @@ import (
 
 // sourceHistory is the commits tips of another repository, with the results of listMissingObjects.
 type sourceHistory struct {
-	objects       *odb.Snapshot
+	objects       *odb.View
 	tips, missing []object.ID
 	types         map[object.ID]object.Type
 }
@@ -22,8 +22,8 @@ type sourceHistory struct {
 // listMissingOIDs returns the Git LFS objects of history that source has and the target lacks.
 func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, history sourceHistory, memory *memoryAccount) ([]string, error) {
 	missingSizes := map[string]int64{}
-	for original := range source.LargeObjects.All() {
-		if _, exists := t.state.LargeObjects.Get(original.OID); !exists {
+	for original := range source.LFSObjects.All() {
+		if !t.state.HasUsableLFSObject(original.OID) {
 			missingSizes[original.OID] = original.Size
 		}
 	}
@@ -59,12 +59,12 @@ func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, h
 	if pointerCount, err := countStoredPointers(ctx, history.objects, missingSizes); err != nil || pointerCount == len(missingSizes) {
 		return found, err
 	}
-	err = addMatches(t.pointers.listUnusualPointerOIDs(ctx, t.repo.Name, history.objects, unmerged, memory))
+	err = addMatches(t.pointers.listNoncanonicalPointerOIDs(ctx, t.repo.Name, history.objects, unmerged, memory))
 	return found, err
 }
 
 // countStoredPointers returns the number of the objects in sizes for whose pointer objects has a blob with a usual spelling.
-func countStoredPointers(ctx context.Context, objects *odb.Snapshot, sizes map[string]int64) (pointerCount int, err error) {
+func countStoredPointers(ctx context.Context, objects *odb.View, sizes map[string]int64) (pointerCount int, err error) {
 	const maxLookupCount = 4096
 	for oids := range slices.Chunk(slices.Collect(maps.Keys(sizes)), maxLookupCount) {
 		var ids []object.ID
@@ -115,13 +115,13 @@ func (t *target) listStoredCandidates(ctx context.Context, history sourceHistory
 }
 
 // listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
-func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
+func listPointerOIDs(ctx context.Context, objects *odb.View, ids []object.ID) ([]string, error) {
 	_, oids, err := readPointerOIDs(ctx, objects, ids, lfspointer.ParseOID)
 	return slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })))), err
 }
 
 // readPointerOIDs returns the blobs among ids that are small enough for a pointer, and the result of parseOID for each.
-func readPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID, parseOID func(content []byte) string) ([]object.ID, []string, error) {
+func readPointerOIDs(ctx context.Context, objects *odb.View, ids []object.ID, parseOID func(content []byte) string) ([]object.ID, []string, error) {
 	infos, err := objects.Lookup(ctx, ids)
 	if err != nil {
 		return nil, nil, err

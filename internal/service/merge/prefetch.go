@@ -44,7 +44,7 @@ func (m *commitMerger) prefetchSources(ctx context.Context, tip object.ID, reque
 // blobPrefetcher makes a merge load its blobs into the cache, and neither hold nor compare them.
 type blobPrefetcher struct {
 	*meteredStage
-	objects *odb.Snapshot
+	objects *odb.View
 }
 
 func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (content []byte, isWithinLimit bool, err error) {

@@ -32,15 +32,15 @@ func (f *limitsFixture) sendKeyedMerge(policy writelimit.Policy, branch string, 
 	return results
 }
 
-func (f *limitsFixture) registerLargeObject(content string) {
-	added := repostate.LargeObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
-	operation := repostate.Operation{ValidatedAt: f.repo.Log.NewCursor().State.Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}}
+func (f *limitsFixture) registerLFSObject(content string) {
+	added := repostate.LFSObject{OID: fmt.Sprintf("%x", sha256.Sum256([]byte(content))), Size: int64(len(content)), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+	operation := repostate.Operation{ValidatedAt: f.repo.Log.NewCursor().State.Slot, AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{added}}}
 	result, err := f.repo.Committer.CommitUpload(f.t.Context(), commit.Upload{Operation: operation})
 	require.NoError(f.t, err)
 	require.Zero(f.t, result.Verdict)
 }
 
-func TestCopyOfAMergeKeepsItsConflictAfterTheUploadOfLargeObjects(t *testing.T) {
+func TestCopyOfAMergeKeepsItsConflictAfterTheUploadOfLFSObjects(t *testing.T) {
 	for _, movesRef := range []bool{false, true} {
 		f, root := newLimitsFixture(t, "main", files{"base": "base"})
 		tip := f.pushCommit(unlimitedPolicy, "main", files{".gitattributes": lfsAttributes}, root)
@@ -51,7 +51,7 @@ func TestCopyOfAMergeKeepsItsConflictAfterTheUploadOfLargeObjects(t *testing.T) 
 		first := f.sendKeyedMerge(unlimitedPolicy, "main", sources...)
 		require.Equal(t, []string{"a.bin", "b.bin"}, first[len(first)-1].Paths)
 		for _, content := range []string{"a", "b"} {
-			f.registerLargeObject(content)
+			f.registerLFSObject(content)
 			assert.Equal(t, first, f.sendKeyedMerge(unlimitedPolicy, "main", sources...), content)
 		}
 	}
@@ -87,10 +87,10 @@ func TestCopyOfAMergeKeepsItsConflictWithoutAReplayOfTheLog(t *testing.T) {
 		appendSlots(t, f.instance, root.id, slotCount)
 		f.pushCommit(unlimitedPolicy, "main", files{".gitattributes": lfsAttributes}, root)
 		source := f.pushCommit(unlimitedPolicy, "topic", files{"a.bin": formatPointer("a"), "b.bin": formatPointer("b"), "c.bin": formatPointer("c")}, root)
-		f.registerLargeObject("c")
+		f.registerLFSObject("c")
 		first := f.sendKeyedMerge(unlimitedPolicy, "main", source)
 		require.Equal(t, []string{"a.bin", "b.bin"}, first[0].Paths)
-		f.registerLargeObject("a")
+		f.registerLFSObject("a")
 		appendSlots(t, f.instance, root.id, slotCount)
 		store.Reset()
 		assert.Equal(t, first, f.sendKeyedMerge(unlimitedPolicy, "main", source))

@@ -38,7 +38,7 @@ func describeCommit(request *repostate.MergeRequest, refName string, source repo
 }
 
 // readSquashAuthor returns the author of source with the time of committer, or committer if that author is not valid in a new commit.
-func readSquashAuthor(ctx context.Context, objects *odb.Snapshot, source object.ID, committer []byte) ([]byte, error) {
+func readSquashAuthor(ctx context.Context, objects *odb.View, source object.ID, committer []byte) ([]byte, error) {
 	encoded := committer
 	err := objects.VisitObjects(ctx, []object.ID{source}, object.TypeCommit, func(_ int, content []byte) error {
 		commit, err := object.ParseCommit(objects.GetFormat(), content)
@@ -89,7 +89,7 @@ func resolveRevisions(ctx context.Context, target *target, write *commit.Write, 
 
 func resolveForkRevisions(ctx context.Context, target *target, request Request, repo *repository.Repository, sources []*repostate.MergeSource) error {
 	request.Precondition.ObservedSlot = nil // Each name numbers its own slots.
-	precondition := repo.Committer.Observe(ctx, request.Precondition)
+	precondition := repo.Committer.BindPrecondition(ctx, request.Precondition)
 	state, err := repo.SyncExisting(ctx)
 	if err != nil {
 		return err

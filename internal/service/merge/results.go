@@ -50,7 +50,7 @@ func (t *target) loadBasis(ctx context.Context, slot uint64) (*repostate.State, 
 
 // repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis. The source was a conflict after basisSlot.
 func (t *target) repeatConflict(
-	ctx context.Context, objects *odb.Snapshot, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
+	ctx context.Context, objects *odb.View, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
 	basisSlot uint64, loadBasis func() (*repostate.State, error),
 ) (merged mergedTree, _ error) {
 	err := odb.ErrNotFound // The objects of a later repository are not read.

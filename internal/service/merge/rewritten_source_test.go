@@ -269,7 +269,7 @@ func TestStalledMergeOfHEADFailsOnlyIfTheImplicitDefaultBranchWasDeletedAfterIts
 					}
 					time.Sleep(100 * time.Millisecond)
 					if stallDuration < 2*time.Second {
-						request.Precondition = stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{})
+						request.Precondition = stalled.Open(testRepository).Committer.BindPrecondition(t.Context(), commit.Precondition{})
 					} else {
 						request.Precondition = commit.Precondition{PausedAt: pausedAt, SentAt: time.Now()}
 					}

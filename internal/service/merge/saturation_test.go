@@ -64,7 +64,7 @@ func TestCallsToOneBranchFinishOnASaturatedStoreWithLongerAttempts(t *testing.T)
 	knownbug.ExpectFailure(t, checkCallsOnASaturatedStore(t, 40, 7*time.Second), `^\d+ of \d+ calls timed out`)
 }
 
-func TestCallTakesOverFromAStalledCallThatKeepsItsReservation(t *testing.T) {
+func TestCallTakesOverFromAStalledCallThatKeepsItsLease(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(3).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
@@ -74,7 +74,7 @@ func TestCallTakesOverFromAStalledCallThatKeepsItsReservation(t *testing.T) {
 		startedAt := time.Now()
 		_, err := squashBranch(t.Context(), maintenancetest.StartInstance(t, store), "2")
 		require.NoError(t, err)
-		assert.Less(t, time.Since(startedAt), 8*time.Second, "1.5 s until the takeover, 5 s for the reservation, and the merge")
+		assert.Less(t, time.Since(startedAt), 8*time.Second, "1.5 s until the takeover, 5 s for the lease, and the merge")
 		cancel()
 		t.Log("stalled call:", <-stalledResult)
 	})

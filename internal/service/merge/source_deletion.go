@@ -43,13 +43,16 @@ type sourceDeletion struct {
 
 func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 	t := d.target
-	var reservation *refReservation
+	var lease *refLease
 	for err := t.syncState(ctx); ; err = t.advanceState(ctx) {
 		if err != nil {
 			return err
 		}
 		startedAt := time.Now()
 		updates, err := d.planDeletions(ctx)
+		if err == nil {
+			err = d.fenceEarlierDeletions(ctx, updates)
+		}
 		if err != nil || len(updates) == 0 {
 			return err
 		}
@@ -57,17 +60,17 @@ func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 		if needsUnchangedTarget { // This update makes the log reject the push if the ref has changed.
 			updates = append(updates, repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: t.ref.ID})
 		}
-		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectReservations: ignoreReservations})
+		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectLeases: ignoreLeases})
 		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
 			d.hasPushed = err == nil
 			return err
 		}
-		if needsUnchangedTarget && reservation == nil {
-			reservation = t.startReservation(ctx, t.refName, deletionHolder)
-			defer reservation.stop()
+		if needsUnchangedTarget && lease == nil {
+			lease = t.startLease(ctx, t.refName, deletionHolder)
+			defer lease.stop()
 		}
-		if reservation != nil {
-			reservation.recordLoss(startedAt)
+		if lease != nil {
+			lease.recordLoss(startedAt)
 		}
 	}
 }
@@ -108,6 +111,20 @@ func (d *sourceDeletion) planDeletions(ctx context.Context) (updates []repostate
 		}
 	}
 	return updates, err
+}
+
+// fenceEarlierDeletions covers the sources that results reports as deleted, other than by updates. The fence of an earlier copy may have failed.
+func (d *sourceDeletion) fenceEarlierDeletions(ctx context.Context, updates []repostate.RefUpdate) error {
+	var earlier []repostate.RefUpdate
+	for index, source := range d.request.Sources {
+		if deletion := (repostate.RefUpdate{Name: source.Ref, Old: source.Commit}); d.results[index].IsSourceDeleted && !slices.Contains(updates, deletion) {
+			earlier = append(earlier, deletion)
+		}
+	}
+	if len(earlier) == 0 {
+		return nil
+	}
+	return d.target.ingester.FenceWithdrawnSources(ctx, d.target.repo, d.target.state, earlier)
 }
 
 // hasResult reports whether the target's ref still reaches tip, the value that it had after a source.

@@ -42,9 +42,9 @@ func newNonce() string {
 	return fmt.Sprintf("%x", nonce)
 }
 
-// announceSources reads the sources of requests after it has stored their notices under the current name of each repository.
+// readSourcesAfterNotices reads the sources of requests after it has stored their notices under the current name of each repository.
 // It returns the keys of the notices, also after an error. The target's state must precede it.
-func (t *target) announceSources(
+func (t *target) readSourcesAfterNotices(
 	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
 ) (sources *sourceRefs, noticeKeys []string, _ error) {
 	currentNames := map[sourceOrigin]reponame.Name{}
@@ -147,7 +147,7 @@ func (s *Service) listWithdrawnNotices(
 	return withdrawnKeys, nil
 }
 
-// fenceAttempt commits a batch of no merges to the repository of the notice key, which supersedes every batch that was built before.
+// fenceAttempt supersedes every batch of merges that was built before in the repository that the notice at key names.
 func (s *Service) fenceAttempt(ctx context.Context, key string) error {
 	content, err := s.store.Get(ctx, key, objstore.Range{})
 	if errors.Is(err, objstore.ErrNotFound) {
@@ -160,22 +160,15 @@ func (s *Service) fenceAttempt(ctx context.Context, key string) error {
 		return err
 	}
 	repo := s.openRepository(name)
-	for verdict := (repostate.Verdict{Code: repostate.Stale}); verdict.Code == repostate.Stale; { // Whatever causes another rejection rejects the attempt too.
-		state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-		if err != nil {
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	}
+	if state.Exists() { // A deletion or a new repository rejects this operation, but also the attempt.
+		operation := repostate.Operation{ValidatedAt: state.Slot, SupersedeMerges: &repostate.SupersedeMerges{}}
+		if _, err := repo.Committer.StartWrite(ctx, commit.NewRequest(&operation)).CommitOperation(ctx, operation); err != nil {
 			return err
 		}
-		if !state.Exists() {
-			break
-		}
-		// The update names an absent ref, and DependsOnSettings keeps it out of the event feed.
-		push := &repostate.Push{Format: state.Format, Updates: []repostate.RefUpdate{{Name: "refs/withdrawals/" + newNonce()}}, DependsOnSettings: true}
-		operation := repostate.Operation{ValidatedAt: state.Slot, IsRefLimited: true, Push: push, Merges: &repostate.MergeBatch{}}
-		result, err := repo.Committer.StartWrite(ctx, commit.NewRequest(&operation)).CommitOperation(ctx, operation)
-		if err != nil {
-			return err
-		}
-		verdict = result.Verdict
 	}
 	return s.store.Delete(ctx, key)
 }

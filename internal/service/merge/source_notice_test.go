@@ -14,10 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -124,20 +127,54 @@ func TestNoticeOfAKilledAttemptIsCollected(t *testing.T) {
 	})
 }
 
-// The withdrawal has been committed, so it is acknowledged after a timeout. See journal/bugs/merge-lands-withdrawn-source.md.
-func TestSourceThatIsWithdrawnWhileTheTargetIsUnavailableIsNotMerged(t *testing.T) {
-	violation := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, other *maintenancetest.Instance) {
-		source, startedAt := readBranch(t, other, "0"), time.Now()
-		cutOff := objstore.Intercept(other.Recorder, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if strings.Contains(request.Key, string(testRepository)+"/") {
-				return objstore.Response{}, objstore.ErrUnavailable
+// startInstanceWithoutTarget returns an instance whose requests for the target repository fail.
+func startInstanceWithoutTarget(t *testing.T, store objstore.Store) *maintenancetest.Instance {
+	return maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if strings.Contains(request.Key, string(testRepository)+"/") && !strings.HasSuffix(request.Key, ".pack") { // The fork shares those.
+			return objstore.Response{}, objstore.ErrUnavailable
+		}
+		return send(ctx)
+	}))
+}
+
+func TestWithdrawalThatCannotStopAMergeIsAcknowledgedOnlyByACopyThatDoes(t *testing.T) {
+	const requestID = 7
+	for name, withdraw := range map[string]func(*testing.T, *maintenancetest.Instance, object.ID) error{
+		"branch": func(t *testing.T, instance *maintenancetest.Instance, sourceID object.ID) error {
+			request := ingest.Request{RequestID: requestID, Updates: []repostate.RefUpdate{{Name: "refs/heads/0", Old: sourceID}}}
+			result, err := instance.Node.Ingester.Push(t.Context(), instance.Open(testFork), request)
+			assert.Zero(t, result.Verdict)
+			return err
+		},
+		"repository": func(t *testing.T, instance *maintenancetest.Instance, _ object.ID) error {
+			_, err := instance.Node.Admin.WithRequest(commit.Request{ID: requestID}).Delete(t.Context(), "admin", testFork)
+			return err
+		},
+		"copy that fails its guard, as that of an API commit does": func(t *testing.T, instance *maintenancetest.Instance, sourceID object.ID) error {
+			state, updates := instance.Sync(testFork), []repostate.RefUpdate{{Name: "refs/heads/0", Old: sourceID}}
+			guard := repoadmin.CheckVerdict(testFork, state.EvaluateOperation(&repostate.Operation{ValidatedAt: state.Slot, Push: &repostate.Push{Updates: updates}}))
+			if guard != nil {
+				_, err := instance.Node.Admin.WithRequest(commit.Request{ID: requestID}).ConfirmRejection(t.Context(), "", testFork, updates, guard)
+				return err
 			}
-			return send(ctx)
+			_, err := instance.Node.Ingester.Push(t.Context(), instance.Open(testFork), ingest.Request{RequestID: requestID, Updates: updates})
+			return err
+		},
+		"delete_sources": func(t *testing.T, instance *maintenancetest.Instance, _ object.ID) error {
+			request := newDeletingRequest(instance)
+			request.ID, request.Sources = requestID, newForkRequest(instance).Sources
+			_, err := instance.Node.Merger.MergeSources(t.Context(), instance.Open(testFork), request)
+			return err
+		},
+	} {
+		mergeErr := runWithWithdrawnFork(t, isPackUpload, func(t *testing.T, other *maintenancetest.Instance) {
+			sourceID, startedAt := readBranch(t, other, "0").ID, time.Now()
+			require.ErrorIs(t, withdraw(t, startInstanceWithoutTarget(t, other.Recorder), sourceID), repolog.ErrOutcomeUnknown, name)
+			assert.Less(t, time.Since(startedAt), 15*time.Second, name)
+			require.NoError(t, withdraw(t, other, sourceID), name)
 		})
-		replaceForkBranch(t, maintenancetest.StartInstance(t, cutOff), source, maintenancetest.Commit{})
-		assert.Less(t, time.Since(startedAt), 15*time.Second)
-	})
-	expectWithdrawnSourceToLand(t, violation)
+		assert.Equal(t, repostate.NotFound, getVerdictCode(mergeErr), name)
+	}
 }
 
 func TestSourceThatExpiresDuringTheUploadIsNotMerged(t *testing.T) {

@@ -67,7 +67,7 @@ func TestSourceThatIsFastForwardedOverStoredCommitsIsMerged(t *testing.T) {
 	}
 }
 
-func TestSourceThatIsReplacedByAStoredCommitDuringAReservationIsNotMerged(t *testing.T) {
+func TestSourceThatIsReplacedByAStoredCommitDuringALeaseIsNotMerged(t *testing.T) {
 	_, err := mergeWithSourceUpdates(t, func(instance *maintenancetest.Instance, name string, _, _ maintenancetest.Commit) maintenancetest.Commit {
 		return storeChildCommit(instance, name, readMain(instance))
 	})
@@ -102,7 +102,7 @@ func TestSourceWhoseLaterCommitIsAmendedDuringEveryUploadIsMerged(t *testing.T) 
 			updating.Wait()
 			require.NoError(t, err)
 			assert.Equal(t, repostate.Merged, results[0].Status)
-			assert.Empty(t, other.Sync(testRepository).Reservations)
+			assert.Empty(t, other.Sync(testRepository).RefLeases)
 		})
 	}
 }

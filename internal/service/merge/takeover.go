@@ -8,30 +8,30 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// MergeForHolder merges the queue of reservation.Ref if that has the pending request of reservation.Holder. A write that has long waited for the
-// reservation calls it, because the holder's instance may be the only slow one. That instance renews the reservation until its attempt ends, so
+// MergeForHolder merges the queue of lease.Ref if that has the pending request of lease.Holder. A write that has long waited for the
+// lease calls it, because the holder's instance may be the only slow one. That instance renews the lease until its attempt ends, so
 // isDecided tells the write that the log has the holder's outcome. checkCredential is that of a Request.
 func (s *Service) MergeForHolder(
-	ctx context.Context, repo *repository.Repository, reservation repostate.Reservation, checkCredential CredentialCheck,
+	ctx context.Context, repo *repository.Repository, lease repostate.RefLease, checkCredential CredentialCheck,
 ) (isDecided bool, _ error) {
-	target := s.newTarget(ctx, repo, Request{Ref: reservation.Ref, IsRefLimited: true, CheckCredential: checkCredential})
+	target := s.newTarget(ctx, repo, Request{Ref: lease.Ref, IsRefLimited: true, CheckCredential: checkCredential})
 	if err := target.syncState(ctx); err != nil {
 		return false, err
 	}
 	call := s.newQueuedCall(target, &repostate.MergeRequest{}, nil)
 	builder, closeBuilder := s.builders.openBuilder(call.queue.prefix, call)
 	defer closeBuilder()
-	isHolder := func(request *repostate.MergeRequest) bool { return request.ID == reservation.Holder }
+	isHolder := func(request *repostate.MergeRequest) bool { return request.ID == lease.Holder }
 	for {
 		if err := call.readOtherRequests(ctx); err != nil { // The history then covers every listed request.
 			return false, err
 		}
 		requests, err := call.selectRequests(ctx)
 		if err != nil || !slices.ContainsFunc(requests, isHolder) || !builder.tryAcquire(call) {
-			return call.history.isDecided(repostate.MergeRequestHeader{ID: reservation.Holder, ObservedSlot: target.state.Slot}), err
+			return call.history.isDecided(repostate.MergeRequestHeader{ID: lease.Holder, ObservedSlot: target.state.Slot}), err
 		}
 		target.actor = requests[slices.IndexFunc(requests, isHolder)].Actor // A batch that merges nothing has no other actor.
-		outcomes, _, err := target.commitRequests(ctx, call.history, requests, ignoreReservations)
+		outcomes, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases)
 		if err == nil {
 			call.queue.deleteRequests(ctx, requests[:len(outcomes)]...)
 		} else if code := getRefusal(err).Code; code != repostate.Stale && code != repostate.Superseded {

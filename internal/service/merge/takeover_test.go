@@ -22,7 +22,7 @@ func TestTakeoverThatMergesNothingNamesTheActorOfItsHolder(t *testing.T) {
 		store := newStore(t)
 		committer, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
 		time.Sleep(attemptDuration / 2)
-		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its reservation.
+		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its lease.
 		time.Sleep(attemptDuration/2 + 10*time.Second)
 		committer.Push(testRepository, "1", readBranch(t, committer, "1"), maintenancetest.Commit{})
 		slot := committer.Sync(testRepository).Slot

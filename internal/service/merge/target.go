@@ -120,15 +120,16 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolo
 
 // commitRequests decides the first request, and as many further ones as fit in one push. It returns the slot of that push.
 func (t *target) commitRequests(
-	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectReservations func([]repostate.Reservation) []repostate.Reservation,
+	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectLeases func([]repostate.RefLease) []repostate.RefLease,
 ) (_ []repostate.MergeOutcome, slot uint64, err error) {
-	sources, noticeKeys, err := t.announceSources(ctx, history, requests)
+	sources, noticeKeys, err := t.readSourcesAfterNotices(ctx, history, requests)
 	defer func() { t.deleteNotices(ctx, noticeKeys, err) }()
 	if err != nil {
 		return nil, 0, err
 	}
 	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID}
 	var outcomes []repostate.MergeOutcome
+	var trustedBranches *repostate.TrustedBranches
 	spool := t.ingester.NewSpool(ctx)
 	defer spool.Close()
 	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
@@ -138,7 +139,7 @@ func (t *target) commitRequests(
 		if err != nil {
 			return err
 		}
-		update.New, outcomes = built.tip, built.outcomes
+		update.New, outcomes, trustedBranches = built.tip, built.outcomes, built.trustedBranches
 		return built.stage.WritePack(ctx, spool, built.tip)
 	})
 	if err != nil {
@@ -148,10 +149,9 @@ func (t *target) commitRequests(
 	result, err := t.commitPush(ctx, ingest.Request{
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
 		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
-		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectReservations: selectReservations,
-		IsRefLimited: usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
-		// A frozen repository rejects the fence of a withdrawal. Its freeze, which may be canceled, changes the settings.
-		DependsOnSettings: update.New != update.Old && (len(noticeKeys) > 0 || usesTrustedBranches),
+		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectLeases: selectLeases,
+		IsRefLimited:    usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
+		TrustedBranches: trustedBranches,
 	})
 	if err != nil {
 		return nil, 0, err

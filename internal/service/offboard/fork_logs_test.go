@@ -52,7 +52,8 @@ func TestErasureRemovesTheRefNamesThatAPurgedForkHasCopied(t *testing.T) {
 					require.NotEmpty(t, remainders)
 					for _, remainder := range remainders {
 						require.True(t, remainder.IsShared)
-						require.Contains(t, remainder.Error, "'packlog namespace erase-logs initech --yes'")
+						require.Contains(t, remainder.Error, "[initech/")
+						require.NotContains(t, remainder.Error, "packlog ")
 					}
 					require.ErrorContains(t, checkNoKeyHasPersonalText(t, store), "log/initech/app/slots", "another tenant's log stays")
 				}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/collection"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/namescan"
@@ -26,7 +27,7 @@ func (p Purger) listNamesWithLog(ctx context.Context) (names []reponame.Name, _ 
 	return names, nil
 }
 
-// ListNames returns every name of the namespace that has a log, also the deleted and renamed ones, and then those that have only packs or uploads.
+// ListNames returns every name of the namespace that has a log, also the deleted and renamed ones, and then those that have only packs, uploads or lost keys.
 func (p Purger) ListNames(ctx context.Context) ([]reponame.Name, error) {
 	var mutex sync.Mutex
 	hasContent := make(map[reponame.Name]bool)
@@ -55,6 +56,13 @@ func (p Purger) ListNames(ctx context.Context) ([]reponame.Name, error) {
 				addName(directory)
 			}
 		}
+	}
+	lostFiles, err := purge.ListLostFiles(ctx, p.Store)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range lostFiles {
+		addName(file.OriginalKey)
 	}
 	namesWithLog, err := p.listNamesWithLog(ctx)
 	for _, name := range namesWithLog {

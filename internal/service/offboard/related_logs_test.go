@@ -203,7 +203,7 @@ func TestErasureKeepsTheLogAndPacksOfALinkedRepository(t *testing.T) {
 				purgeNamespace(t, maintenancetest.StartInstance(t, store), false)
 				eraser := maintenancetest.StartInstance(t, store)
 				assert.NotEmpty(t, runOnAllNames(t, newPurger(eraser), offboard.Purger.EraseLogs))
-				require.NoError(t, eraser.RecordRelatedLogs(t.Context(), "globex/moved", nil))
+				require.NoError(t, eraser.RecordRelatedLogs(t.Context(), "globex/moved", purge.CreationIndex{}))
 				assert.Error(t, errors.Join(eraser.EraseLog(t.Context(), erasedName), eraser.EraseRelatedLogs(t.Context(), "globex/moved")))
 				maintenancetest.RequireIntact(t, store, "acme/web")
 

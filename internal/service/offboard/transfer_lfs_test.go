@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -17,19 +16,19 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// pushLargeObject stores a Git LFS object whose content is branch, and creates branch with its pointer.
-func pushLargeObject(t *testing.T, server *maintenancetest.Instance, name reponame.Name, branch string) maintenancetest.Commit {
-	largeObject := repostate.LargeObject{
+// pushLFSObject stores a Git LFS object whose content is branch, and creates branch with its pointer.
+func pushLFSObject(t *testing.T, server *maintenancetest.Instance, name reponame.Name, branch string) maintenancetest.Commit {
+	lfsObject := repostate.LFSObject{
 		OID: fmt.Sprintf("%x", sha256.Sum256([]byte(branch))), Size: int64(len(branch)), LFSPrefix: keys.GetLFSPrefix(name, server.Sync(name).CreatedSlot),
 	}
-	require.NoError(t, server.Node.Store.Put(t.Context(), largeObject.LFSPrefix+largeObject.OID, objstore.NewBody([]byte(branch))))
-	server.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
-	commit := maintenancetest.NewCommit(lfspointer.ListSpellings(largeObject.OID, largeObject.Size)[0])
+	require.NoError(t, server.Node.Store.Put(t.Context(), lfsObject.LFSPrefix+lfsObject.OID, objstore.NewBody([]byte(branch))))
+	server.Submit(name, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{lfsObject}}})
+	commit := maintenancetest.NewCommit(lfspointer.ListSpellings(lfsObject.OID, lfsObject.Size)[0])
 	server.Push(name, branch, maintenancetest.Commit{}, commit)
 	return commit
 }
 
-func listLargeObjectHolders(t *testing.T, store objstore.Store) (names []reponame.Name) {
+func listLFSObjectHolders(t *testing.T, store objstore.Store) (names []reponame.Name) {
 	for _, remainder := range purgeNamespace(t, maintenancetest.StartInstance(t, store), false) {
 		require.Empty(t, remainder.Error)
 		for _, holder := range remainder.Holders {
@@ -41,11 +40,11 @@ func listLargeObjectHolders(t *testing.T, store objstore.Store) (names []reponam
 	return names
 }
 
-func TestForkHoldsTheLargeObjectThatTheTenantDiscardedBeforeATransfer(t *testing.T) {
+func TestForkHoldsTheLFSObjectThatTheTenantDiscardedBeforeATransfer(t *testing.T) {
 	runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
-		pushLargeObject(t, server, "globex/sold", "asset")
-		private := pushLargeObject(t, server, "globex/sold", "private")
+		pushLFSObject(t, server, "globex/sold", "asset")
+		private := pushLFSObject(t, server, "globex/sold", "private")
 		requireFork(t, server, "globex/sold", "initech/copy")
 		for _, name := range []reponame.Name{"initech/copy", "globex/sold"} {
 			server.Push(name, "private", private, maintenancetest.Commit{})
@@ -54,20 +53,20 @@ func TestForkHoldsTheLargeObjectThatTheTenantDiscardedBeforeATransfer(t *testing
 		renameRepository(t, server, "globex/sold", "acme/sold")
 	}, func(t *testing.T, store objstore.Store) {
 		for range 2 {
-			assert.Contains(t, listLargeObjectHolders(t, store), reponame.Name("initech/copy"))
+			assert.Contains(t, listLFSObjectHolders(t, store), reponame.Name("initech/copy"))
 		}
 	})
 }
 
-func TestTransferredRepositoryHoldsADiscardedLargeObjectUntilItIsDeletedAndCollected(t *testing.T) {
+func TestTransferredRepositoryHoldsADiscardedLFSObjectUntilItIsDeletedAndCollected(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
-		server.Push("globex/sold", "private", pushLargeObject(t, server, "globex/sold", "private"), maintenancetest.Commit{})
+		server.Push("globex/sold", "private", pushLFSObject(t, server, "globex/sold", "private"), maintenancetest.Commit{})
 		server.RequireCollect("globex/sold", zeroRetentionPolicy)
 		renameRepository(t, server, "globex/sold", "acme/sold")
-		assert.Equal(t, []reponame.Name{"acme/sold"}, listLargeObjectHolders(t, store))
+		assert.Equal(t, []reponame.Name{"acme/sold"}, listLFSObjectHolders(t, store))
 		requireDeletion(t, server, "acme/sold")
-		assert.Equal(t, []reponame.Name{"acme/sold"}, listLargeObjectHolders(t, store))
+		assert.Equal(t, []reponame.Name{"acme/sold"}, listLFSObjectHolders(t, store))
 
 		server.RequireCollect("acme/sold", zeroRetentionPolicy)
 
@@ -76,40 +75,36 @@ func TestTransferredRepositoryHoldsADiscardedLargeObjectUntilItIsDeletedAndColle
 	})
 }
 
-func TestTransferredRepositoryDoesNotHoldLargeObjectsThatItsRefsHaveReachedOrThatItHasStoredSince(t *testing.T) {
+func TestTransferredRepositoryDoesNotHoldLFSObjectsThatItsRefsHaveReachedOrThatItHasStoredSince(t *testing.T) {
 	runAfterEachHistory(t, func(t *testing.T, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
-		pushLargeObject(t, server, "globex/sold", "asset")
-		feature := pushLargeObject(t, server, "globex/sold", "feature")
+		pushLFSObject(t, server, "globex/sold", "asset")
+		feature := pushLFSObject(t, server, "globex/sold", "feature")
 		requireFork(t, server, "globex/sold", "initech/copy")
 		renameRepository(t, server, "globex/sold", "acme/sold")
 		server.Push("acme/sold", "feature", feature, maintenancetest.Commit{})
-		server.Push("acme/sold", "draft", pushLargeObject(t, server, "acme/sold", "draft"), maintenancetest.Commit{})
+		server.Push("acme/sold", "draft", pushLFSObject(t, server, "acme/sold", "draft"), maintenancetest.Commit{})
 	}, func(t *testing.T, store objstore.Store) {
 		assert.Empty(t, listHolderNames(t, store))
 		assert.Len(t, maintenancetest.ListKeys(t, store, keys.LFSRoot+"globex/"), 2)
 	})
 }
 
-func TestTransferredRepositoryDoesNotHoldTheLargeObjectOfABranchThatItHasPruned(t *testing.T) {
-	var violation error
+func TestTransferredRepositoryDoesNotHoldTheLFSObjectOfABranchThatItHasPruned(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
-		feature := pushLargeObject(t, server, "globex/sold", "feature")
+		feature := pushLFSObject(t, server, "globex/sold", "feature")
 		renameRepository(t, server, "globex/sold", "acme/sold")
 		server.Push("acme/sold", "feature", feature, maintenancetest.Commit{})
 		server.RequireCollect("acme/sold", zeroRetentionPolicy)
-		if names := listHolderNames(t, store); len(names) > 0 {
-			violation = fmt.Errorf("the purge names the holders %v", names)
-		}
+		assert.Empty(t, listHolderNames(t, store))
 	})
-	knownbug.ExpectFailure(t, violation, "names the holders .acme/sold.")
 }
 
-func TestReachedLargeObjectOfATransferredRepositoryNeedsNoSearchOfItsForks(t *testing.T) {
+func TestReachedLFSObjectOfATransferredRepositoryNeedsNoSearchOfItsForks(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		pushBranch(server, "globex/sold", "main")
-		pushLargeObject(t, server, "globex/sold", "asset")
+		pushLFSObject(t, server, "globex/sold", "asset")
 		renameRepository(t, server, "globex/sold", "acme/sold")
 		requireFork(t, server, "acme/sold", "initech/copy")
 		key := server.Push("initech/copy", "own", maintenancetest.Commit{}, maintenancetest.NewCommit("own")).Pack.Key
@@ -117,6 +112,6 @@ func TestReachedLargeObjectOfATransferredRepositoryNeedsNoSearchOfItsForks(t *te
 		require.NoError(t, err)
 		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(make([]byte, len(content)))))
 
-		assert.Empty(t, listLargeObjectHolders(t, store))
+		assert.Empty(t, listLFSObjectHolders(t, store))
 	})
 }

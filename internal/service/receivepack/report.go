@@ -47,6 +47,9 @@ func describeFailure(err error) string {
 	if errors.Is(err, pack.ErrSpool) {
 		return "the server has no temporary space for the pack"
 	}
+	if errors.Is(err, objstore.ErrDenied) {
+		return objstore.DenialMessage
+	}
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
 	}
@@ -117,7 +120,7 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 		return r.writeFatalError(admission.DescribeRefusal(err))
 	case err != nil && r.mayBeCopy:
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
-	case repository.IsDamaged(err):
+	case repository.IsDamaged(err), errors.Is(err, objstore.ErrDenied):
 		return r.writeFatalError(describeFailure(err) + "; nothing was changed")
 	case err != nil:
 		return r.writeFatalError(fmt.Sprintf(failureFormat, describeFailure(err)))

@@ -35,8 +35,8 @@ type request struct {
 	isShallow    bool
 	// observedSlot is nil without the observedSlotOption.
 	observedSlot *uint64
-	// missingLargeObjects is set by the validation.
-	missingLargeObjects []string
+	// missingLFSObjects is set by the validation.
+	missingLFSObjects []string
 }
 
 // hasPack reports whether a pack follows: git sends none if it only deletes.

@@ -46,10 +46,12 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 	if err != nil {
 		return nil, err
 	}
+	repo.Heads.RecordState(state)
 	inheritedHeads := repo.ReadInheritedHeads(ctx, state)
 	return s.advertisements.BuildResponse(ctx, repo, state, &memory, func(refs repostate.RefView) *advertise.Listing {
 		listing := advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
-		listing.InheritedHeads = refs.SelectInheritedHeads(inheritedHeads)
+		listing.AddFormerHeads(refs.SelectInheritedHeads(inheritedHeads))
+		listing.AddFormerHeads(repo.Heads.ListProbableBases(refs.State, client.CredentialIssuedAt)...)
 		return listing
 	})
 }
@@ -66,7 +68,7 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pusher.Precondition = repo.Committer.Observe(ctx, pusher.Precondition)
+	pusher.Precondition = repo.Committer.BindPrecondition(ctx, pusher.Precondition)
 	input := acquireReader(body)
 	defer releaseReader(input)
 	commands := clientio.NewMeteredReader(ctx, input)
@@ -83,7 +85,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 		err = s.admitPush(ctx, repo, pusher, request)
 	}
 	if err == nil {
-		received, err = s.ingester.ReceivePack(ctx, inputReader{input}, pusher.Policy)
+		received, err = s.ingester.ReceivePack(ctx, inputReader{input})
 	}
 	discardInput(ctx, input)
 	if errors.Is(err, admission.ErrOverloaded) {
@@ -152,8 +154,8 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
-		push.Pack, push.RequiresLargeObjects, push.IsShallow = input, true, request.isShallow
-		push.OnMissingLargeObjects = func(oids []string) { request.missingLargeObjects = oids }
+		push.Pack, push.RequiresLFSObjects, push.IsShallow = input, true, request.isShallow
+		push.OnMissingLFSObjects = func(oids []string) { request.missingLFSObjects = oids }
 	} else {
 		push.RequiresRepository = true // It only deletes refs.
 	}
@@ -162,6 +164,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		push.Precondition.ObservedSlot = request.observedSlot
 	}
 	result, err := s.ingester.Push(ctx, repo, push)
+	repo.Heads.RecordState(repo.Log.Reader.GetState())
 	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
 		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.
 	}

@@ -12,10 +12,10 @@ const missingObjectsWarningFormat = "warning: the repository lacks Git LFS objec
 
 // writeWarning reports the missing Git LFS objects of an accepted push.
 func (r *reporter) writeWarning(verdict repostate.Verdict, err error) {
-	if err != nil || !verdict.IsAccepted() || r.sideband == nil || len(r.request.missingLargeObjects) == 0 {
+	if err != nil || !verdict.IsAccepted() || r.sideband == nil || len(r.request.missingLFSObjects) == 0 {
 		return
 	}
 	r.stopKeepalive()
 	// After a failure, writing the report fails too.
-	_ = r.sideband.WriteProgress(fmt.Sprintf(missingObjectsWarningFormat, r.request.missingLargeObjects[0]))
+	_ = r.sideband.WriteProgress(fmt.Sprintf(missingObjectsWarningFormat, r.request.missingLFSObjects[0]))
 }

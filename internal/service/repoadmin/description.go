@@ -2,9 +2,11 @@ package repoadmin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -28,13 +30,15 @@ type Description struct {
 	RefCount          int    `json:"ref_count"`
 	PackCount         int    `json:"pack_count"`
 	// UnoptimizedSize is the part of Size that awaits a repack.
-	UnoptimizedSize int64         `json:"unoptimized_size"`
-	Size            int64         `json:"size"`
-	Slot            uint64        `json:"slot"`
-	CreatedAt       time.Time     `json:"created_at"`
-	ForkedFrom      reponame.Name `json:"forked_from,omitempty"`
-	RenamedFrom     reponame.Name `json:"renamed_from,omitempty"`
-	RenameTarget    reponame.Name `json:"rename_target,omitempty"`
+	UnoptimizedSize int64 `json:"unoptimized_size"`
+	// UnpromotedUpdates is set while promotions take the place of repacks, and UnoptimizedSize therefore grows.
+	UnpromotedUpdates *int          `json:"unpromoted_updates,omitempty"`
+	Size              int64         `json:"size"`
+	Slot              uint64        `json:"slot"`
+	CreatedAt         time.Time     `json:"created_at"`
+	ForkedFrom        reponame.Name `json:"forked_from,omitempty"`
+	RenamedFrom       reponame.Name `json:"renamed_from,omitempty"`
+	RenameTarget      reponame.Name `json:"rename_target,omitempty"`
 	Usage
 }
 
@@ -74,7 +78,7 @@ func (s *Service) describeListedName(ctx context.Context, name reponame.Name) (*
 			return nil, err
 		}
 		pin, _ := ended.FindPin(repo.state)
-		pinned, err := loadStateAtSequence(ctx, repo.Repository, pin.Slot, pin.ID)
+		pinned, err := repo.LoadStateAtSequence(ctx, pin.Slot, pin.ID)
 		return describeResult(name, pinned, err)
 	}
 	if successor, err := repo.FindSuccessor(ctx, repo.state); err != nil || successor.Repository != nil || !repo.state.Exists() {
@@ -105,6 +109,9 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		RenameTarget:    state.RenameTarget,
 		Usage:           measureUsage(state),
 	}
+	if description.UnoptimizedSize > buildqueue.MaxSegmentSize && isLastSegmentPromoted(state) {
+		description.UnpromotedUpdates = new(state.CountUnpromotedUpdates())
+	}
 	if state.IsImporting {
 		description.Status = "importing"
 	}
@@ -115,4 +122,13 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		description.Size += pack.Size
 	}
 	return description, nil
+}
+
+func isLastSegmentPromoted(state *repostate.State) bool {
+	for _, pack := range slices.Backward(state.Packs) {
+		if odb.IsOptimized(pack) {
+			return pack.IsPromoted
+		}
+	}
+	return false
 }

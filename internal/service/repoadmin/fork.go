@@ -118,6 +118,7 @@ func (p *repositoryPair) createCopy(
 		create := refs.NewCopy(p.source.Name)
 		if create.Settings = getSettings(pinned); create.Settings.RenamedFrom != "" {
 			create.InheritedHeads = pinned.NewInheritedHeads(p.source.ReadInheritedHeads(ctx, pinned))
+			create.OlderHeads = pinned.SampleFormerHeads()
 		}
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
 		created, err := p.commitCreation(ctx, targetState, freeSlot, operation)

@@ -18,6 +18,14 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 	if s.request.ID == 0 || !isRejection(writeErr) && !s.isDelayedCopy(writeErr) {
 		return repolog.Result{}, writeErr
 	}
+	result, err := s.replayOrRecordRejection(ctx, actor, name, updates, writeErr)
+	if err != nil {
+		return result, err
+	}
+	return result, s.ingester.FenceDiscardedSources(ctx, s.openRepository(name), result) // The fence of the earlier copy may have failed.
+}
+
+func (s *Service) replayOrRecordRejection(ctx context.Context, actor string, name reponame.Name, updates []repostate.RefUpdate, writeErr error) (repolog.Result, error) {
 	request := commit.Request{Actor: actor, ID: s.request.ID, Precondition: s.request.Precondition}
 	request.Precondition.ObservedSlot = new(uint64) // A refusal depends on no slot.
 	write := s.openRepository(name).Committer.StartWrite(ctx, request)
@@ -29,7 +37,7 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 	if _, err := write.ReadState(ctx); err != nil { // The Log that the write read may have been evicted since.
 		return repolog.Result{}, err
 	}
-	result, err := write.Refuse(ctx, repostate.NewRefusal(rejection.Verdict, updates))
+	result, err := write.RecordRejection(ctx, repostate.NewRefusal(rejection.Verdict, updates))
 	if err != nil {
 		return repolog.Result{}, err
 	}

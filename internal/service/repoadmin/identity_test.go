@@ -190,12 +190,12 @@ func TestRestoreToASlotUsesTheDeletionOfThatRepository(t *testing.T) {
 	})
 }
 
-func TestRestoreToASlotKeepsLaterLargeObjects(t *testing.T) {
+func TestRestoreToASlotKeepsLaterLFSObjects(t *testing.T) {
 	runWithSource(t, func(t *testing.T, store objstore.Store, server instance) {
-		uploaded := repostate.LargeObject{OID: strings.Repeat("a", 64), LFSPrefix: keys.GetLFSPrefix(sourceName, 1)}
+		uploaded := repostate.LFSObject{OID: strings.Repeat("a", 64), LFSPrefix: keys.GetLFSPrefix(sourceName, 1)}
 		require.NoError(t, store.Put(t.Context(), uploaded.LFSPrefix+uploaded.OID, objstore.NewBody(nil)))
-		server.Submit(sourceName, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{uploaded}}})
+		server.Submit(sourceName, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{uploaded}}})
 		sendRequests(t, server, newDeleteRequest(sourceName), newRestoreRequest(repoadmin.RestoreOptions{Slot: 1}))
-		require.Equal(t, 1, maintenancetest.RequireIntact(t, store, sourceName).LargeObjectCount)
+		require.Equal(t, 1, maintenancetest.RequireIntact(t, store, sourceName).LFSObjectCount)
 	})
 }

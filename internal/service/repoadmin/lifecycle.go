@@ -66,6 +66,9 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 		if err := checkNamesAreNotHead(name, rule.Pattern); err != nil {
 			return nil, err
 		}
+		if seconds := rule.ExpireAfterSeconds; seconds != 0 && seconds < minExpirySeconds && !s.AllowsShortExpiry {
+			return nil, newRejection(name, repostate.Invalid, "refs cannot expire after %d seconds: expected %d seconds to 100 years", seconds, minExpirySeconds)
+		}
 		rule.Pattern = refname.Qualify(rule.Pattern)
 		configure.RefRules, names = append(configure.RefRules, rule), append(names, rule.Pattern)
 	}
@@ -91,7 +94,7 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 func countProtectedAfter(state *repostate.State, configure *repostate.Configure) int {
 	decision := repostate.Decision{Operation: &repostate.Operation{Configure: configure}}
 	settingsOnly := repostate.State{Metadata: repostate.Metadata{Settings: state.Settings}}
-	return len(settingsOnly.Apply(&repostate.Record{Slot: 1, Decisions: repostate.DecisionList{decision}}).Protected)
+	return len(settingsOnly.Apply(&repostate.SlotRecord{Slot: 1, Decisions: repostate.DecisionList{decision}}).Protected)
 }
 
 // Deletion identifies the deletion of a repository.
@@ -118,10 +121,13 @@ func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) 
 		}
 		state = result.State
 	}
-	s.ingester.FenceWithdrawnSources(ctx, repo.Repository, repo.state, nil)
-	// During a pause, collection may have deleted the announcement that leads sweeps to
+	fenceErr := s.ingester.FenceWithdrawnSources(ctx, repo.Repository, repo.state, nil)
+	// During a pause, collection may have deleted the upload that leads sweeps to
 	// the repository. A failure here does not undo the deletion, so it is not reported.
 	_ = s.store.Put(ctx, keys.GetDueKey(time.Now().Add(time.Minute), name, s.openRepository(name).Log.Runtime.DrawNonce()), objstore.NewBody(nil))
+	if fenceErr != nil {
+		return nil, fenceErr
+	}
 	return &Deletion{Name: name, Slot: state.DeletedSlot}, nil
 }
 

@@ -46,7 +46,7 @@ func findRestoredValue(ctx context.Context, repo *repository.Repository, state *
 }
 
 // findUpdate returns the update of refName by the push of record whose upload has id.
-func findUpdate(record *repostate.Record, id repostate.UploadID, refName string) (_ repostate.RefUpdate, isFound bool) {
+func findUpdate(record *repostate.SlotRecord, id repostate.UploadID, refName string) (_ repostate.RefUpdate, isFound bool) {
 	for _, decision := range record.Decisions {
 		if decision.ID != id || decision.Operation.Push == nil {
 			continue

@@ -191,7 +191,8 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 			return nil, err
 		}
 	}
-	r.ingester.FenceWithdrawnSources(ctx, r.source.Repository, r.frozen, nil) // The next attempt of each merge follows the rename.
+	// The next attempt of each merge follows the rename. A fault of the merge's repository must not keep this one frozen.
+	_ = r.ingester.FenceWithdrawnSources(ctx, r.source.Repository, r.frozen, nil)
 	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, r.source.commitOperation, func(pinned *repostate.State) repostate.Settings {
 		return getRenamedSettings(pinned, repository.GetRename(r.source.Name, r.frozen))
 	})

@@ -191,7 +191,7 @@ func TestRenameSucceedsIfTheOldNameIsReusedAtOnce(t *testing.T) {
 	})
 }
 
-func TestSweepFindsADeletionWhoseAnnouncementWasCollected(t *testing.T) {
+func TestSweepFindsADeletionWhoseUploadWasCollected(t *testing.T) {
 	pauseAtEachRequest(t, func(ctx context.Context, paused instance) error {
 		_, err := paused.admin.Delete(ctx, actor, sourceName)
 		return err

@@ -53,10 +53,11 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 		return nil, err
 	}
 	create := &repostate.Create{
-		Settings:      past.Settings,
-		Refs:          slices.Collect(past.MustViewRefs().All()),
-		LargeObjects:  listLargeObjects(deleted, past),
-		RestoredPinID: pin.ID,
+		Settings:          past.Settings,
+		Refs:              slices.Collect(past.MustViewRefs().All()),
+		LFSObjects:        listLFSObjects(deleted, past),
+		RestoredPinID:     pin.ID,
+		RemovedLFSObjects: deleted.RemovedLFSObjects,
 	}
 	if slot != 0 && past.Refs.Len() == 0 {
 		// The restored packs have the format at the deletion, which a push after slot may have chosen.
@@ -100,29 +101,19 @@ func findDeletion(ctx context.Context, repo *repository.Repository, state *repos
 	return repostate.Pin{}, newRejection(repo.Name, repostate.NotFound, "no deleted repository to restore: none existed, or its retention period has ended")
 }
 
-// loadStateAtSequence returns the state after the operation that raised State.Sequence to sequence, in or right before slot.
-func loadStateAtSequence(ctx context.Context, repo *repository.Repository, slot, sequence uint64) (*repostate.State, error) {
-	previous, err := repo.Log.History.LoadStateAt(ctx, slot-1)
-	if err != nil {
-		return nil, err
-	}
-	record, err := repo.Log.History.ReadRecord(ctx, slot)
-	if err != nil {
-		return nil, err
-	}
-	return previous.ApplyThrough(record, sequence), nil
-}
-
-// listLargeObjects returns the Git LFS objects of both states. Those that were uploaded after past
+// listLFSObjects returns the Git LFS objects of both states. Those that were uploaded after past
 // stay registered, because git-lfs does not upload them again when a clone pushes their commits back.
-func listLargeObjects(deleted, past *repostate.State) []repostate.LargeObject {
-	largeObjects := slices.Collect(deleted.LargeObjects.All())
-	for largeObject := range past.LargeObjects.All() {
-		if _, found := deleted.LargeObjects.Get(largeObject.OID); !found {
-			largeObjects = append(largeObjects, largeObject)
+func listLFSObjects(deleted, past *repostate.State) []repostate.LFSObject {
+	lfsObjects := slices.Collect(deleted.LFSObjects.All())
+	if deleted.LFSFloor > past.Slot { // A purge has removed those that only past has.
+		return lfsObjects
+	}
+	for lfsObject := range past.LFSObjects.All() {
+		if _, found := deleted.LFSObjects.Get(lfsObject.OID); !found {
+			lfsObjects = append(lfsObjects, lfsObject)
 		}
 	}
-	return largeObjects
+	return lfsObjects
 }
 
 // checkRestorable requires packs to hold the ref values and the Git LFS prefixes

@@ -18,8 +18,7 @@ func loadRestoredStates(ctx context.Context, repo *repository.Repository, pin re
 		if err := memory.Reserve(admission.Demote(ctx), reservedBytes, admission.None); err != nil {
 			return nil, nil, err
 		}
-		// The pin's ID counts the accepted operations up to and including the deletion.
-		deleted, err = loadStateAtSequence(ctx, repo, pin.Slot, pin.ID-1)
+		deleted, err = repo.LoadDeletedState(ctx, pin)
 		if past = deleted; err == nil && slot != 0 {
 			past, err = repo.Log.History.LoadStateAt(ctx, slot)
 		}

@@ -44,7 +44,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	repo := s.openRepository(name)
-	precondition := repo.Committer.Observe(ctx, s.request.Precondition)
+	precondition := repo.Committer.BindPrecondition(ctx, s.request.Precondition)
 	state, err := LoadExisting(ctx, repo)
 	if err == nil && (slot < state.CreatedSlot || slot > state.Slot) {
 		err = newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)

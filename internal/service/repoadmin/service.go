@@ -16,8 +16,14 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
+// minExpirySeconds is the shortest lifetime of a ref in an expiry rule.
+const minExpirySeconds = 60
+
 // Service administers repositories. It checks no permission, and is safe for concurrent use.
 type Service struct {
+	// AllowsShortExpiry lifts minExpirySeconds, for tests. It must be set before the first call.
+	AllowsShortExpiry bool
+
 	store          objstore.Store
 	clock          *objstore.Clock
 	openRepository func(reponame.Name) *repository.Repository

@@ -56,7 +56,7 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 					tip = next
 				}
 				ctx := context.WithValue(t.Context(), requestKey{}, true)
-				precondition := restorer.Open(name).Committer.Observe(t.Context(), commit.Precondition{})
+				precondition := restorer.Open(name).Committer.BindPrecondition(t.Context(), commit.Precondition{})
 				time.Sleep(test.stallDuration)
 				_, err := restorer.Node.Admin.WithRequest(commit.Request{ID: test.requestID, Precondition: precondition}).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
 				require.ErrorIs(t, err, test.expected)
@@ -100,7 +100,7 @@ func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitI
 		}
 		pushCommits(commitIndexes[:earlierCount])
 		time.Sleep(orderMargin)
-		precondition = restorer.Open(name).Committer.Observe(ctx, precondition)
+		precondition = restorer.Open(name).Committer.BindPrecondition(ctx, precondition)
 		pushCommits(commitIndexes[earlierCount:])
 		time.Sleep(4 * time.Second)
 		_, err = restorer.Node.Admin.WithRequest(commit.Request{Precondition: precondition}).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "topic", Slot: slot})

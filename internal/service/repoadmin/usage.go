@@ -28,11 +28,11 @@ func measureUsage(state *repostate.State) (usage Usage) {
 	for _, prefix := range state.LFSPrefixes {
 		isSharedPrefix[prefix.Key] = isShared(prefix)
 	}
-	for largeObject := range state.LargeObjects.All() {
-		if isSharedPrefix[largeObject.LFSPrefix] {
-			usage.SharedLFSBytes += largeObject.Size
+	for lfsObject := range state.LFSObjects.All() {
+		if isSharedPrefix[lfsObject.GetDirectory()] {
+			usage.SharedLFSBytes += lfsObject.Size
 		} else {
-			usage.LFSBytes += largeObject.Size
+			usage.LFSBytes += lfsObject.Size
 		}
 	}
 	return usage

@@ -30,7 +30,7 @@ type bundleFilter struct {
 	indexed        *pack.IndexedPack
 	references     referenceCounter
 	// objects is nil if the repository has another object format.
-	objects *odb.Snapshot
+	objects *odb.View
 	// thinBaseIDs holds the entries of indexed that were read from objects.
 	thinBaseIDs map[object.ID]bool
 }

@@ -30,9 +30,9 @@ type Importer struct {
 	Force bool
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
-	// OnMissingLargeObjects receives, just before the refs are set, the sorted OIDs of the Git LFS objects that the new commits
+	// OnMissingLFSObjects receives, just before the refs are set, the sorted OIDs of the Git LFS objects that the new commits
 	// need and Repository lacks, if there are any. An import copies no such object, so none rejects it.
-	OnMissingLargeObjects func(oids []string)
+	OnMissingLFSObjects func(oids []string)
 	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
 	// then required, and receives the number of stored commits after each batch.
 	BatchLimit repack.SegmentLimit
@@ -96,14 +96,14 @@ func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, plan
 func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
-		Configure:             planned.configure,
-		RetainedIDs:           planned.retainedIDs,
-		Precondition:          precondition,
-		CopyKind:              ingest.SameBlobs,
-		OnMalformedObject:     i.OnMalformedObject,
-		ImportedPointers:      i.missingPointers,
-		OnMissingLargeObjects: i.reportMissingLargeObjects,
-		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
+		Configure:           planned.configure,
+		RetainedIDs:         planned.retainedIDs,
+		Precondition:        precondition,
+		CopyKind:            ingest.SameBlobs,
+		OnMalformedObject:   i.OnMalformedObject,
+		ImportedPointers:    i.missingPointers,
+		OnMissingLFSObjects: i.reportMissingLFSObjects,
+		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
 	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }

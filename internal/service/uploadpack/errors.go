@@ -31,6 +31,8 @@ func describeError(err error) string {
 		return err.Error()
 	case repository.IsDamaged(err):
 		return "upload-pack: the server could not read the repository: " + repository.DamageMessage
+	case errors.Is(err, objstore.ErrDenied):
+		return "upload-pack: " + objstore.DenialMessage
 	case errors.Is(err, objstore.ErrUnavailable):
 		return "upload-pack: the object store is unavailable; retry later"
 	}

@@ -48,7 +48,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if request.includesTags {
 		s.repo.Log.History.Checkpoints.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
 	}
-	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) && !opened.usesLayers() {
+	if head := opened.state.GetHeadID(); !request.isDepthOneFetchOf(head) && !opened.usesLayers() && opened.pushRange == nil {
 		opened.objects.ReadAhead(ctx, head)
 	}
 	if needsFreshState {
@@ -59,7 +59,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err := fetch.resolveWants(ctx); err != nil {
 		return nil, err
 	}
-	if opened.prefersHead && request.limit.Depth != 1 && len(fetch.query.Wants.Commits) > 0 {
+	if opened.prefersHead && opened.pushRange == nil && request.limit.Depth != 1 && len(fetch.query.Wants.Commits) > 0 {
 		opened.preferHistory(ctx)
 	}
 	return fetch, fetch.resolveShallow(ctx)
@@ -87,8 +87,8 @@ func (f *fetch) resolveShallow(ctx context.Context) error {
 // The last round needs fresh state: it repeats the haves that another
 // instance, which may be ahead of this one, has acknowledged.
 func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState bool) (common []object.ID, err error) {
-	if f.receivedHaveCount += len(haves); len(haves) > 0 {
-		f.preferHistory(ctx)
+	if haves, err = f.selectHaves(ctx, haves); err != nil {
+		return nil, err
 	}
 	var infos []odb.Info
 	if needsFreshState {

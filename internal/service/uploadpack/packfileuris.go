@@ -97,11 +97,11 @@ func (s *session) sleepWithoutMemory(ctx context.Context, duration time.Duration
 
 // removeOfferedObjects removes from objects those that the client downloads from the store.
 // They cannot be delta bases, because git indexes the response before it starts that download.
-func (f *fetch) removeOfferedObjects(ctx context.Context, snapshot *odb.Snapshot, objects *reach.Set) error {
+func (f *fetch) removeOfferedObjects(ctx context.Context, view *odb.View, objects *reach.Set) error {
 	if len(f.request.offeredTips) == 0 {
 		return nil
 	}
-	offered, err := f.request.getCloneScope().FindObjects(ctx, snapshot, f.request.offeredTips)
+	offered, err := f.request.getCloneScope().FindObjects(ctx, view, f.request.offeredTips)
 	if objects.Subtract(offered); err != nil || !f.request.hasFilter {
 		return err
 	}

@@ -25,25 +25,34 @@ func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 		}
 		objects, walker := f.objects, f.walker
 		// Every ID in f.query has been found in the repository's own packs.
-		if extended := f.repo.OpenObjectsWithSourcePack(ctx, f.state); extended != nil {
+		if extended := f.openObjectsWithSourcePack(ctx); extended != nil {
 			objects, walker = extended, revwalk.NewWalker(extended)
 		}
 		return objects.Retry(ctx, func() error {
 			query := f.query
-			if len(query.Haves) > 0 && query.IsThin && objects == f.objects && objects.GetReader().Packs.IsSegmented() {
-				query.OpenCommitPacks = func(packs []*repostate.Pack) *odb.Snapshot { return f.repo.OpenCommitPacks(ctx, f.state, packs) }
-				if plan, err = f.planOnSnapshot(ctx, objects, walker, query, candidateTags); !odb.NeedsOtherPack(err) {
+			packs := objects.GetReader().Packs
+			if len(query.Haves) > 0 && objects == f.objects && packs.PrefersRecentPacks() && (query.IsThin || !packs.IsQuiet()) {
+				query.OpenCommitPacks = func(packs []*repostate.Pack) *odb.View { return f.repo.OpenCommitPacks(ctx, f.state, packs) }
+				if plan, err = f.planOnView(ctx, objects, walker, query, candidateTags); !odb.NeedsOtherPack(err) {
 					return err
 				}
 			}
-			plan, err = f.planOnSnapshot(ctx, objects, walker, f.query, candidateTags)
+			plan, err = f.planOnView(ctx, objects, walker, f.query, candidateTags)
 			return err
 		})
 	})
 	return plan, err
 }
 
-func (f *fetch) planOnSnapshot(ctx context.Context, objects *odb.Snapshot, walker *revwalk.Walker, query revwalk.Query, candidateTags []repostate.Ref) (*packgen.Plan, error) {
+// openObjectsWithSourcePack returns nil for a fetch of recent pushes, which needs no bitmaps.
+func (f *fetch) openObjectsWithSourcePack(ctx context.Context) *odb.View {
+	if f.pushRange != nil {
+		return nil
+	}
+	return f.repo.OpenObjectsWithSourcePack(ctx, f.state)
+}
+
+func (f *fetch) planOnView(ctx context.Context, objects *odb.View, walker *revwalk.Walker, query revwalk.Query, candidateTags []repostate.Ref) (*packgen.Plan, error) {
 	selection, err := walker.SelectObjects(ctx, query)
 	if err != nil {
 		return nil, err

@@ -20,6 +20,10 @@ type fetchRequest struct {
 	excludedRefs []string
 	filter       revwalk.Filter
 	hasFilter    bool
+	// firstHaves holds the haves of the first round, if those arrive with the wants.
+	firstHaves []object.ID
+	// waitsForDone means that the client asks which of its commits the repository has.
+	waitsForDone bool
 	// offeredTips holds the commits whose history the client downloads from the store.
 	offeredTips []object.ID
 	// agent is the value of the client's capability of that name.
@@ -41,8 +45,8 @@ func (r *fetchRequest) limitsHistory() bool {
 	return r.limit.Depth > 0 || r.limit.Since > 0 || len(r.excludedRefs) > 0
 }
 
-// isSnapshotOf reports whether the request is for commit alone, with depth 1.
-func (r *fetchRequest) isSnapshotOf(commit object.ID) bool {
+// isDepthOneFetchOf reports whether the request is for commit alone, with depth 1.
+func (r *fetchRequest) isDepthOneFetchOf(commit object.ID) bool {
 	return r.limit.Depth == 1 && !slices.ContainsFunc(r.wants, func(want object.ID) bool { return want != commit })
 }
 

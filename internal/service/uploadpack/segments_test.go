@@ -57,5 +57,5 @@ func storeSnapshot(t *testing.T, store objstore.Store, repo *repository.Reposito
 	}))
 	result, err := repo.Log.Writer.SubmitDurable(t.Context(), plan.NewOperation(&layer), nil)
 	require.NoError(t, err)
-	require.True(t, repository.HasSnapshot(result.State))
+	require.True(t, repository.HasTreeCache(result.State))
 }

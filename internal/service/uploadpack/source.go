@@ -36,10 +36,13 @@ type source struct {
 	format  object.Format
 	cursor  *repolog.Cursor
 	state   *repostate.State
-	objects *odb.Snapshot
+	objects *odb.View
 	walker  *revwalk.Walker
-	// prefersHead makes objects search the snapshot of the default branch first.
+	// prefersHead makes objects search the tree cache of the default branch first.
 	prefersHead bool
+	// pushRange, unless nil, is the result of pushQuery on state. objects then searches its uploads first.
+	pushQuery pushQuery
+	pushRange *repository.PushRange
 	// isExistenceChecked means that the repository had its name during the request. A later rename does not end the fetch.
 	isExistenceChecked bool
 }
@@ -47,8 +50,11 @@ type source struct {
 // openSource starts on cached state of any age, whose packs then load during a sync.
 // It moves to recent state, unless the caller will refresh the source anyway.
 func openSource(ctx context.Context, repo *repository.Repository, request *fetchRequest, authorizedSince time.Time, willRefresh bool) (*source, error) {
-	s := &source{repo: repo, format: request.format, cursor: repo.Log.NewCursor()}
+	s := &source{repo: repo, format: request.format, cursor: repo.Log.NewCursor(), pushQuery: newPushQuery(request, request.firstHaves)}
 	s.cursor.AuthorizedSince = authorizedSince
+	if err := s.awaitWantedPushes(ctx); err != nil {
+		return nil, err
+	}
 	s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
 	s.setState(ctx, s.cursor.State)
 	if !willRefresh || s.state.AcceptsAnyFormat() {
@@ -67,7 +73,11 @@ func openSource(ctx context.Context, repo *repository.Repository, request *fetch
 }
 
 func (s *source) setState(ctx context.Context, state *repostate.State) {
-	s.state = state
+	if s.state, s.pushRange = state, s.findPushRange(state); s.pushRange != nil {
+		s.objects = s.repo.OpenPushObjects(ctx, state, s.pushRange, s.pushQuery.needsBlobs)
+		s.walker = revwalk.NewWalker(s.objects)
+		return
+	}
 	if s.prefersHead {
 		s.objects = s.repo.OpenHeadObjects(state)
 	} else {
@@ -121,7 +131,7 @@ func (s *source) readRefs(ctx context.Context, read func(repostate.RefView)) err
 	return err
 }
 
-// lookUpFresh is Snapshot.Lookup, except that only fresh state can report an object as absent.
+// lookUpFresh is View.Lookup, except that only fresh state can report an object as absent.
 func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
 	infos, err := s.objects.Lookup(ctx, ids)
 	if err != nil || s.cursor.IsFresh() || !slices.ContainsFunc(infos, odb.Info.IsAbsent) {
@@ -136,7 +146,7 @@ func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, 
 // lookUpInReadablePacks omits the packs that the request has found lost or damaged.
 func (s *source) lookUpInReadablePacks(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
 	view, packs := *s.state, s.objects.GetReader().Packs
-	view.Packs = packs.Ordered[:packs.CountReadablePacks()]
+	view.Packs = slices.DeleteFunc(slices.Clone(packs.Live), func(live *repostate.Pack) bool { return slices.Contains(packs.UnreadableKeys, live.Key) })
 	return s.repo.OpenObjects(&view).Lookup(ctx, ids)
 }
 

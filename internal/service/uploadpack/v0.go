@@ -75,6 +75,8 @@ func (s *session) serveV0(ctx context.Context) error {
 	readRound := func() (haveRound, error) { return s.readHaves(&request.fetchRequest) }
 	if s.isStateless { // Its only round is answered again after a rename.
 		readRound = sync.OnceValues(readRound)
+		round, _ := readRound() // The negotiation reports the error.
+		request.firstHaves = round.haves
 	}
 	var negotiated *fetch
 	err := s.negotiateWithKeepalives(request.capabilities, func() error {

@@ -4,16 +4,15 @@ import (
 	"context"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // requestV2 holds the arguments of the fetch command.
 type requestV2 struct {
 	fetchRequest
-	haves                []object.ID
-	isDone, waitsForDone bool
+	isDone bool
 	// uriSchemes holds the schemes of the packfile URIs that the client accepts.
 	uriSchemes []string
 }
@@ -21,7 +20,7 @@ type requestV2 struct {
 func (r *requestV2) parseLine(line string) (err error) {
 	switch id, isHave := strings.CutPrefix(line, "have "); {
 	case isHave:
-		r.haves, err = r.appendID(r.haves, id)
+		r.firstHaves, err = r.appendID(r.firstHaves, id)
 	case strings.HasPrefix(line, "packfile-uris "):
 		r.uriSchemes = strings.Split(strings.TrimPrefix(line, "packfile-uris "), ",")
 	case line == "done":
@@ -34,6 +33,17 @@ func (r *requestV2) parseLine(line string) (err error) {
 	return err
 }
 
+func (r *requestV2) getCause() trace.Cause {
+	switch {
+	case len(r.firstHaves) > 0:
+		return trace.CauseFetch
+	case r.hasFilter || r.limitsHistory():
+		return trace.CauseCheckout
+	default:
+		return trace.CauseClone
+	}
+}
+
 // fetchV2 answers the fetch command of protocol v2.
 func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 	var request requestV2
@@ -44,6 +54,7 @@ func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 	if len(request.wants) == 0 && !request.waitsForDone {
 		return nil
 	}
+	ctx = trace.WithCause(ctx, request.getCause())
 	var negotiated *fetch
 	err := s.followRenames(func() (err error) {
 		negotiated, err = s.prepareFetchV2(ctx, &request)
@@ -86,8 +97,8 @@ func (s *session) prepareFetchV2(ctx context.Context, request *requestV2) (*fetc
 // reports whether the pack follows.
 func (s *session) negotiateV2(ctx context.Context, fetch *fetch, request *requestV2) (bool, error) {
 	// With wait-for-done the client asks which commits the repository has, so the answer must be fresh.
-	common, err := fetch.addHaves(ctx, request.haves, request.isDone || request.waitsForDone)
-	if err != nil || request.isDone || len(request.haves) == 0 {
+	common, err := fetch.addHaves(ctx, request.firstHaves, request.isDone || request.waitsForDone)
+	if err != nil || request.isDone || len(request.firstHaves) == 0 {
 		return err == nil, err
 	}
 	isReady := false

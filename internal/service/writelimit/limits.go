@@ -18,7 +18,7 @@ var ErrExceeded = errors.New("rejected by the credential's limit")
 type Limits struct {
 	// MaxBlobSize limits the inflated bytes of a new blob.
 	MaxBlobSize int64 `json:"max_blob_size,omitzero"`
-	// MaxPushSize limits the bytes of the pack of one write.
+	// MaxPushSize limits the compressed bytes of the objects that one write adds to the repository.
 	MaxPushSize int64 `json:"max_push_size,omitzero"`
 	// MaxLFSObjectSize limits the bytes of a Git LFS object. Without it, MaxBlobSize and MaxPushSize do.
 	MaxLFSObjectSize int64 `json:"max_lfs_object_size,omitzero"`
@@ -70,14 +70,9 @@ func (l Limits) CheckBlobSize(description string, size int64) error {
 	return checkSize("max-blob-size", l.MaxBlobSize, description, size)
 }
 
-// NewPushSizeError describes a pack whose reader stopped at MaxPushSize.
-func (l Limits) NewPushSizeError() error {
-	return newError("max-push-size", "the pack has more than %d bytes", l.MaxPushSize)
-}
-
-// LimitPackSize returns the lower of serverLimit and MaxPushSize.
-func (l Limits) LimitPackSize(serverLimit int64) int64 {
-	return min(serverLimit, cmp.Or(l.MaxPushSize, serverLimit))
+// CheckPushSize checks the size of a pack of the objects of one write that the repository lacks.
+func (l Limits) CheckPushSize(size int64) error {
+	return checkSize("max-push-size", l.MaxPushSize, "the pack of the new objects", size)
 }
 
 // LimitLFSObjectSize returns the largest size up to serverLimit that CheckLFSObjectSize allows.
@@ -96,7 +91,7 @@ func (l Limits) selectLFSLimit() (name string, limit int64) {
 	switch {
 	case l.MaxLFSObjectSize != 0:
 		return "max-lfs-object-size", l.MaxLFSObjectSize
-	case l.MaxBlobSize != 0 && l.LimitPackSize(l.MaxBlobSize) == l.MaxBlobSize:
+	case l.MaxBlobSize != 0 && (l.MaxPushSize == 0 || l.MaxBlobSize <= l.MaxPushSize):
 		return "max-blob-size", l.MaxBlobSize
 	default:
 		return "max-push-size", l.MaxPushSize

@@ -68,10 +68,10 @@ func (c *call) getAdmin() *repoadmin.Service {
 	return c.Admin.WithRequest(commit.Request{ID: c.getRequestID(), Precondition: c.precondition, CheckAccess: c.newAccessCheck()})
 }
 
-func (c *call) newReader(state *repostate.State, objects *odb.Snapshot) *browse.Reader {
+func (c *call) newReader(state *repostate.State, objects *odb.View) *browse.Reader {
 	reader := browse.NewReader(c.repo.Log, state, objects)
 	reader.ReserveMemory = c.raiseReservation
-	reader.OpenRecentTrees = func() *odb.Snapshot { return c.repo.OpenRecentTrees(c.ctx, state) }
+	reader.OpenRecentTrees = func() *odb.View { return c.repo.OpenRecentTrees(c.ctx, state) }
 	return reader
 }
 
@@ -85,19 +85,19 @@ func (c *call) openTree(revision string) (*browse.Reader, *browse.Commit, error)
 	return c.openRevision(revision, !strings.Contains(revision, "~")) // That suffix needs the commit graph.
 }
 
-func (c *call) openRevision(revision string, prefersSnapshot bool) (*browse.Reader, *browse.Commit, error) {
+func (c *call) openRevision(revision string, prefersTreeCache bool) (*browse.Reader, *browse.Commit, error) {
 	state, err := c.loadState()
 	if err != nil {
 		return nil, nil, err
 	}
-	reader := c.newReader(state, c.openObjects(state, prefersSnapshot))
+	reader := c.newReader(state, c.openObjects(state, prefersTreeCache))
 	commit, err := reader.ResolveCommit(c.ctx, revision)
 	return reader, commit, err
 }
 
 // openObjects returns the objects of state, and starts their read-ahead.
-func (c *call) openObjects(state *repostate.State, prefersSnapshot bool) *odb.Snapshot {
-	if prefersSnapshot && repository.HasSnapshot(state) {
+func (c *call) openObjects(state *repostate.State, prefersTreeCache bool) *odb.View {
+	if prefersTreeCache && repository.HasTreeCache(state) {
 		objects := c.repo.OpenHeadObjects(state)
 		objects.ReadAheadCommit(c.ctx, state.GetHeadID())
 		return objects

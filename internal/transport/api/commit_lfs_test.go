@@ -17,8 +17,8 @@ import (
 func TestCommitRequiresTheObjectOfANewLFSPointer(t *testing.T) {
 	p := importHistory(t, importedCommit+formatImportedFile("644", ".gitattributes", "*.bin filter=lfs\n"))
 	state := p.instance.Sync(testRepository)
-	uploaded := repostate.LargeObject{OID: strings.Repeat("0", 64), Size: 1, LFSPrefix: keys.GetLFSPrefix(testRepository, state.CreatedSlot)}
-	p.instance.Submit(testRepository, repostate.Operation{ValidatedAt: state.Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{uploaded}}})
+	uploaded := repostate.LFSObject{OID: strings.Repeat("0", 64), Size: 1, LFSPrefix: keys.GetLFSPrefix(testRepository, state.CreatedSlot)}
+	p.instance.Submit(testRepository, repostate.Operation{ValidatedAt: state.Slot, AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{uploaded}}})
 	for index, test := range []struct {
 		path, option string
 		status       int

@@ -83,7 +83,7 @@ func createCommit(c *call) error {
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
 	result, err := c.pushUpdates(state, ingest.Request{
 		Updates: []repostate.RefUpdate{update}, Options: body.PushOptions, Pack: encodedPack.NewReader(), CopyKind: body.getCopyKind(state.Format, update.Old),
-		RequiresLargeObjects: true,
+		RequiresLFSObjects: true,
 	})
 	if err == nil && result.IsReplayed() {
 		return c.writeReplayedCommit(result)

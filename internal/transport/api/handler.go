@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
@@ -61,11 +62,15 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range routes {
 		label := route.method + " " + strings.ReplaceAll(route.path, "...}", "}")
+		cause := trace.CauseAPI
+		if route.path == mergesPath {
+			cause = trace.CauseMergeAPI
+		}
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
 			if recorder, found := response.(interface{ RecordRoute(route string) }); found {
 				recorder.RecordRoute(label)
 			}
-			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), eventPageReads: &h.eventPageReads}
+			current := &call{Options: &h.options, response: response, request: request, ctx: trace.WithCause(request.Context(), cause), eventPageReads: &h.eventPageReads}
 			if err := h.authorizeAndServe(current, route); err != nil {
 				writeError(response, err)
 			}

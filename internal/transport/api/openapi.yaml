@@ -789,8 +789,9 @@ components:
         lfs_bytes: { type: integer, description: Bytes of the Git LFS objects that the repository added. }
         shared_lfs_bytes: { type: integer }
         ref_count: { type: integer }
-        unoptimized_size: { type: integer, format: int64, description: "Bytes of the repository's own packs that await a repack, which starts at 32 MiB at the latest." }
-        pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
+        unoptimized_size: { type: integer, format: int64, description: "Bytes of the repository's own packs that await a repack, which starts at 32 MiB at the latest unless the repository is busy." }
+        unpromoted_updates: { type: integer, description: "Present while a busy repository repacks only its default branch: the updates of the default branch, up to 1,024, whose objects await a promotion." }
+        pack_count: { type: integer, description: "Live packs." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
         slot: { $ref: "#/components/schemas/Slot" }
         created_at: { type: string, format: date-time }

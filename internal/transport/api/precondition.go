@@ -51,7 +51,7 @@ func (c *call) takePrecondition() (err error) {
 		c.precondition.ArrivedAt = cmp.Or(c.precondition.ArrivedAt, time.Now())
 		return nil
 	}
-	c.precondition = c.repo.Committer.Observe(c.ctx, c.precondition)
+	c.precondition = c.repo.Committer.BindPrecondition(c.ctx, c.precondition)
 	if c.request.Method != http.MethodDelete {
 		c.request.Body = c.precondition.WatchBody(c.request.Body) // It also covers the wait for the write rate, which no credential for a DELETE has.
 	}

@@ -24,9 +24,8 @@ const (
 	maxClaimSeconds  = 1 << 53
 	// lfsIssuerPrefix starts the issuer of a token with Grant.IsLFSOnly, and its SourceAddress follows.
 	lfsIssuerPrefix = "packlog-ssh-lfs:"
-	// namespaceSeparator follows the nonce in the ID of such a token, and precedes the result of Grant.hashRevocableNamespaces.
-	// A claim of their own would make instances of release 0.4.0 refuse the token.
-	namespaceSeparator = ":"
+	// originClaim is allowed only in such a token.
+	originClaim = "origin_namespaces"
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
@@ -40,6 +39,8 @@ type tokenClaims struct {
 	Refs         []string          `json:"refs,omitempty"`
 	MergeRefs    []string          `json:"merge_refs,omitempty"`
 	Limits       writelimit.Limits `json:"limits,omitzero"`
+	// OriginNamespaceHashes is the result of Grant.hashRevocableNamespaces. Release 0.5.0 appended it to the ID, after ":".
+	OriginNamespaceHashes *string `json:"origin_namespaces,omitempty"`
 }
 
 func newClaims(grant *Grant) tokenClaims {
@@ -62,7 +63,7 @@ func newClaims(grant *Grant) tokenClaims {
 	}
 	if grant.IsLFSOnly {
 		claims.Issuer = lfsIssuerPrefix + grant.SourceAddress
-		claims.ID += namespaceSeparator + grant.hashRevocableNamespaces()
+		claims.OriginNamespaceHashes = new(grant.hashRevocableNamespaces())
 	}
 	return claims
 }
@@ -85,7 +86,11 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 	}
 	if sourceAddress, found := strings.CutPrefix(c.Issuer, lfsIssuerPrefix); found {
 		grant.IsLFSOnly, grant.SourceAddress = true, sourceAddress
-		_, grant.originNamespaceHashes, grant.isDerived = strings.Cut(c.ID, namespaceSeparator)
+		if c.OriginNamespaceHashes != nil {
+			grant.originNamespaceHashes, grant.isDerived = *c.OriginNamespaceHashes, true
+		} else {
+			_, grant.originNamespaceHashes, grant.isDerived = strings.Cut(c.ID, ":")
+		}
 	}
 	return grant
 }
@@ -111,7 +116,7 @@ func (c *parsedClaims) Validate() error {
 		return errors.New("a claim occurs more than once")
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.valuesByName)) {
-		if !slices.Contains(supportedClaims, name) {
+		if !slices.Contains(supportedClaims, name) && (name != originClaim || !strings.HasPrefix(c.Issuer, lfsIssuerPrefix)) {
 			return fmt.Errorf("unsupported claim %.40q: expected only %s", name, strings.Join(supportedClaims, ", "))
 		}
 	}

@@ -3,10 +3,12 @@ package auth_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -61,4 +63,31 @@ func TestLFSTokenCoversHundredsOfNamespaces(t *testing.T) {
 	}
 	_, err = signWithNamespaces(1000)
 	assert.ErrorContains(t, err, "the token is too long")
+}
+
+func TestLFSTokenOfTheLastReleaseIsRevokedWithItsOrigin(t *testing.T) {
+	publicKey, key := generateKey(t)
+	authenticate := func(claims jwt.MapClaims) (*auth.Grant, error) {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(key)
+		require.NoError(t, err)
+		request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
+		return auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone).AuthenticateLFSRequest(request)
+	}
+	origin := &auth.Grant{Subject: "runner", Scope: auth.ScopeRead, Repositories: []string{"acme/*", "globex/*"}}
+	token, err := auth.SignToken(key, origin.DeriveLFSGrant("acme/app", auth.ScopeRead, time.Now().Add(time.Hour)))
+	require.NoError(t, err)
+	claims := jwt.MapClaims{}
+	_, _, err = jwt.NewParser().ParseUnverified(token, claims)
+	require.NoError(t, err)
+
+	withoutIssuer := maps.Clone(claims)
+	delete(withoutIssuer, "iss")
+	_, err = authenticate(withoutIssuer)
+	require.ErrorContains(t, err, `unsupported claim "origin_namespaces"`)
+
+	claims["jti"] = fmt.Sprint(claims["jti"], ":", claims["origin_namespaces"])
+	delete(claims, "origin_namespaces")
+	derived, err := authenticate(claims)
+	require.NoError(t, err)
+	assert.Error(t, loadRevocations(t, revocation.NewNamespaceTarget("globex"), revocation.Entry{RevokedAt: time.Now()}).FinishCheck(t.Context(), derived))
 }

@@ -55,6 +55,8 @@ func Describe(err error) (status int, message string) {
 		return http.StatusServiceUnavailable, admission.DescribeRefusal(err)
 	case errors.Is(err, admission.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge, admission.DescribeRefusal(err)
+	case errors.Is(err, objstore.ErrDenied):
+		return http.StatusInternalServerError, objstore.DenialMessage
 	case errors.Is(err, objstore.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return http.StatusServiceUnavailable, "the object store is unavailable; retry later"
 	case errors.Is(err, commit.ErrUnorderedChange):

@@ -46,7 +46,7 @@ func TestUploadThatWaitsForTheRevocationsDoesNotReachTheNextRepository(t *testin
 			server.ServeHTTP(response, request.WithContext(t.Context()))
 
 			assert.Equal(t, !isReplaced, response.Code == http.StatusOK, response.Body)
-			_, isStored := other.Sync("acme/app").LargeObjects.Get(oid)
+			_, isStored := other.Sync("acme/app").LFSObjects.Get(oid)
 			require.Equal(t, !isReplaced, isStored)
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -46,6 +47,7 @@ type gitRequest struct {
 // route is one endpoint of a repository.
 type route struct {
 	operation string
+	cause     trace.Cause
 	// method is empty if serve checks it.
 	method string
 	scope  auth.Scope
@@ -53,12 +55,12 @@ type route struct {
 }
 
 var (
-	advertiseFetchRoute = route{"advertise_fetch", http.MethodGet, auth.ScopeRead, (*GitHandler).advertiseFetch}
-	advertisePushRoute  = route{"advertise_push", http.MethodGet, auth.ScopeWrite, (*GitHandler).advertisePush}
-	fetchRoute          = route{"fetch", http.MethodPost, auth.ScopeRead, (*GitHandler).serveFetch}
-	pushRoute           = route{"push", http.MethodPost, auth.ScopeWrite, (*GitHandler).servePush}
-	lfsRoute            = route{"lfs", "", auth.ScopeRead, (*GitHandler).serveLFS}
-	dumbProtocolRoute   = route{"advertise_fetch", http.MethodGet, auth.ScopeRead, (*GitHandler).refuseDumbProtocol}
+	advertiseFetchRoute = route{"advertise_fetch", trace.CauseFetch, http.MethodGet, auth.ScopeRead, (*GitHandler).advertiseFetch}
+	advertisePushRoute  = route{"advertise_push", trace.CausePush, http.MethodGet, auth.ScopeWrite, (*GitHandler).advertisePush}
+	fetchRoute          = route{"fetch", trace.CauseFetch, http.MethodPost, auth.ScopeRead, (*GitHandler).serveFetch}
+	pushRoute           = route{"push", trace.CausePush, http.MethodPost, auth.ScopeWrite, (*GitHandler).servePush}
+	lfsRoute            = route{"lfs", trace.CauseLFS, "", auth.ScopeRead, (*GitHandler).serveLFS}
+	dumbProtocolRoute   = route{"advertise_fetch", trace.CauseFetch, http.MethodGet, auth.ScopeRead, (*GitHandler).refuseDumbProtocol}
 )
 
 // splitRepositoryPath splits a decoded URL path after its second segment, if
@@ -140,7 +142,7 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 	if err := grant.Authorize(name, selected.scope); err != nil {
 		return err
 	}
-	request = request.WithContext(admission.WithRepository(request.Context(), string(name)))
+	request = request.WithContext(admission.WithRepository(trace.WithCause(request.Context(), selected.cause), string(name)))
 	if err := h.Revocations.StartCheck(grant); err != nil {
 		return err
 	}
@@ -167,7 +169,7 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 		return serve(current)
 	case &lfsRoute:
 		if request.Method == http.MethodPut { // A change during the next wait follows the upload.
-			request.arrival = request.repository.Committer.Observe(request.Context(), request.arrival)
+			request.arrival = request.repository.Committer.BindPrecondition(request.Context(), request.arrival)
 		}
 		if err := request.confirmAccess(); err != nil {
 			return err

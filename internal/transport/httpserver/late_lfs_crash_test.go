@@ -21,7 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
+func TestLateLFSObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
 	const content, maxSignatureAge = "secret", 15 * time.Minute
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	key := keys.GetLFSPrefix("acme/app", 1) + oid

@@ -17,7 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-func TestLateLargeObjectIsDeletedOnlyIfItsRepositoryWasPurged(t *testing.T) {
+func TestLateLFSObjectIsDeletedOnlyIfItsRepositoryWasPurged(t *testing.T) {
 	const content = "secret"
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, len(content))

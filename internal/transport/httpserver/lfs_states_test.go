@@ -31,7 +31,7 @@ func createLFSRepositories(t *testing.T, objectCount int, names ...reponame.Name
 	for _, name := range names {
 		creation := &repostate.Create{}
 		for index := range objectCount {
-			creation.LargeObjects = append(creation.LargeObjects, repostate.LargeObject{OID: fmt.Sprintf("%064x", index), Size: 1, LFSPrefix: keys.GetLFSPrefix(name, 1)})
+			creation.LFSObjects = append(creation.LFSObjects, repostate.LFSObject{OID: fmt.Sprintf("%064x", index), Size: 1, LFSPrefix: keys.GetLFSPrefix(name, 1)})
 		}
 		_, err := logs.Open(name).Submit(t.Context(), repostate.Operation{Create: creation}, nil)
 		require.NoError(t, err)
@@ -53,7 +53,7 @@ func loadAdmittedState(ctx context.Context, t *testing.T, repo *repository.Repos
 	require.NoError(t, err)
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	require.NoError(t, err)
-	require.Positive(t, state.LargeObjects.Len())
+	require.Positive(t, state.LFSObjects.Len())
 	return release
 }
 

@@ -48,7 +48,7 @@ func TestLFSUploadThatWaitsForTheWriteRateIsNotLate(t *testing.T) {
 		require.Empty(f.t, f.sendWrite(f.first, upload, ""))
 		f.deleteRepository()
 		require.Empty(f.t, f.sendAfterRateWait(upload))
-		_, isRegistered := f.first.Sync(keyedRepository).LargeObjects.Get(oid)
+		_, isRegistered := f.first.Sync(keyedRepository).LFSObjects.Get(oid)
 		require.True(f.t, isRegistered)
 	})
 }

@@ -31,6 +31,7 @@ func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitReq
 
 func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
 	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
+	client.CredentialIssuedAt = request.grant.IssuedAt
 	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client, request.grant.Refs)
 	if err != nil {
 		return h.redirectIfRenamed(response, request, err)
@@ -109,7 +110,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
-	precondition := request.repository.Committer.Observe(request.Context(), request.arrival)
+	precondition := request.repository.Committer.BindPrecondition(request.Context(), request.arrival)
 	request.Body = precondition.WatchBody(request.Body)
 	body, err := startServiceRequest(response, request.Request, receivePackService)
 	if err != nil {

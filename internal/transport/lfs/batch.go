@@ -160,7 +160,7 @@ func syncState(request Request, operation string) (*repostate.State, error) {
 	}
 	if operation == OperationDownload {
 		state, err := request.Repository.SyncExisting(request.Context())
-		if state != nil && state.IsImporting && state.LargeObjects.Len() > 0 { // Their uploads were confirmed.
+		if state != nil && state.IsImporting && state.LFSObjects.Len() > 0 { // Their uploads were confirmed.
 			return state, nil
 		}
 		return state, err
@@ -169,21 +169,21 @@ func syncState(request Request, operation string) (*repostate.State, error) {
 	if err == nil && (!state.Exists() || state.IsImporting) {
 		err = request.Grant.Limits.CheckCreation(string(request.Repository.Name))
 	}
-	if err == nil && state.LargeObjects.Len() > 0 { // A registration in state confirms the upload, without a verdict of its own.
+	if err == nil && state.LFSObjects.Len() > 0 { // A registration in state confirms the upload, without a verdict of its own.
 		err = request.Repository.Log.Verdicts.AwaitFinalSlot(request.Context(), state.Slot, state.Stamp)
 	}
 	return state, err
 }
 
 func (h *Handler) checkObject(state *repostate.State, operation string, requested pointer, limits writelimit.Limits) (needsTransfer bool, err error) {
-	stored, exists := state.LargeObjects.Get(requested.OID)
+	stored, exists := state.LFSObjects.Get(requested.OID)
 	switch {
 	case !oidSyntax.MatchString(requested.OID) || requested.Size < 0:
 		return false, httperror.Errorf(http.StatusUnprocessableEntity, "expected an oid of 64 lower-case hexadecimal digits and a size of at least 0")
 	case exists && stored.Size != requested.Size:
 		return false, httperror.Errorf(http.StatusUnprocessableEntity, "the object has size %d, not %d", stored.Size, requested.Size)
 	case exists:
-		return operation == OperationDownload, nil
+		return operation == OperationDownload || state.IsLFSObjectCondemned(requested.OID), nil
 	case operation == OperationDownload:
 		return false, errObjectNotFound
 	default:
@@ -193,7 +193,7 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 
 // isLost reports whether the store lacks the end of the object oid, which state registers.
 func (h *Handler) isLost(ctx context.Context, state *repostate.State, oid string) (bool, error) {
-	stored, _ := state.LargeObjects.Get(oid)
+	stored, _ := state.LFSObjects.Get(oid)
 	lastByte, err := h.options.Store.Get(ctx, stored.LFSPrefix+oid, objstore.Range{Offset: max(stored.Size-1, 0), Length: min(stored.Size, 1)})
 	if errors.Is(err, objstore.ErrNotFound) || err == nil && stored.Size > 0 && len(lastByte) == 0 {
 		return true, nil

@@ -29,7 +29,7 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 	if err != nil {
 		return err
 	}
-	stored, exists := state.LargeObjects.Get(oid)
+	stored, exists := state.LFSObjects.Get(oid)
 	if !exists {
 		return errObjectNotFound
 	}

@@ -38,9 +38,9 @@ func TestRegistrationInASlotThatIsThenOverwrittenConfirmsNoUpload(t *testing.T) 
 			writer.Push("acme/app", "main", maintenancetest.Commit{}, maintenancetest.NewCommit("main"))
 			require.NoError(t, sendRequest(writer, http.MethodPut, oid, "model"))
 			state := reader.Sync("acme/app")
-			require.Equal(t, 1, state.LargeObjects.Len())
+			require.Equal(t, 1, state.LFSObjects.Len())
 			time.AfterFunc(75*time.Millisecond, func() {
-				competing := repostate.Record{Slot: state.Slot}
+				competing := repostate.SlotRecord{Slot: state.Slot}
 				assert.NoError(t, store.Put(t.Context(), keys.GetSlotKey("acme/app", state.Slot), objstore.NewBody(competing.Encode())))
 			})
 			assert.Error(t, sendRequest(reader, call.method, call.endpoint, call.body), call.endpoint)

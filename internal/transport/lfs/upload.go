@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -29,7 +28,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	precondition := request.Repository.Committer.Observe(ctx, request.Arrival)
+	precondition := request.Repository.Committer.BindPrecondition(ctx, request.Arrival)
 	body := precondition.WatchBody(request.Body) // It also covers the wait for the write rate.
 	if err := h.options.WriteRates.AdmitUpload(ctx, request.Grant.GetWritePolicy()); err != nil {
 		return err
@@ -102,10 +101,22 @@ func (h *Handler) addObject(request Request, precondition commit.Precondition, o
 	if state, err = createRepositoryIfAbsent(request, write, state); err != nil {
 		return err
 	}
-	if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
-		return h.putObject(request, state.Slot, stored.LFSPrefix+oid, content)
+	for {
+		if err := h.storeAndRegister(request, write, state, oid, content); !errors.Is(err, repository.ErrLFSKeyFenced) {
+			return err
+		}
+		state = repo.Log.NewCursor().State
+	}
+}
+
+// storeAndRegister adds the object to the repository of state. After repository.ErrLFSKeyFenced, nothing is registered.
+func (h *Handler) storeAndRegister(request Request, write *commit.Write, state *repostate.State, oid string, content *io.SectionReader) error {
+	ctx := request.Context()
+	if stored, _ := state.LFSObjects.Get(oid); state.HasUsableLFSObject(oid) && state.DeletedSlot <= write.GetObservedSlot() {
+		return h.putObject(request, state.Slot, stored.GetStoreKey(), content) // The store may have lost or damaged its copy.
 	}
 	// A crash between the object and its registration leaves bytes that no request can read.
+	var operation repostate.Operation
 	result, err := write.Commit(ctx, func(_ context.Context, minState *repostate.State) (commit.Upload, error) {
 		state = cmp.Or(minState, state)
 		operation = newRegistration(request, state, oid, content.Size())
@@ -113,19 +124,19 @@ func (h *Handler) addObject(request Request, precondition commit.Precondition, o
 		if err := checkVerdict(state.EvaluateOperation(&operation)); err != nil {
 			return commit.Upload{}, err
 		}
-		return commit.Upload{Operation: operation}, h.putObject(request, state.Slot, operation.AddLargeObjects.Objects[0].LFSPrefix+oid, content)
+		return commit.Upload{Operation: operation}, h.putObject(request, state.Slot, operation.AddLFSObjects.Objects[0].GetStoreKey(), content)
 	})
 	if err == nil && !result.Verdict.IsAccepted() { // Collection deletes what remains after an error.
-		_ = repo.DeleteLateLargeObjects(ctx, h.options.Store, operation.ValidatedAt, operation.AddLargeObjects.Objects...)
+		_ = request.Repository.DeleteLateLFSObjects(ctx, h.options.Store, operation.ValidatedAt, operation.AddLFSObjects.Objects...)
 	}
 	return cmp.Or(err, checkVerdict(result.Verdict))
 }
 
 func newRegistration(request Request, state *repostate.State, oid string, size int64) repostate.Operation {
-	added := repostate.LargeObject{OID: oid, Size: size, LFSPrefix: keys.GetLFSPrefix(request.Repository.Name, state.CreatedSlot)}
+	added := state.NewLFSObject(request.Repository.Name, oid, size)
 	return repostate.Operation{
 		IsRefLimited: request.Grant.IsRefLimited(), ValidatedAt: state.Slot,
-		AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}},
+		AddLFSObjects: &repostate.AddLFSObjects{Objects: []repostate.LFSObject{added}},
 	}
 }
 
@@ -160,7 +171,7 @@ func checkVerdict(verdict repostate.Verdict) error {
 
 // putObject stores content under key, unless the repository of slot is deleted first.
 func (h *Handler) putObject(request Request, slot uint64, key string, content *io.SectionReader) error {
-	writer, err := request.Repository.OpenLargeObjectWriter(request.Context(), h.options.Store, slot)
+	writer, err := request.Repository.OpenLFSObjectWriter(request.Context(), h.options.Store, slot)
 	if err == nil {
 		defer writer.Close(request.Context())
 		err = writer.PutObject(request.Context(), key, content)

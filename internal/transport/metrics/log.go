@@ -24,7 +24,7 @@ func (m *Metrics) newLogMetrics() logMetrics {
 }
 
 // ObserveSlotWon counts a slot that this instance wrote.
-func (m *Metrics) ObserveSlotWon(record *repostate.Record) {
+func (m *Metrics) ObserveSlotWon(record *repostate.SlotRecord) {
 	m.log.batchSize.Observe(float64(len(record.Decisions)))
 	for index := range record.Decisions {
 		decision := &record.Decisions[index]

@@ -14,7 +14,7 @@ func (m *Metrics) AddMaintenance(getStats func() maintenance.Stats) {
 	addBacklog("merges", func() int64 { return getStats().PendingMergeCount })
 	addBacklog("packs", func() int64 { return getStats().PendingPackCount })
 	addBacklog("repositories", func() int64 { return getStats().PendingRepositoryCount })
-	m.addGauge("maintenance_unoptimized_bytes", "Unoptimized packs of the repositories in which this instance has seen a repack due.", nil,
+	m.addGauge("maintenance_unoptimized_bytes", "Bytes that await a repack or a promotion, in the repositories that this instance watches.", nil,
 		func() int64 { return getStats().UnoptimizedBytes })
 	m.addTotal("maintenance_written_bytes_total", "Packs that merges, repacks and prunings have built.", nil, func() int64 { return getStats().WrittenBytes })
 

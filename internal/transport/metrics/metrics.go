@@ -25,14 +25,15 @@ type Metrics struct {
 	registry *prometheus.Registry
 	factory  promauto.Factory
 
-	requests                           *prometheus.CounterVec
-	requestDuration                    *prometheus.HistogramVec
-	pushPhaseDuration                  *prometheus.HistogramVec
-	storeRequests                      *prometheus.CounterVec
-	storeDuration                      *prometheus.HistogramVec
-	storeBytes                         *prometheus.CounterVec
-	resultCacheHits, resultCacheMisses atomic.Int64
-	log                                logMetrics
+	requests                                *prometheus.CounterVec
+	requestDuration                         *prometheus.HistogramVec
+	pushPhaseDuration                       *prometheus.HistogramVec
+	storeRequests                           *prometheus.CounterVec
+	storeDuration                           *prometheus.HistogramVec
+	storeBytes                              *prometheus.CounterVec
+	storeRequestsByCause, storeBytesByCause *prometheus.CounterVec
+	resultCacheHits, resultCacheMisses      atomic.Int64
+	log                                     logMetrics
 }
 
 // New returns Metrics with a registry of its own.
@@ -47,6 +48,8 @@ func New(version string) *Metrics {
 	m.storeRequests = m.newCounter("store_requests_total", "Requests sent to the object store.", "kind", "attempt", "result")
 	m.storeDuration = m.newDuration("store_request_duration_seconds", "Duration of requests to the object store.", "kind")
 	m.storeBytes = m.newCounter("store_bytes_total", "Bytes read from or written to the object store.", "kind")
+	m.storeRequestsByCause = m.newCounter("store_requests_by_cause_total", "Requests sent to the object store, by the work that needed them.", "cause", "kind")
+	m.storeBytesByCause = m.newCounter("store_bytes_by_cause_total", "Bytes read from or written to the object store, by the work that needed them.", "cause", "kind")
 	m.log = m.newLogMetrics()
 	return m
 }

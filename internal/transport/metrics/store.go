@@ -25,11 +25,13 @@ func (m *Metrics) ObserveStoreRequest(observation objstore.Observation) {
 	m.storeRequests.WithLabelValues(kind, attempt, classifyStoreResult(observation.Err)).Inc()
 	m.storeDuration.WithLabelValues(kind).Observe(observation.Duration.Seconds())
 	m.storeBytes.WithLabelValues(kind).Add(float64(observation.Bytes))
+	m.storeRequestsByCause.WithLabelValues(string(observation.Cause), kind).Inc()
+	m.storeBytesByCause.WithLabelValues(string(observation.Cause), kind).Add(float64(observation.Bytes))
 }
 
 func classifyStoreResult(err error) string {
-	switch {
-	case err == nil:
+	switch _, isPartial := errors.AsType[*objstore.PartialDeletionError](err); {
+	case err == nil, isPartial:
 		return "ok"
 	case errors.Is(err, objstore.ErrNotFound):
 		return "not_found"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -86,9 +87,9 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	output := &confirmedOutput{session: s, access: access, confirmAccess: func() error { return access.confirmAccess(ctx) }}
 	switch parsed.operation {
 	case operationFetch:
-		return s.serveFetch(ctx, output, parsed.repository, grant)
+		return s.serveFetch(trace.WithCause(ctx, trace.CauseFetch), output, parsed.repository, grant)
 	case operationPush:
-		return s.servePush(ctx, output, parsed.repository, grant)
+		return s.servePush(trace.WithCause(ctx, trace.CausePush), output, parsed.repository, grant)
 	default:
 		return s.authenticateLFS(output, grant, parsed.repository, parsed.scope)
 	}
@@ -132,7 +133,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if _, err := s.waitMeter.SetSizeOrOverflow(waitingPushSize, waitingPushSize); err != nil {
 		return s.reportError(err)
 	}
-	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
+	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion, CredentialIssuedAt: grant.IssuedAt}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
 	if err != nil {
 		return s.reportError(err)

@@ -128,7 +128,7 @@ func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutc
 
 // precedesSubscription holds only if it does by both of the writer's clocks, since the store's may have been behind.
 // A LatestTime in the future comes from a fast system clock, unless the subscription is in the future too.
-func (c catchUp) precedesSubscription(record *repostate.Record) bool {
+func (c catchUp) precedesSubscription(record *repostate.SlotRecord) bool {
 	now := c.options.Clock.ReadTime()
 	if now.Before(c.subscribedAt) {
 		now = c.options.Clock.ReadLatestTime()

@@ -37,7 +37,7 @@ type payload struct {
 }
 
 // newMessage returns nil if record has no event for users.
-func newMessage(name reponame.Name, record *repostate.Record) *message {
+func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
 	events := logevent.ListFeedEvents(record)
 	if len(events) == 0 {
 		return nil

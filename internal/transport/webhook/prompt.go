@@ -22,7 +22,7 @@ const (
 var attemptDelays = []time.Duration{0, 100 * time.Millisecond, time.Second, 5 * time.Second, 30 * time.Second, 2 * time.Minute}
 
 // ObserveWonSlot starts the delivery of a slot that this process has written. It never blocks.
-func (s *Service) ObserveWonSlot(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.Record) {
+func (s *Service) ObserveWonSlot(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.SlotRecord) {
 	if !s.HasEndpoint() {
 		return
 	}
@@ -34,7 +34,7 @@ func (s *Service) ObserveWonSlot(openRepository func(reponame.Name) *repository.
 	}
 }
 
-func (s *Service) deliverPromptly(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.Record) {
+func (s *Service) deliverPromptly(openRepository func(reponame.Name) *repository.Repository, name reponame.Name, record *repostate.SlotRecord) {
 	defer s.tasks.Done()
 	// A sweep delivers whatever the slot finally holds.
 	if s.store.GetProfile().MayOverwrite && openRepository(name).Log.Verdicts.AwaitFinalSlot(s.taskContext, record.Slot, record.Stamp) != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -68,7 +69,7 @@ func NewService(store objstore.Store, options Options) *Service {
 		connections: semaphore.NewWeighted(maxConnectionCount), catchUpMemory: semaphore.NewWeighted(maxCatchUpBytes),
 		timeouts: newTimeoutTracker(), timedOutConnections: semaphore.NewWeighted(maxConnectionCount / 2), reservedMemory: semaphore.NewWeighted(reservedPromptBytes),
 	}
-	s.taskContext, s.cancelTasks = context.WithCancel(admission.WithPriority(context.Background(), admission.Low))
+	s.taskContext, s.cancelTasks = context.WithCancel(admission.WithPriority(trace.WithCause(context.Background(), trace.CauseWebhook), admission.Low))
 	s.waitContext, s.cancelWaits = context.WithCancel(s.taskContext)
 	return s
 }

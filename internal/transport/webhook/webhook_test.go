@@ -276,7 +276,7 @@ func TestReceiptOfASlotThatAReplicaLostCoversNoNewSlot(t *testing.T) {
 		f.startServer()
 		f.pushBranches(f.startCommand(), 1)
 		require.NoError(t, f.store.Put(t.Context(), keys.GetReceiptKey(project, 1, 5), objstore.NewBody(nil)))
-		maintenancetest.RequireRecover(t, f.store, recovery.Options{})
+		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true})
 		f.pushBranches(f.startCommand(), 1)
 		f.runSweeps(f.startServer(), 1)
 		require.Equal(t, []uint64{1, 2}, f.listDeliveredSlots())

@@ -44,12 +44,16 @@ func (r *Repository) AdvanceDefaultBranch(seed uint64, commitCount int) (*Reposi
 		}
 		requests[index] = push.GetRequest(r.GetHead().Name, push.Parent.ID)
 	}
-	tip := mainline.tip
+	return r.withHead(mainline.tip), requests, nil
+}
+
+// withHead returns r with tip, a descendant of its head, as the default branch.
+func (r *Repository) withHead(tip Version) *Repository {
 	advanced := &Repository{
 		Refs: slices.Clone(r.Refs), Pack: r.Pack, Source: r.Source,
 		Counts: r.Counts.Add(tip.Counts),
 	}
 	advanced.Refs[0].ID = tip.ID
 	advanced.setSnapshot(tip.root, tip.time)
-	return advanced, requests, nil
+	return advanced
 }

@@ -63,6 +63,10 @@ type Agent struct {
 	AssetSize int
 	// HasRealisticSizes adds an incompressible file that gives pushes a median size of 20 KiB and a p99 of 3 MiB.
 	HasRealisticSizes bool
+	// Dependencies are added by the next commit. Unlike its other objects, they are not unique.
+	Dependencies Dependencies
+	// EditsLockfile also inserts a line into the file of Repository.AddLockfile, in each commit.
+	EditsLockfile bool
 }
 
 // NewAgent returns an agent whose commits depend only on r, seed, name and their parents.
@@ -120,7 +124,8 @@ func (a *Agent) createCommit(parent Version, record changeRecorder) (Push, error
 		Parent: parent.Commit, Generation: parent.Generation + 1,
 		Counts: ObjectCounts{Full: parent.Counts.Full + 1, Blobless: parent.Counts.Blobless + 1},
 	}
-	edits, assets := a.editFiles(parent.root), a.generateAssets()
+	edits, assets := slices.Concat(a.editFiles(parent.root), a.editLockfile(parent.root), a.Dependencies.files), a.generateAssets()
+	a.Dependencies = Dependencies{}
 	var replacements [][2]*node
 	root := applyChanges(parent.root, slices.Concat(edits, assets), func(previous, current *node) {
 		record(previous, current)

@@ -7,8 +7,11 @@ import (
 
 // Breakdown divides a run's push latency by stage, and its store requests by kind of key.
 type Breakdown struct {
-	Pushes   []PushStages `json:"pushes,omitempty"`
-	Requests []KeyTraffic `json:"requests"`
+	// PushCount counts all pushes. Pushes and TimeTable are nil if none of them has complete records.
+	PushCount int          `json:"push_count"`
+	Pushes    []PushStages `json:"pushes,omitempty"`
+	TimeTable *TimeTable   `json:"time_table,omitempty"`
+	Requests  []KeyTraffic `json:"requests"`
 }
 
 // PushStages holds the means of a group of pushes, in milliseconds.
@@ -36,15 +39,15 @@ type KeyTraffic struct {
 }
 
 func (b *Breakdown) appendTables(text *bytes.Buffer) {
-	rows := []string{"pushes, mean ms\tcount\tstart\tadvertisement\tvalidation\tupload\tverdict\t"}
-	for _, stages := range b.Pushes {
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t",
-			stages.Group, stages.Count, stages.Start, stages.Advertisement, stages.Validation, stages.Upload, stages.Verdict))
+	switch table := b.TimeTable; {
+	case table != nil:
+		fmt.Fprintf(text, "  time table: runs %d; pushes with complete records %d of %d\n", table.RunCount, table.PushCount, b.PushCount)
+		table.appendTables(text)
+	case b.PushCount > 0:
+		text.WriteString("  no time table: no push was found in the instances' logs with its slot; see --monitor-url\n")
 	}
-	if len(b.Pushes) > 0 {
-		appendRows(text, rows)
-	}
-	rows = []string{"store requests\tcount\tnot found\tfaults\tMB\t"}
+	text.WriteString("\n")
+	rows := []string{"store requests\tcount\tnot found\tfaults\tMB\t"}
 	for _, traffic := range b.Requests {
 		rows = append(rows, fmt.Sprintf("%s %s\t%d\t%d\t%d\t%.1f\t",
 			traffic.Method, traffic.KeyKind, traffic.Count, traffic.NotFoundCount, traffic.FaultCount, float64(traffic.Bytes)/1e6))

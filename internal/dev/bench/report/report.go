@@ -35,6 +35,8 @@ type Run struct {
 	Timeline *Timeline `json:"timeline,omitempty"`
 	// Store is nil if no proxy counts the store's requests.
 	Store *Store `json:"store,omitempty"`
+	// Causes is nil unless the workload and the instances report it.
+	Causes *Causes `json:"causes,omitempty"`
 	// Breakdown is nil unless it was requested.
 	Breakdown *Breakdown `json:"breakdown,omitempty"`
 	// CPUSeconds is keyed by component: server, store, proxy, balancer and generator.

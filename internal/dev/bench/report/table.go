@@ -38,7 +38,11 @@ func (r *Run) GetTitle() string {
 }
 
 func (r *Run) appendTable(text *bytes.Buffer) {
-	fmt.Fprintf(text, "\n%s (instances: %d, %.1f s)\n", r.GetTitle(), r.InstanceCount, r.Seconds)
+	text.WriteString("\n" + r.GetTitle())
+	if r.InstanceCount > 0 {
+		fmt.Fprintf(text, " (instances: %d, %.1f s)", r.InstanceCount, r.Seconds)
+	}
+	text.WriteString("\n")
 	r.appendOperations(text)
 	if r.Store != nil {
 		r.Store.appendSummary(text)
@@ -51,6 +55,9 @@ func (r *Run) appendTable(text *bytes.Buffer) {
 			memory.MeanMiB, memory.MaxMiB, memory.PeakMiB)
 	}
 	appendMetrics(text, "  ", r.Metrics)
+	if r.Causes != nil {
+		r.Causes.appendTable(text)
+	}
 	if r.Breakdown != nil {
 		r.Breakdown.appendTables(text)
 	}

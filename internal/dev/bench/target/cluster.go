@@ -22,6 +22,8 @@ type ClusterOptions struct {
 	StoreTLS            bool               `help:"Serve the store of a new cluster over TLS." name:"store-tls"`
 	StoreBandwidth      float64            `help:"Limit each connection to the store of a new cluster to this many MB/s, such as 90." placeholder:"MB"`
 	StoreLateVisibility bool               `help:"Apply each write to the store of a new cluster after 95% of its latency, not after half."`
+	InstanceBandwidth   float64            `help:"Give each instance of a new cluster one link to the store, of this many MB/s, such as 40." placeholder:"MB"`
+	SlowInstances       float64            `help:"Give this fraction of the instances of a new cluster ten times the store latency." placeholder:"FRACTION"`
 	Throttle            bool               `help:"Enforce S3's request rates per prefix in a new cluster."`
 	ThrottleBucket      bool               `help:"Enforce those rates for the whole bucket, as S3 does before it has split the prefixes."`
 	Binary              string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
@@ -68,7 +70,10 @@ type Cluster struct {
 // defaultInstanceCount applies to a new cluster.
 func OpenCluster(ctx context.Context, options ClusterOptions, defaultInstanceCount int) (*Cluster, error) {
 	cluster := &Cluster{options: options, binary: options.Binary}
-	var err error
+	err := options.checkInstanceFaults()
+	if err != nil {
+		return nil, err
+	}
 	if options.IsRunning() {
 		err = cluster.connect(ctx)
 	} else {
@@ -113,6 +118,7 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{
 		Latency: c.options.StoreLatency, Throttle: c.options.Throttle, ThrottleBucket: c.options.ThrottleBucket,
 		ConnectionBandwidth: int64(c.options.StoreBandwidth * 1e6), LateVisibility: c.options.StoreLateVisibility,
+		ClientBandwidth: int64(c.options.InstanceBandwidth * 1e6), SlowClients: c.options.listSlowInstanceNames(instanceCount),
 		SlowRate: c.options.StoreTail, SlowLatency: faultproxy.DurationRange{Min: 500 * time.Millisecond, Max: 3 * time.Second},
 	})
 }
@@ -172,6 +178,9 @@ func (c *Cluster) setEndpoints() error {
 		Client:      gitclient.New(gitclient.Options{URLs: requestURLs, Token: description.Token}),
 		RequestURLs: requestURLs, InstanceURLs: description.InstanceURLs,
 		BalancerURL: description.URL, Token: description.Token,
+	}
+	if c.haproxy == nil && !c.options.Balancer {
+		c.endpoints.SlowRequestURLs = requestURLs[c.options.getFirstSlowIndex(len(requestURLs)):]
 	}
 	return nil
 }

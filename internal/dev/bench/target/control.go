@@ -3,16 +3,13 @@ package target
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/veltrane/packlog/deploy"
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 const (
@@ -108,19 +105,6 @@ func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Fau
 	return work()
 }
 
-// TraceStore returns the store requests that completed while work ran.
-func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultproxy.TraceEntry, error) {
-	if len(c.proxies) != 1 {
-		return nil, errors.New("this workload traces the fault proxy; set --stats-url to one URL")
-	}
-	if err := c.proxies[0].StartTrace(ctx); err != nil {
-		return nil, err
-	}
-	workErr := work()
-	trace, err := c.proxies[0].StopTrace(ctx)
-	return trace, errors.Join(workErr, err)
-}
-
 // Settle implements Target with packlog gc, on every repository if name is empty.
 // Without a ready file, which has the store's credentials, it only waits for
 // the instances' own maintenance.
@@ -165,28 +149,4 @@ func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
 		previous = current
 	}
 	return err
-}
-
-// GetStoredBytes returns the size of a repository's objects in the embedded store.
-func (c *Cluster) GetStoredBytes(name string) (int64, error) {
-	storeDirectory := c.describe().StoreDirectory
-	if storeDirectory == "" {
-		return 0, ErrNotOwned
-	}
-	return sumRepositoryBytes(os.DirFS(filepath.Join(storeDirectory, devcluster.Bucket)), name)
-}
-
-// sumRepositoryBytes returns the size of the keys of the repository name, under every root and shard.
-func sumRepositoryBytes(bucket fs.FS, name string) (size int64, err error) {
-	err = fs.WalkDir(bucket, ".", func(key string, entry fs.DirEntry, err error) error {
-		if owner, _ := keys.ParseRepository(key); err != nil || entry.IsDir() || string(owner) != name {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil {
-			size += info.Size()
-		}
-		return err
-	})
-	return size, err
 }

@@ -87,22 +87,37 @@ func readInstanceUsages(ctx context.Context, description devcluster.Description)
 	return usages
 }
 
-// SumMetrics returns the sum of each Prometheus sample over the instances that answer.
-func (c *Cluster) SumMetrics(ctx context.Context) map[string]float64 {
-	sums := map[string]float64{}
+// ScrapeInstances returns the Prometheus samples of each instance that answers, by its URL.
+func (c *Cluster) ScrapeInstances(ctx context.Context) map[string]map[string]float64 {
+	samplesByURL := map[string]map[string]float64{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, instanceURL := range c.endpoints.InstanceURLs {
 		group.Go(func() {
-			samples, _ := ScrapeMetrics(ctx, instanceURL)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for name, value := range samples {
-				sums[name] += value
+			if samples, err := ScrapeMetrics(ctx, instanceURL); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				samplesByURL[instanceURL] = samples
 			}
 		})
 	}
 	group.Wait()
+	return samplesByURL
+}
+
+// SumMetrics returns the sum of each Prometheus sample over the instances that answer.
+func (c *Cluster) SumMetrics(ctx context.Context) map[string]float64 {
+	return SumSamples(c.ScrapeInstances(ctx))
+}
+
+// SumSamples sums a result of ScrapeInstances over the instances.
+func SumSamples(samplesByURL map[string]map[string]float64) map[string]float64 {
+	sums := map[string]float64{}
+	for _, samples := range samplesByURL {
+		for name, value := range samples {
+			sums[name] += value
+		}
+	}
 	return sums
 }
 

@@ -7,8 +7,9 @@ import (
 
 // LivePacks is part of a repository's description in the JSON API.
 type LivePacks struct {
-	Count           int   `json:"pack_count"`
-	UnoptimizedSize int64 `json:"unoptimized_size"`
+	Count             int   `json:"pack_count"`
+	UnoptimizedSize   int64 `json:"unoptimized_size"`
+	UnpromotedUpdates int   `json:"unpromoted_updates"`
 }
 
 // DescribeLivePacks returns those of the repository name.

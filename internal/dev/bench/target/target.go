@@ -33,6 +33,8 @@ type Endpoints struct {
 	Client       *gitclient.Client
 	RequestURLs  []string
 	InstanceURLs []string
+	// SlowRequestURLs holds those RequestURLs that are slow instances.
+	SlowRequestURLs []string
 	// BalancerURL is empty if there is no balancer.
 	BalancerURL string
 	Token       string

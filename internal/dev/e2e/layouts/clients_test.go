@@ -91,7 +91,7 @@ func (s *schedule) cloneRepository() {
 // cloneFromStore clones often enough for a clone pack to be written, unless one suits already.
 func (s *schedule) cloneFromStore() {
 	for _, key := range maintenancetest.ListKeys(s.t, s.store, keys.GetDerivedKey(s.name, keys.ClonePack, "")) {
-		if file, _ := keys.ParseCloneKey(key); file.Type == keys.CloneClaim {
+		if file, _ := keys.ParseCloneKey(key); file.Type == keys.CloneClaim || file.Type == keys.CloneCheck {
 			require.NoError(s.t, s.store.Delete(s.t.Context(), key))
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -88,7 +88,7 @@ func (c *cluster) newLogger() *slog.Logger {
 
 func (c *cluster) newNode(store objstore.Store, hasCompaction bool) *node.Node {
 	options := node.Options{Logger: c.newLogger(), Compaction: hasCompaction, ClonePacks: clonepack.Options{Signer: c, MinRepositorySize: 1}}
-	options.Maintenance.MemoryLimit = int64(c.segmentObjectCount) * repack.MemoryPerObject / 3 * 8
+	options.Maintenance.MemoryLimit = buildqueue.GetMemoryLimit(int64(c.segmentObjectCount))
 	options.Objects.MemoryBytes, options.UploadPack.KeepaliveInterval = c.cacheBytes, 20*time.Millisecond
 	created, err := node.New(store, options)
 	require.NoError(c.t, err)

@@ -53,6 +53,11 @@ func (s *schedule) startPausedJob() {
 		defer close(done)
 		defer reportPause()
 		defer job.Close()
+		if s.hasBacklogs {
+			if err := job.Maintainer.Compact(ctx, name); ctx.Err() == nil {
+				assert.NoError(s.t, err)
+			}
+		}
 		if _, err := job.Maintainer.Collect(ctx, name, policy, maintenance.Observer{}); ctx.Err() == nil {
 			assert.NoError(s.t, err)
 		}

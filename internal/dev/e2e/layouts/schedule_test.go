@@ -42,6 +42,8 @@ type schedule struct {
 	secrets      map[string][]byte
 	beforeSecret string
 	deepenOption string
+	// hasBacklogs makes a paused job start with the promotion that is due.
+	hasBacklogs bool
 }
 
 var steps = []struct {
@@ -87,14 +89,18 @@ func TestRandomLayoutsMatchGit(t *testing.T) {
 			for range *stepCount {
 				s.runRandomStep()
 			}
-			for len(s.pausedJobs) > 0 {
-				s.endPausedJob()
-			}
-			s.purgeRepository()
-			s.requireSettled()
-			s.cloneWithOptions("", "--mirror")
+			s.finishSchedule()
 		})
 	}
+}
+
+func (s *schedule) finishSchedule() {
+	for len(s.pausedJobs) > 0 {
+		s.endPausedJob()
+	}
+	s.purgeRepository()
+	s.requireSettled()
+	s.cloneWithOptions("", "--mirror")
 }
 
 func pickSegmentObjectCount(random *rand.Rand) int {

@@ -69,7 +69,7 @@ func (l *Log) Compact(ctx context.Context, writer Writer, state *repostate.State
 	}
 	if err == nil && needsCheckpoint {
 		l.CheckpointBundleCount = len(l.Bundles)
-		l.Checkpoint, err = writer.WriteBlob(ctx, state.NewCheckpoint(0).Encode())
+		l.Checkpoint, err = writer.WriteBlob(ctx, state.NewCheckpoint(0).EncodeForBackup())
 	}
 	return err
 }

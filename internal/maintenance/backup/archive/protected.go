@@ -9,9 +9,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// LargeObjectSizes holds the registered Git LFS objects by their keys.
+// LFSObjectSizes holds the registered Git LFS objects by their keys.
 // Only the log has those of a deleted or renamed repository, whose state keeps just their prefixes.
-type LargeObjectSizes map[string]Registration
+type LFSObjectSizes map[string]Registration
 
 // Registration describes a Git LFS object, and the last slot that has registered it.
 type Registration struct {
@@ -19,32 +19,36 @@ type Registration struct {
 	Slot uint64
 }
 
-// AddRecord adds the objects that the accepted operations of record register.
-func (s LargeObjectSizes) AddRecord(record *repostate.Record) {
+// AddRecord adds the objects that the accepted operations of record register, and removes the released ones.
+func (s LFSObjectSizes) AddRecord(record *repostate.SlotRecord) {
 	for _, decision := range record.Decisions {
-		var largeObjects []repostate.LargeObject
+		var lfsObjects []repostate.LFSObject
 		switch operation := decision.Operation; {
 		case !decision.Verdict.IsAccepted():
-		case operation.AddLargeObjects != nil:
-			largeObjects = operation.AddLargeObjects.Objects
+		case operation.AddLFSObjects != nil:
+			lfsObjects = operation.AddLFSObjects.Objects
 		case operation.Create != nil:
-			largeObjects = operation.Create.LargeObjects
+			lfsObjects = operation.Create.LFSObjects
+		case operation.ReleaseLFSKeys != nil:
+			for _, key := range operation.ReleaseLFSKeys.Keys {
+				delete(s, key)
+			}
 		case operation.Reset != nil:
-			for _, largeObject := range operation.Reset.State.LargeObjects {
-				largeObjects = append(largeObjects, *largeObject)
+			for _, lfsObject := range operation.Reset.State.LFSObjects {
+				lfsObjects = append(lfsObjects, *lfsObject)
 			}
 		}
-		for _, largeObject := range largeObjects {
-			key := largeObject.LFSPrefix + largeObject.OID
-			s[key] = Registration{largeObject.Size, max(s[key].Slot, record.Slot)}
+		for _, lfsObject := range lfsObjects {
+			key := lfsObject.LFSPrefix + lfsObject.OID
+			s[key] = Registration{lfsObject.Size, max(s[key].Slot, record.Slot)}
 		}
 	}
 }
 
-// ReadLargeObjectSizes returns the objects that the history of state, the last state of l, has registered.
+// ReadLFSObjectSizes returns the objects that the history of state, the last state of l, has registered.
 // That history has the substitutes of the last reset in place of the slots that it supersedes.
-func (l *Log) ReadLargeObjectSizes(ctx context.Context, directory Directory, state *repostate.State) (LargeObjectSizes, error) {
-	sizes, slot := LargeObjectSizes{}, uint64(0)
+func (l *Log) ReadLFSObjectSizes(ctx context.Context, directory Directory, state *repostate.State) (LFSObjectSizes, error) {
+	sizes, slot := LFSObjectSizes{}, uint64(0)
 	for data, err := range l.ReadSlots(ctx, directory) {
 		if slot++; err == nil && !state.LastReset.SupersedesSlot(slot) {
 			err = sizes.addSlot(data, slot, slot == state.LastReset.Slot)
@@ -56,7 +60,7 @@ func (l *Log) ReadLargeObjectSizes(ctx context.Context, directory Directory, sta
 	return sizes, nil
 }
 
-func (s LargeObjectSizes) addSlot(data []byte, slot uint64, isLastReset bool) error {
+func (s LFSObjectSizes) addSlot(data []byte, slot uint64, isLastReset bool) error {
 	record, err := repostate.DecodeRecord(data, slot)
 	if errors.Is(err, repostate.ErrDamaged) { // A later reset has replaced the state, or the log would not have been captured.
 		return nil
@@ -83,7 +87,7 @@ type ProtectedFile struct {
 }
 
 // ListProtectedFiles returns the protected packs of state, and those of s whose prefixes it protects. A key may repeat.
-func (s LargeObjectSizes) ListProtectedFiles(state *repostate.State) (files []ProtectedFile) {
+func (s LFSObjectSizes) ListProtectedFiles(state *repostate.State) (files []ProtectedFile) {
 	lfsPrefixes := make(map[string][]*repostate.Pack)
 	for _, protected := range state.GetProtectedPacks() {
 		if protected.IsLFSPrefix() {
@@ -122,17 +126,17 @@ func (r Repository) ListLiveKeys() (fileKeys []string) {
 	for _, pack := range r.State.Packs {
 		fileKeys = append(fileKeys, pack.Key)
 	}
-	for largeObject := range r.State.LargeObjects.All() {
-		fileKeys = append(fileKeys, largeObject.LFSPrefix+largeObject.OID)
+	for lfsObject := range r.State.LFSObjects.All() {
+		fileKeys = append(fileKeys, lfsObject.LFSPrefix+lfsObject.OID)
 	}
 	return fileKeys
 }
 
 // ListProtectedKeys returns the keys of the live and the pinned files. It reads the whole log only if a Git LFS prefix is retained.
 func (r Repository) ListProtectedKeys(ctx context.Context) (_ []string, err error) {
-	var sizes LargeObjectSizes
+	var sizes LFSObjectSizes
 	if slices.ContainsFunc(r.State.Retained, func(retained repostate.RetainedPack) bool { return retained.Pack.IsLFSPrefix() }) {
-		if sizes, err = r.Manifest.Log.ReadLargeObjectSizes(ctx, r.Directory, r.State); err != nil {
+		if sizes, err = r.Manifest.Log.ReadLFSObjectSizes(ctx, r.Directory, r.State); err != nil {
 			return nil, err
 		}
 	}

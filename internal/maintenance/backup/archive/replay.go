@@ -23,12 +23,12 @@ type Replay struct {
 func NewReplay(state *repostate.State) Replay { return Replay{State: state, Slot: state.Slot} }
 
 // AddSlot takes the stored form of the next slot, and returns its record. That is empty if data is damaged.
-func (r *Replay) AddSlot(data []byte) (*repostate.Record, error) {
+func (r *Replay) AddSlot(data []byte) (*repostate.SlotRecord, error) {
 	r.Slot++
 	record, err := repostate.DecodeRecord(data, r.Slot)
 	switch {
 	case errors.Is(err, repostate.ErrDamaged):
-		record = new(repostate.Record)
+		record = new(repostate.SlotRecord)
 	case err != nil:
 		return nil, fmt.Errorf("slot %d: %w", r.Slot, err)
 	case record.GetReset() != nil || r.Damage == nil && record.FollowsState(r.State):

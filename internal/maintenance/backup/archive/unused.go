@@ -43,10 +43,10 @@ func (l *Locator) ListUnusedKeys(ctx context.Context, repo Repository, fileKeys 
 	return unusedKeys, nil
 }
 
-// listCoveringPins returns the pins of forks and renames on the retained prefixes of largeObjectKeys.
-func listCoveringPins(state *repostate.State, largeObjectKeys []string) []repostate.Pin {
+// listCoveringPins returns the pins of forks and renames on the retained prefixes of lfsObjectKeys.
+func listCoveringPins(state *repostate.State, lfsObjectKeys []string) []repostate.Pin {
 	prefixes := slices.DeleteFunc(slices.Clone(state.Retained), func(retained repostate.RetainedPack) bool {
-		return !slices.ContainsFunc(largeObjectKeys, func(key string) bool { return path.Dir(key)+"/" == retained.Pack.Key })
+		return !slices.ContainsFunc(lfsObjectKeys, func(key string) bool { return path.Dir(key)+"/" == retained.Pack.Key })
 	})
 	return slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
 		return pin.Holder == "" || !slices.ContainsFunc(prefixes, pin.Covers)

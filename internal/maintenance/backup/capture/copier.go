@@ -134,7 +134,7 @@ func (c *copier) checkUnerasedSlot(ctx context.Context) error {
 
 func (c *copier) discardSlots() {
 	c.manifest.Log, c.replay = archive.Log{}, archive.NewReplay(new(repostate.State))
-	c.files.largeObjectSizes = archive.LargeObjectSizes{}
+	c.files.lfsObjectSizes = archive.LFSObjectSizes{}
 }
 
 // discardDamagedFiles makes a recopy forget, once, the blobs that do not have their hashes.
@@ -171,7 +171,7 @@ func (c *copier) copyHistory(ctx context.Context) error {
 		} else if isDiscarded {
 			continue
 		}
-		if isRead, err := c.readLargeObjectSizes(ctx); isRead || err != nil {
+		if isRead, err := c.readLFSObjectSizes(ctx); isRead || err != nil {
 			return err
 		} else if hasOwnBundles {
 			return fmt.Errorf("the backup's store has lost slots of %s that were just written", c.entry.Name)
@@ -179,9 +179,9 @@ func (c *copier) copyHistory(ctx context.Context) error {
 	}
 }
 
-// readLargeObjectSizes takes the Git LFS objects from all slots of the manifest. If the backup has lost some, it discards them all.
-func (c *copier) readLargeObjectSizes(ctx context.Context) (isRead bool, err error) {
-	c.files.largeObjectSizes, err = c.manifest.Log.ReadLargeObjectSizes(ctx, c.writer.Directory, c.replay.State)
+// readLFSObjectSizes takes the Git LFS objects from all slots of the manifest. If the backup has lost some, it discards them all.
+func (c *copier) readLFSObjectSizes(ctx context.Context) (isRead bool, err error) {
+	c.files.lfsObjectSizes, err = c.manifest.Log.ReadLFSObjectSizes(ctx, c.writer.Directory, c.replay.State)
 	if transfer.IsLost(err) {
 		c.discardSlots()
 		return false, c.reportDamagedCopy(ctx, err)
@@ -222,7 +222,7 @@ func (c *copier) copySlots(ctx context.Context) error {
 func (c *copier) readSlotOrPlaceholder(ctx context.Context, slot uint64) ([]byte, error) {
 	data, err := c.readSlot(ctx, slot)
 	if err != nil && slot < c.head.listedSlot && c.head.readLastReset().SupersedesSlot(slot) {
-		return (&repostate.Record{Slot: slot, IsPlaceholder: true}).Encode(), nil
+		return (&repostate.SlotRecord{Slot: slot, IsPlaceholder: true}).Encode(), nil
 	} else if placeholder := redactSlot(data, slot, c.redactingReset); placeholder != nil {
 		return placeholder, nil
 	}
@@ -240,7 +240,7 @@ func (c *copier) appendSlot(ctx context.Context, data []byte) error {
 			return fmt.Errorf("slot %d is %w, and no repair has superseded it", slot, repostate.ErrDamaged)
 		}
 	}
-	c.files.largeObjectSizes.AddRecord(record)
+	c.files.lfsObjectSizes.AddRecord(record)
 	c.hasNewReset = c.hasNewReset || record.GetReset() != nil && !record.IsErasure()
 	for _, decision := range record.Decisions {
 		if decision.Verdict.IsAccepted() {
@@ -250,7 +250,7 @@ func (c *copier) appendSlot(ctx context.Context, data []byte) error {
 	if record.IsErasure() && previous.LastReset.LastErasureSlot != record.Slot-1 {
 		c.manifest.Log.UnerasedSlot = record.Slot - 1
 	}
-	c.hasNewSlot, c.endsInOldFormat = true, record.LegacyVersion != 0
+	c.hasNewSlot, c.endsInOldFormat = true, record.IsLegacy()
 	return c.manifest.Log.AppendSlot(ctx, c.writer, data)
 }
 

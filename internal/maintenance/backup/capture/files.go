@@ -40,8 +40,8 @@ type fileSet struct {
 	name   reponame.Name
 	// missingPins names the pins of this repository that the snapshot lacks. It copies the files that they covered.
 	missingPins []sourcePin
-	// largeObjectSizes has, by key, each Git LFS object that the log has registered. A state omits those of deleted repositories.
-	largeObjectSizes archive.LargeObjectSizes
+	// lfsObjectSizes has, by key, each Git LFS object that the log has registered. A state omits those of deleted repositories.
+	lfsObjectSizes archive.LFSObjectSizes
 	// required is the result of the last copyFiles.
 	required []archive.File
 
@@ -57,11 +57,11 @@ func newFileSet(
 ) *fileSet {
 	s := &fileSet{
 		engine: engine, source: source, writer: writer, name: name,
-		largeObjectSizes: archive.LargeObjectSizes{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
+		lfsObjectSizes: archive.LFSObjectSizes{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
 	}
 	for _, file := range files {
 		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
-			s.largeObjectSizes[file.Key] = archive.Registration{Size: file.Blob.Size, Slot: math.MaxUint64}
+			s.lfsObjectSizes[file.Key] = archive.Registration{Size: file.Blob.Size, Slot: math.MaxUint64}
 		}
 	}
 	return s
@@ -97,7 +97,7 @@ func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range s.largeObjectSizes.ListProtectedFiles(state) {
+	for _, file := range s.lfsObjectSizes.ListProtectedFiles(state) {
 		if _, isKnown := s.blobs[file.Key]; isKnown || !s.isCapturedBySource(state, file.Pack) {
 			sizes[file.Key] = file.Size
 		}

@@ -47,7 +47,7 @@ func listHead(ctx context.Context, source objstore.Store, name reponame.Name) (h
 	return head, nil
 }
 
-func readRecord(ctx context.Context, source objstore.Store, name reponame.Name, slot uint64) (*repostate.Record, error) {
+func readRecord(ctx context.Context, source objstore.Store, name reponame.Name, slot uint64) (*repostate.SlotRecord, error) {
 	data, err := source.Get(ctx, keys.GetSlotKey(name, slot), objstore.Range{})
 	if err != nil {
 		return nil, err

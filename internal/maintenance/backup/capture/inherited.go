@@ -29,7 +29,7 @@ func (a *attempt) copyInheritedFiles(ctx context.Context, entry archive.Entry, r
 		return entry, err
 	}
 	c.files.missingPins = missingPins
-	if _, err := c.readLargeObjectSizes(ctx); err != nil {
+	if _, err := c.readLFSObjectSizes(ctx); err != nil {
 		return entry, err
 	} else if c.replay.Slot != entry.Slot { // The backup has lost that state.
 		return c.captureHead(ctx)

@@ -99,7 +99,7 @@ func (m markers) hasPendingUpload(state *repostate.State) bool {
 	isProtected := state.GetProtectedKeys()
 	return m.isIncomplete || slices.ContainsFunc(m.uploadKeys, func(key string) bool {
 		upload, _ := keys.ParseUploadKey(key)
-		if upload.HasPack { // It may be announced again after its window.
+		if upload.HasPack { // It may be uploaded again after its window.
 			return upload.Base >= state.Floor && !isProtected[key]
 		}
 		return state.NeedsDecision(repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Expiry: upload.Expiry})

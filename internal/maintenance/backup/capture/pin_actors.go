@@ -28,7 +28,7 @@ func redactSlot(data []byte, slot uint64, reset repostate.ResetSummary) []byte {
 func (c *copier) discardPinActors(ctx context.Context) (isDiscarded bool, err error) {
 	slot, reset := uint64(0), c.replay.State.LastReset
 	for data, err := range c.manifest.Log.ReadSlots(ctx, c.writer.Directory) {
-		if transfer.IsLost(err) { // readLargeObjectSizes reports that.
+		if transfer.IsLost(err) { // readLFSObjectSizes reports that.
 			return false, nil
 		} else if err != nil {
 			return false, err

@@ -71,6 +71,10 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 		}
 	case operation.ReleaseSource != nil:
 		require(operation.ReleaseSource.Source.Name, hasRemovedPin, operation.ReleaseSource.Source.PinID)
+	case operation.ReleaseLFSKeys != nil:
+		for _, user := range operation.ReleaseLFSKeys.FormerUsers {
+			require(user.Name, hasSlot, user.Slot)
+		}
 	case operation.Reset != nil:
 		for _, source := range operation.Reset.State.Metadata.Sources {
 			require(source.Name, hasPin, source.PinID)

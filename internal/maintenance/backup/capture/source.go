@@ -191,7 +191,7 @@ func (c *command) matchLog(ctx context.Context, entry archive.Entry) (historyMat
 	}
 }
 
-func (c *command) readFirstRecord(ctx context.Context, entry archive.Entry) (*repostate.Record, error) {
+func (c *command) readFirstRecord(ctx context.Context, entry archive.Entry) (*repostate.SlotRecord, error) {
 	directory := c.backup.OpenRepository(entry.Name)
 	manifest, err := directory.ReadManifest(ctx, entry)
 	if err != nil {

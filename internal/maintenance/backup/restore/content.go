@@ -59,15 +59,10 @@ func loadContent(ctx context.Context, backup archive.Archive, snapshotNumber uin
 	}
 }
 
-// listUnregisteredObjects returns the Git LFS objects that the snapshot has, and that target lacks.
-func (c *content) listUnregisteredObjects(target *repostate.State) (largeObjects []repostate.LargeObject) {
-	for original := range c.state.LargeObjects.All() {
-		_, isLocated := c.blobs[original.LFSPrefix+original.OID]
-		if _, isRegistered := target.LargeObjects.Get(original.OID); isLocated && !isRegistered {
-			largeObjects = append(largeObjects, original)
-		}
-	}
-	return largeObjects
+// lacksBlob reports whether the snapshot lists no content for lfsObject.
+func (c *content) lacksBlob(lfsObject repostate.LFSObject) bool {
+	_, isLocated := c.blobs[lfsObject.GetStoreKey()]
+	return !isLocated
 }
 
 // hasRefs reports whether the repository has exactly the names and values of refs.

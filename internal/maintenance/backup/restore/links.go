@@ -99,7 +99,7 @@ func (w *worker) findLastLinkedBase(ctx context.Context, owner reponame.Name, li
 
 // appendFences raises both floors of state above lastBase. The slots depend only on the snapshot, so all workers write the same.
 func (w *worker) appendFences(ctx context.Context, name reponame.Name, state *repostate.State, lastBase uint64, snapshot archive.Snapshot) error {
-	var records []*repostate.Record
+	var records []*repostate.SlotRecord
 	for min(state.Floor, state.ValidationFloor) <= lastBase { // A fence cannot pass its own slot.
 		seed := sha256.Sum256(fmt.Appendf(nil, "%x %s %d", snapshot.Index.Hash, name, state.Slot))
 		window := repostate.UploadWindow{ID: repostate.UploadID(seed[:]), Base: state.Slot, Expiry: state.Slot + 1}
@@ -109,7 +109,7 @@ func (w *worker) appendFences(ctx context.Context, name reponame.Name, state *re
 		record.Seal()
 		records, state = append(records, record), state.Apply(record)
 	}
-	return parallel.ForEach(ctx, transfer.NewRequestPool(), records, func(ctx context.Context, record *repostate.Record) error {
+	return parallel.ForEach(ctx, transfer.NewRequestPool(), records, func(ctx context.Context, record *repostate.SlotRecord) error {
 		return createIfAbsent(ctx, w.target, keys.GetSlotKey(name, record.Slot), record.Encode())
 	})
 }

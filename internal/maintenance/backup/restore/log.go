@@ -46,7 +46,7 @@ func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) (lostKeys 
 	if repo.State, stateLoss = repo.Manifest.Log.LoadState(ctx, repo.Directory); stateLoss != nil && !transfer.IsLost(stateLoss) {
 		return nil, stateLoss
 	}
-	if stateLoss == nil && hasEarlierFormat(repo.State) {
+	if stateLoss == nil && isLegacyLog(repo.State) {
 		if isDone, err := w.hasKey(ctx, keys.GetRestoredLogKey(entry.Name)); isDone || err != nil {
 			return nil, err
 		}
@@ -81,8 +81,8 @@ func (w *worker) hasKey(ctx context.Context, key string) (bool, error) {
 	return err == nil, err
 }
 
-// hasEarlierFormat reports whether the last slot of state is of a release that cannot read the current checkpoints.
-func hasEarlierFormat(state *repostate.State) bool { return state.Hash.IsZero() }
+// isLegacyLog reports whether the last slot of state has format version 1 or 2, in which this release writes no checkpoint.
+func isLegacyLog(state *repostate.State) bool { return state.Hash.IsZero() }
 
 // writeLog writes the slots. Around a lost bundle it writes those before and after, which with the checkpoint keep the current state.
 func (w *worker) writeLog(ctx context.Context, repo archive.Repository) error {
@@ -135,9 +135,9 @@ func (w *worker) writeSlots(ctx context.Context, name reponame.Name, firstSlot u
 }
 
 // writeCheckpoints ends with the key that marks name as done, if isWhole. That is the latest checkpoint,
-// except that a whole log of an earlier format gets none, so that the release that wrote it can serve it.
+// except that a whole log of version 1 or 2 gets none, so that the release that wrote it can serve it.
 func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state *repostate.State, isWhole bool) error {
-	if isWhole && hasEarlierFormat(state) {
+	if isWhole && isLegacyLog(state) {
 		return createRecord(ctx, w.target, keys.GetRestoredLogKey(name), state.Slot)
 	}
 	checkpoint := state.NewCheckpoint(0)
@@ -147,7 +147,7 @@ func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state
 			return err
 		}
 	}
-	body := objstore.NewBody(checkpoint.Encode())
+	body := objstore.NewBody(checkpoint.EncodeForBackup())
 	if err := w.target.Put(ctx, keys.Checkpoint{Slot: state.Slot}.GetKey(name), body); err != nil || !isWhole {
 		return err
 	}
@@ -155,7 +155,7 @@ func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state
 }
 
 // listSweepMarkers returns the keys of the empty objects that lead a sweep to the work that state may leave.
-// They replace the source's due markers and announcements, which a snapshot omits.
+// They replace the source's due markers and uploads, which a snapshot omits.
 func listSweepMarkers(name reponame.Name, state *repostate.State) (markerKeys []string) {
 	if mayNeedCollection(state) {
 		var nonce [8]byte
@@ -163,7 +163,7 @@ func listSweepMarkers(name reponame.Name, state *repostate.State) (markerKeys []
 		markerKeys = append(markerKeys, keys.GetDueKey(time.Now(), name, nonce))
 	}
 	// A snapshot may have a pin without its fork. Collection checks the pins that follow the base
-	// of an announcement. The window of this one is slot 1, so no instance reads or decides it.
+	// of an upload. The window of this one is slot 1, so no instance reads or decides it.
 	if slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder != "" }) {
 		markerKeys = append(markerKeys, keys.Upload{Expiry: 1, Hash: sha256.Sum256(nil)}.GetKey(name))
 	}

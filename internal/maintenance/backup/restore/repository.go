@@ -11,6 +11,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository"
@@ -39,10 +41,10 @@ type RepositoryResult struct {
 	SnapshotNumber uint64        `json:"snapshot"`
 	Name           reponame.Name `json:"name"`
 	// SourceName and SourceSlot identify the state that was restored.
-	SourceName       reponame.Name `json:"source_name"`
-	SourceSlot       uint64        `json:"source_slot"`
-	RefCount         int           `json:"refs"`
-	LargeObjectCount int           `json:"lfs_objects"`
+	SourceName     reponame.Name `json:"source_name"`
+	SourceSlot     uint64        `json:"source_slot"`
+	RefCount       int           `json:"refs"`
+	LFSObjectCount int           `json:"lfs_objects"`
 	// Problems is not empty if the source was damaged, so that SourceSlot may precede the snapshot, or if a Git LFS object is lost.
 	Problems []archive.Problem `json:"problems"`
 }
@@ -57,8 +59,10 @@ type importer struct {
 	actor string
 	// hasCreated means that this call has committed the creation.
 	hasCreated bool
-	// lostOIDs holds the Git LFS objects that neither the backup nor the target has.
-	lostOIDs []string
+	// lostLFSObjects holds the Git LFS objects that neither the backup nor the target has.
+	lostLFSObjects []repostate.LFSObject
+	// lfsObjectCount counts those of the snapshot that the target has.
+	lfsObjectCount int
 }
 
 // RestoreRepository creates a repository with the refs, settings, objects and Git LFS objects of one in a snapshot.
@@ -82,12 +86,12 @@ func RestoreRepository(ctx context.Context, backupStore objstore.Store, options 
 	i.Progress.RepositoryCount.Store(1)
 	var problems archive.ProblemList
 	problems.Add(options.Name, i.content.entry.DescribeSourceDamage())
-	for _, oid := range i.lostOIDs {
-		problems.Add(options.Name, fmt.Sprintf("the snapshot lacks the Git LFS object %s; upload it with 'git lfs push --all'", oid))
+	for _, lost := range i.lostLFSObjects {
+		problems.Add(options.Name, fmt.Sprintf("the snapshot lacks the Git LFS object %s; upload it with 'git lfs push --all'", lost.OID))
 	}
 	return RepositoryResult{
 		SnapshotNumber: i.content.snapshotNumber, Name: options.Target.Name, SourceName: options.Name, SourceSlot: state.Slot,
-		RefCount: state.Refs.Len(), LargeObjectCount: state.LargeObjects.Len() - len(i.lostOIDs), Problems: problems.ListSorted(),
+		RefCount: state.Refs.Len(), LFSObjectCount: i.lfsObjectCount, Problems: problems.ListSorted(),
 	}, nil
 }
 
@@ -114,7 +118,7 @@ func (i *importer) runSteps(ctx context.Context) error {
 			err = i.options.Maintainer.GuardWrites(ctx, target, func() error { return i.createRepository(ctx, state) })
 			i.hasCreated = err == nil
 		}
-		if err != nil && !errors.Is(err, errOutdated) {
+		if err != nil && !errors.Is(err, errOutdated) && !errors.Is(err, repository.ErrLFSKeyFenced) {
 			return err
 		}
 	}
@@ -135,7 +139,7 @@ func (i *importer) finishRepository(ctx context.Context, state *repostate.State)
 	} else if slot != i.content.state.Slot {
 		return fmt.Errorf("%w: repository %s exists; choose a free name with --as", ErrTargetInUse, i.options.Target.Name)
 	}
-	if err := i.addLargeObjects(ctx, state); err != nil {
+	if err := i.addLFSObjects(ctx, state); err != nil {
 		return err
 	}
 	if err := i.checkRefsUnchanged(ctx, state); err != nil {
@@ -164,9 +168,10 @@ func (i *importer) checkRefsUnchanged(ctx context.Context, state *repostate.Stat
 func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[string]transfer.Object) {
 	state, name := i.content.state, i.options.Target.Name
 	create := &repostate.Create{
-		Settings:    state.Settings,
-		Refs:        slices.Collect(state.MustViewRefs().All()),
-		HasDiscards: len(state.Sources) > 0 || state.HasCondemnedPacks() || state.LastDiscardSlot > state.PrunedThroughSlot,
+		Settings:          state.Settings,
+		Refs:              slices.Collect(state.MustViewRefs().All()),
+		HasDiscards:       len(state.Sources) > 0 || state.HasCondemnedPacks() || state.LastDiscardSlot > state.PrunedThroughSlot,
+		RemovedLFSObjects: state.RemovedLFSObjects,
 	}
 	create.Settings.ForkedFrom, create.Settings.RenamedFrom, create.Settings.OriginSlot = "", "", 0
 	blobs := make(map[string]transfer.Object)
@@ -182,48 +187,68 @@ func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[s
 	return create, blobs
 }
 
-// addLargeObjects stores and registers the Git LFS objects that the repository of state lacks, as an upload does. It sets lostOIDs.
-func (i *importer) addLargeObjects(ctx context.Context, state *repostate.State) error {
-	added, err := i.copyLargeObjects(ctx, state)
-	isAdded := make(map[string]bool)
-	for _, largeObject := range added {
-		isAdded[largeObject.OID] = true
+// addLFSObjects stores and registers the Git LFS objects that the repository of state lacks, as an upload does. It sets lostLFSObjects and lfsObjectCount.
+func (i *importer) addLFSObjects(ctx context.Context, state *repostate.State) error {
+	missing, registeredCount, err := i.listMissingLFSObjects(ctx, i.content, state)
+	if err != nil {
+		return err
 	}
-	i.lostOIDs = nil
-	for original := range i.content.state.LargeObjects.All() {
-		if _, isRegistered := state.LargeObjects.Get(original.OID); !isRegistered && !isAdded[original.OID] {
-			i.lostOIDs = append(i.lostOIDs, original.OID)
-		}
-	}
+	added, err := i.copyLFSObjects(ctx, state, slices.DeleteFunc(slices.Clone(missing), i.content.lacksBlob))
+	i.lostLFSObjects, i.lfsObjectCount = excludeObjects(missing, added), registeredCount+len(added)
 	return err
 }
 
-// copyLargeObjects returns the objects that it has registered. It omits those whose blobs are lost.
-func (i *importer) copyLargeObjects(ctx context.Context, state *repostate.State) ([]repostate.LargeObject, error) {
-	missing := i.content.listUnregisteredObjects(state)
+// listMissingLFSObjects returns the Git LFS objects of source that the repository of state needs and lacks, and counts those that it has.
+// After a purge it needs only those with a stored pointer, so a repeated call does not undo the purge.
+func (i *importer) listMissingLFSObjects(ctx context.Context, source *content, state *repostate.State) (missing []repostate.LFSObject, registeredCount int, _ error) {
+	for original := range source.state.LFSObjects.All() {
+		if _, isRegistered := state.LFSObjects.Get(original.OID); isRegistered {
+			registeredCount++
+		} else {
+			missing = append(missing, original)
+		}
+	}
+	if state.LFSFloor <= state.CreatedSlot {
+		return missing, registeredCount, nil
+	}
+	unreferenced, err := inventory.ExcludeReferencedLFSObjects(ctx, lineage.SyncedRepository{Repository: i.options.Target, State: state}, state.Packs, missing)
+	return excludeObjects(missing, unreferenced), registeredCount, err
+}
+
+// excludeObjects removes from lfsObjects those with the OID of one of excluded.
+func excludeObjects(lfsObjects, excluded []repostate.LFSObject) []repostate.LFSObject {
+	isExcluded := make(map[string]bool)
+	for _, lfsObject := range excluded {
+		isExcluded[lfsObject.OID] = true
+	}
+	return slices.DeleteFunc(lfsObjects, func(lfsObject repostate.LFSObject) bool { return isExcluded[lfsObject.OID] })
+}
+
+// copyLFSObjects returns those of missing that it has registered. It omits those whose blobs are lost.
+func (i *importer) copyLFSObjects(ctx context.Context, state *repostate.State, missing []repostate.LFSObject) ([]repostate.LFSObject, error) {
 	if len(missing) == 0 {
 		return nil, nil
 	}
-	writer, err := i.options.Target.OpenLargeObjectWriter(ctx, i.options.TargetStore, state.Slot)
+	writer, err := i.options.Target.OpenLFSObjectWriter(ctx, i.options.TargetStore, state.Slot)
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Close(ctx)
-	lfsPrefix := keys.GetLFSPrefix(i.options.Target.Name, state.CreatedSlot)
-	copyObject := func(ctx context.Context, original repostate.LargeObject) (repostate.LargeObject, error) {
-		write := func(content *io.SectionReader) error { return writer.PutObject(ctx, lfsPrefix+original.OID, content) }
+	copyObject := func(ctx context.Context, original repostate.LFSObject) (repostate.LFSObject, error) {
+		copied := state.NewLFSObject(i.options.Target.Name, original.OID, original.Size)
+		write := func(content *io.SectionReader) error { return writer.PutObject(ctx, copied.GetStoreKey(), content) }
 		err := i.CopyObject(ctx, i.backup.Store, i.content.blobs[original.LFSPrefix+original.OID], write)
 		if err = i.backup.ExplainLoss(ctx, i.content.snapshotNumber, err); transfer.IsLost(err) {
-			return repostate.LargeObject{}, nil
+			return repostate.LFSObject{}, nil
 		}
-		return repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: lfsPrefix}, err
+		return copied, err
 	}
 	copied, err := parallel.Map(ctx, transfer.NewRequestPool(), missing, copyObject)
-	copied = slices.DeleteFunc(copied, func(largeObject repostate.LargeObject) bool { return largeObject.OID == "" })
+	copied = slices.DeleteFunc(copied, func(lfsObject repostate.LFSObject) bool { return lfsObject.OID == "" })
 	if err != nil || len(copied) == 0 {
 		return nil, err
 	}
-	return copied, i.submitOperation(ctx, state, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: copied}})
+	return copied, i.submitOperation(ctx, state, repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: copied}})
 }
 
 func (i *importer) copyBlobs(ctx context.Context, blobs map[string]transfer.Object) error {

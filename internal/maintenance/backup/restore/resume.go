@@ -49,10 +49,16 @@ func (i *importer) selectContent(ctx context.Context) (*content, error) {
 	earlier, err := i.findContentAt(ctx, slot)
 	if err != nil {
 		return nil, err
+	} else if earlier == nil {
+		return selected, selectionErr
+	}
+	missing, _, err := i.listMissingLFSObjects(ctx, earlier, state)
+	if err != nil {
+		return nil, err
 	}
 	// If the newest snapshot has the target itself with the restored refs, it is no newer version to restore.
 	hasTarget := selectionErr == nil && i.options.Name == i.options.Target.Name && selected.state.CreatedSlot == state.CreatedSlot
-	if earlier != nil && (hasTarget && earlier.hasRefs(selected.state.MustViewRefs().All()) || len(earlier.listUnregisteredObjects(state)) > 0) {
+	if hasTarget && earlier.hasRefs(selected.state.MustViewRefs().All()) || len(slices.DeleteFunc(missing, earlier.lacksBlob)) > 0 {
 		return earlier, nil
 	}
 	return selected, selectionErr

@@ -60,6 +60,8 @@ type Object struct {
 	Hash [sha256.Size]byte
 	// MinSize is at most the size of the object. One request reads all bytes after it.
 	MinSize int64
+	// SkipsHashCheck accepts any content, also that of a key without a hash.
+	SkipsHashCheck bool
 }
 
 // NewObject describes a pack, a Git LFS object or a purge record, whose key holds its SHA-256.
@@ -152,7 +154,7 @@ func (e *Engine) readObject(ctx context.Context, store objstore.Store, object Ob
 		hasher.Write(chunk)
 		e.Progress.ByteCount.Add(int64(len(chunk)))
 	}
-	if [sha256.Size]byte(hasher.Sum(nil)) != object.Hash {
+	if !object.SkipsHashCheck && [sha256.Size]byte(hasher.Sum(nil)) != object.Hash {
 		return NewHashMismatchError(object.Key)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // ErrDeferred reports, inside Reader.RunBatch, that a read needs blocks which
@@ -168,6 +169,7 @@ func (a *Access) loadMisses() error {
 // waitForBlocks holds the chunks of blocks while it waits. The loads of a round may
 // evict one of them, and a new chunk would load its blocks again, one at a time.
 func waitForBlocks(ctx context.Context, blocks []Span) error {
+	defer trace.StartWait(ctx, trace.PhaseRead)()
 	targets := make([]*chunk, len(blocks))
 	for index, block := range blocks {
 		targets[index] = block.File.getChunk(block.Offset / ChunkSize)

@@ -35,6 +35,9 @@ type readAheadState struct {
 	balance atomic.Int64
 }
 
+// CountRounds returns the number of sequential loads that reads have started. A wait for a load that is in flight is none.
+func (r *Reader) CountRounds() int { return int(r.readAhead.roundCount.Load()) }
+
 // markRead credits the first read of the block at fileIndex.
 func (f *File) markRead(fileIndex int64) {
 	readBlocks, bit := &f.chunks[fileIndex/blocksPerChunk].readBlocks, uint64(1)<<(fileIndex%blocksPerChunk)

@@ -15,17 +15,17 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
-func (f *Fixture) SelectHistory(snapshot *odb.Snapshot, tips []object.ID, exclude *reach.Set) *reach.Set {
-	set := reach.NewSet(snapshot)
+func (f *Fixture) SelectHistory(view *odb.View, tips []object.ID, exclude *reach.Set) *reach.Set {
+	set := reach.NewSet(view)
 	require.NoError(f.T, set.AddHistory(f.Context, tips))
 	set.Subtract(exclude)
 	return set
 }
 
-func (f *Fixture) SelectShallow(snapshot *odb.Snapshot, tip object.ID) *reach.Set {
-	chains, err := snapshot.ReadCommits(f.Context, []object.ID{tip}, 0)
+func (f *Fixture) SelectShallow(view *odb.View, tip object.ID) *reach.Set {
+	chains, err := view.ReadCommits(f.Context, []object.ID{tip}, 0)
 	require.NoError(f.T, err)
-	set := reach.NewSet(snapshot)
+	set := reach.NewSet(view)
 	require.NoError(f.T, set.Add(f.Context, tip))
 	require.NoError(f.T, set.AddTrees(f.Context, []object.ID{chains[0][0].Tree}, nil))
 	return set
@@ -42,10 +42,10 @@ func (f *Fixture) WritePack(set *reach.Set, options packgen.Options) []byte {
 }
 
 // CloneAll writes a pack of every commit of f to output.
-func CloneAll(f *Fixture, snapshot *odb.Snapshot, output io.Writer) error {
+func CloneAll(f *Fixture, view *odb.View, output io.Writer) error {
 	var plan *packgen.Plan
-	err := snapshot.Retry(f.Context, func() (err error) {
-		set := reach.NewSet(snapshot)
+	err := view.Retry(f.Context, func() (err error) {
+		set := reach.NewSet(view)
 		if err = set.AddHistory(f.Context, f.Commits); err == nil {
 			plan, err = packgen.PlanPack(f.Context, set, packgen.Options{OffsetDeltas: true})
 		}
@@ -90,10 +90,10 @@ func (f *Fixture) RequirePack(expected []object.ID, data []byte, clientObjects .
 	f.requireSameIDs(expected, actual)
 }
 
-func (f *Fixture) RequireContent(snapshot *odb.Snapshot, ids ...object.ID) {
+func (f *Fixture) RequireContent(view *odb.View, ids ...object.ID) {
 	f.T.Helper()
 	for _, id := range ids {
-		objectType, content, err := snapshot.ReadObject(f.Context, id)
+		objectType, content, err := view.ReadObject(f.Context, id)
 		require.NoError(f.T, err)
 		require.Equal(f.T, id, f.Format.HashObject(objectType, content))
 	}

@@ -158,13 +158,13 @@ func (f *Fixture) NewCache(options odb.CacheOptions) *odb.Cache {
 	return cache
 }
 
-func (f *Fixture) OpenSnapshot(cache *odb.Cache) *odb.Snapshot {
+func (f *Fixture) OpenView(cache *odb.Cache) *odb.View {
 	f.Recorder.Reset()
-	return cache.OpenSnapshot(f.State, func(context.Context) (*repostate.State, error) { return f.State, nil })
+	return cache.OpenView(f.State, func(context.Context) (*repostate.State, error) { return f.State, nil })
 }
 
-func (f *Fixture) OpenColdSnapshot() *odb.Snapshot {
-	return f.OpenSnapshot(f.NewCache(odb.CacheOptions{}))
+func (f *Fixture) OpenColdView() *odb.View {
+	return f.OpenView(f.NewCache(odb.CacheOptions{}))
 }
 
 // AddMergedPack stores ids and fillerCount unreachable blobs as a merge does.
@@ -191,7 +191,7 @@ func (f *Fixture) AddRandomPacks() {
 		}
 		tips := []object.ID{f.Commits[len(f.Commits)-1], PickRandom(f.Random, f.Commits)}
 		f.AddPack(ids, PickRandom(f.Random, []*trailer.GraphInput{
-			nil, {IsMerge: true}, {IsMerge: true, Objects: f.OpenColdSnapshot()}, {Tips: tips, MaxForwardBytes: 1 << (8 + len(f.Commits)%12)}, {Tips: tips, Objects: f.OpenColdSnapshot()},
+			nil, {IsMerge: true}, {IsMerge: true, Objects: f.OpenColdView()}, {Tips: tips, MaxForwardBytes: 1 << (8 + len(f.Commits)%12)}, {Tips: tips, Objects: f.OpenColdView()},
 		}))
 		storedCount = len(f.Commits)
 	}

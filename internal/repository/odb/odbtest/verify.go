@@ -29,10 +29,10 @@ import (
 // hashes to its ID in the index, and that the commit graph and the bitmaps
 // agree with the objects. It returns ErrPackMissing if the pack has been
 // deleted. Use a new Cache to be sure that the store is what gets checked.
-func VerifyPack(ctx context.Context, snapshot *odb.Snapshot, store objstore.Store, listed *repostate.Pack) error {
+func VerifyPack(ctx context.Context, view *odb.View, store objstore.Store, listed *repostate.Pack) error {
 	blocks := blockcache.New(store, blockcache.Options{MemoryBytes: odb.DefaultMemoryBytes, IdleTimeout: odb.DefaultIdleTimeout})
 	defer blocks.Close()
-	reader := packreader.New(blocks, nil, packlist.New(snapshot.GetFormat(), []*repostate.Pack{listed}))
+	reader := packreader.New(blocks, nil, packlist.New(view.GetFormat(), []*repostate.Pack{listed}))
 	stored, err := reader.OpenPack(0)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func VerifyPack(ctx context.Context, snapshot *odb.Snapshot, store objstore.Stor
 	if err := verifyFooter(ctx, store, listed, stored); err != nil {
 		return err
 	}
-	entries, err := snapshot.ReadEntries(ctx, listed)
+	entries, err := view.ReadEntries(ctx, listed)
 	if err != nil {
 		return err
 	}

@@ -130,7 +130,7 @@ func (p *packPlanner) findRelatedBase(at packlist.Location, row *storedpack.Row)
 	id, ancestor, ancestorRow := row.GetID(), at, *row
 	for distance := 0; distance < maxRebaseDistance && ancestorRow.Base != storedpack.NoBase; distance++ {
 		ordinal, _ := p.source.Packs.SplitLocation(ancestor)
-		ancestor = p.source.Packs.Starts[ordinal] + ancestorRow.Base
+		ancestor = p.source.Packs.GetStart(ordinal) + ancestorRow.Base
 		err := p.reader.ReadRow(p.access, ancestor, &ancestorRow)
 		if err == nil && distance == 0 && ordinal > 0 {
 			ancestor, err = p.locateOriginal(&ancestorRow)

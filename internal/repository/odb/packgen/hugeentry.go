@@ -64,9 +64,9 @@ func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header
 		writtenBytes += byteCount
 	}
 	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && row.Length == body.Length {
-		snapshot := w.plan.source.OpenSnapshot()
-		err = snapshot.Retry(ctx, func() error {
-			suffix, err := openEntrySuffix(ctx, snapshot.GetReader(), &row, writtenBytes, digest.Sum(nil))
+		view := w.plan.source.OpenView()
+		err = view.Retry(ctx, func() error {
+			suffix, err := openEntrySuffix(ctx, view.GetReader(), &row, writtenBytes, digest.Sum(nil))
 			if err != nil {
 				return err
 			}

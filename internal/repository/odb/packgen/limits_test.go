@@ -26,11 +26,11 @@ func TestOptionalDeltaStaysWithinMemoryLimit(t *testing.T) {
 	content := make([]byte, 30<<20)
 	oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[1:]), f.AddObject(object.TypeBlob, "new", content)
 	f.AddPack([]object.ID{newBlob, oldBlob}, nil)
-	snapshot := f.OpenColdSnapshot()
+	view := f.OpenColdView()
 	estimateMemory := func(limit int64) int64 {
 		ctx := admission.NewBudget(admission.BudgetOptions{MaxRequestMemory: limit}).NewContext(f.Context, "acme/app", admission.Low)
-		plan, err := packgen.PlanPack(ctx, f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
-			ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+		plan, err := packgen.PlanPack(ctx, f.SelectHistory(view, []object.ID{newBlob}, nil), packgen.Options{
+			ClientObjects: f.SelectHistory(view, []object.ID{oldBlob}, nil),
 			DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}, Paths: map[object.ID]string{newBlob: "file"}},
 		})
 		require.NoError(t, err)
@@ -58,14 +58,14 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 			content := f.GenerateBytes(9 << 20)
 			oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[len(content)-test.commonByteCount:]), f.AddObject(object.TypeBlob, "new", content)
 			f.AddPack([]object.ID{newBlob, oldBlob}, nil)
-			snapshot, unlimited := f.OpenColdSnapshot(), f.Context
+			view, unlimited := f.OpenColdView(), f.Context
 			f.Context = admission.NewBudget(admission.BudgetOptions{
 				MaxRequestMemory: 128 << 20, Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: int64(test.spoolSize)}},
 			}).NewContext(f.Context, "acme/app", admission.Low)
 
 			writePack := func() []byte {
-				return f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
-					ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+				return f.WritePack(f.SelectHistory(view, []object.ID{newBlob}, nil), packgen.Options{
+					ClientObjects: f.SelectHistory(view, []object.ID{oldBlob}, nil),
 					DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
 				})
 			}
@@ -84,9 +84,9 @@ func TestUnrelatedLargeVersionsAreComparedOnce(t *testing.T) {
 	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 	oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", make([]byte, 9<<20)), f.AddObject(object.TypeBlob, "new", bytes.Repeat([]byte{1}, 9<<20))
 	f.AddPack([]object.ID{newBlob, oldBlob}, nil)
-	snapshot := f.OpenColdSnapshot()
+	view := f.OpenColdView()
 	ctx := admission.NewBudget(admission.BudgetOptions{MaxRequestMemory: 128 << 20}).NewContext(f.Context, "acme/app", admission.Low)
-	plan, err := packgen.PlanPack(ctx, f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+	plan, err := packgen.PlanPack(ctx, f.SelectHistory(view, []object.ID{newBlob}, nil), packgen.Options{
 		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
 	})
 	require.NoError(t, err)
@@ -110,9 +110,9 @@ func TestForwardDeltasFormNoLongerChainThanGitWrites(t *testing.T) {
 	}
 	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 	addDeltaChain(f, blobs)
-	snapshot := f.OpenColdSnapshot()
+	view := f.OpenColdView()
 
-	response := f.WritePack(f.SelectHistory(snapshot, ids[1:], nil), packgen.Options{OffsetDeltas: true, ClientObjects: f.SelectHistory(snapshot, ids[:1], nil), DeltaHints: hints})
+	response := f.WritePack(f.SelectHistory(view, ids[1:], nil), packgen.Options{OffsetDeltas: true, ClientObjects: f.SelectHistory(view, ids[:1], nil), DeltaHints: hints})
 
 	indexed, err := pack.Index(f.Context, bytes.NewReader(response), pack.IndexOptions{
 		Limits: pack.Limits{MaxDeltaDepth: 4095},
@@ -163,7 +163,7 @@ func TestResponseHasNoLongerDeltaChainThanGitWrites(t *testing.T) {
 			addDeltaChain(f, blobs[first:min(first+deltasPerPack+1, len(blobs))])
 		}
 		for _, offsetDeltas := range []bool{false, true} {
-			response := f.WritePack(f.SelectHistory(f.OpenColdSnapshot(), slices.Clone(ids), nil), packgen.Options{OffsetDeltas: offsetDeltas, DeltaHints: hints})
+			response := f.WritePack(f.SelectHistory(f.OpenColdView(), slices.Clone(ids), nil), packgen.Options{OffsetDeltas: offsetDeltas, DeltaHints: hints})
 
 			indexed, err := pack.Index(f.Context, bytes.NewReader(response), pack.IndexOptions{Limits: pack.Limits{MaxDeltaDepth: 4095}})
 			require.NoError(t, err)

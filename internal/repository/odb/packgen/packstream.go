@@ -47,11 +47,11 @@ func (p *Plan) WriteWithPauses(ctx context.Context, output io.Writer, pauser Pau
 // planRemainder plans unwritten on the packs that replaced the one that cause
 // names. The objects written before can serve as delta bases, by ID.
 func (w *packWriter) planRemainder(ctx context.Context, cause error, written, unwritten []object.ID) (*Plan, error) {
-	if err := w.snapshot.ReplaceReader(ctx, w.reader, cause); err != nil {
+	if err := w.view.ReplaceReader(ctx, w.reader, cause); err != nil {
 		return nil, err
 	}
-	return odb.RetryWithResult(ctx, w.snapshot, func(*packreader.Reader) (*Plan, error) {
-		bases, remainder := reach.NewSet(w.snapshot), reach.NewSet(w.snapshot)
+	return odb.RetryWithResult(ctx, w.view, func(*packreader.Reader) (*Plan, error) {
+		bases, remainder := reach.NewSet(w.view), reach.NewSet(w.view)
 		if err := bases.AddPresent(ctx, written); err != nil {
 			return nil, err
 		}

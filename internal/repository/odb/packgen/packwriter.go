@@ -22,9 +22,9 @@ const (
 // packWriter executes one plan. It reads all of a step before it writes any of
 // it, so that a read error always leaves the output between two entries.
 type packWriter struct {
-	plan     *Plan
-	snapshot *odb.Snapshot
-	// reader is the first one of snapshot, to which the locations of plan refer.
+	plan *Plan
+	view *odb.View
+	// reader is the first one of view, to which the locations of plan refer.
 	reader *packreader.Reader
 	stream *packStream
 	queue  encodeQueue
@@ -56,10 +56,10 @@ func (p *Plan) newWriter(stream *packStream) *packWriter {
 
 // openReader also drops every reference to the blocks that were read before.
 func (w *packWriter) openReader() {
-	w.snapshot = w.plan.source.OpenSnapshot()
-	w.reader, w.parts = w.snapshot.GetReader(), nil
+	w.view = w.plan.source.OpenView()
+	w.reader, w.parts = w.view.GetReader(), nil
 	w.reader.Blocks.SetExpectedBytes(w.plan.byteCount)
-	w.queue.reader, w.queue.permits = w.reader, w.snapshot.GetResources().EncodePermits
+	w.queue.reader, w.queue.permits = w.reader, w.view.GetResources().EncodePermits
 }
 
 // writeSteps calls onWindowEnd after each window. The windows depend only on the plan.

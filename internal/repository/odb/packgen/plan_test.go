@@ -20,10 +20,10 @@ func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		tip := f.AddEdit(f.AddEdit(f.AddRootCommit(50, 1000), 30), 30)
 		stored := f.AddCompactedPack(tip)
-		snapshot := f.OpenColdSnapshot()
-		source, err := snapshot.OpenPack(f.Context, stored)
+		view := f.OpenColdView()
+		source, err := view.OpenPack(f.Context, stored)
 		require.NoError(t, err)
-		sent := f.WritePack(f.SelectHistory(snapshot, []object.ID{tip}, nil), packgen.Options{OffsetDeltas: true})
+		sent := f.WritePack(f.SelectHistory(view, []object.ID{tip}, nil), packgen.Options{OffsetDeltas: true})
 		require.LessOrEqual(t, int64(len(sent)), source.Size())
 	})
 }
@@ -42,7 +42,7 @@ func TestDeltaInALongRunGetsANewDistanceToABaseBeforeTheRun(t *testing.T) {
 		}
 		unsent := f.AddObject(object.TypeBlob, "unsent", f.GenerateBytes(20))
 		f.AddPack(slices.Concat(bases, []object.ID{unsent}, run), nil)
-		set, sent := reach.NewSet(f.OpenColdSnapshot()), slices.Concat(bases, run)
+		set, sent := reach.NewSet(f.OpenColdView()), slices.Concat(bases, run)
 		require.NoError(t, set.Add(f.Context, sent...))
 		f.RequirePack(sent, f.WritePack(set, packgen.Options{OffsetDeltas: true}))
 	})
@@ -53,9 +53,9 @@ func TestClientVersionsShrinkAnIncrementalFetch(t *testing.T) {
 		parent := f.AddRootCommit(1, 100_000)
 		tip := f.AddEdit(parent, 1)
 		f.AddCompactedPack(tip)
-		snapshot := f.OpenColdSnapshot()
-		options := packgen.Options{ClientObjects: f.SelectHistory(snapshot, []object.ID{parent}, nil)}
-		set := f.SelectHistory(snapshot, []object.ID{tip}, options.ClientObjects)
+		view := f.OpenColdView()
+		options := packgen.Options{ClientObjects: f.SelectHistory(view, []object.ID{parent}, nil)}
+		set := f.SelectHistory(view, []object.ID{tip}, options.ClientObjects)
 		require.Greater(t, len(f.WritePack(set, options)), 100_000)
 
 		const path = "d0/d0/d0/f0"
@@ -70,7 +70,7 @@ func TestVersionsOfOnePathBecomeDeltas(t *testing.T) {
 		parent := f.AddRootCommit(1, 100_000)
 		f.AddCompactedPack(parent)
 		tips := []object.ID{f.AddPush(parent)}
-		set, options := f.SelectHistory(f.OpenColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}
+		set, options := f.SelectHistory(f.OpenColdView(), tips, nil), packgen.Options{OffsetDeltas: true}
 		require.Greater(t, len(f.WritePack(set, options)), 200_000)
 
 		const path = "d0/d0/d0/f0"
@@ -93,7 +93,7 @@ func TestFetchCopiesForwardDeltas(t *testing.T) {
 		f.AddPack(f.ListInCompactedOrder(tip), &trailer.GraphInput{Tips: []object.ID{tip}, MaxForwardBytes: 1 << 20})
 		for _, offsetDeltas := range []bool{false, true} {
 			query := revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{tip}}, Haves: []object.ID{root}, IsThin: true}
-			selection, err := revwalk.NewWalker(f.OpenColdSnapshot()).SelectObjects(f.Context, query)
+			selection, err := revwalk.NewWalker(f.OpenColdView()).SelectObjects(f.Context, query)
 			require.NoError(t, err)
 			data := f.WritePack(selection.Objects, packgen.Options{OffsetDeltas: offsetDeltas, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
 			f.RequirePack(f.ListReachable([]object.ID{tip}, root), data, f.ListReachable([]object.ID{root})...)
@@ -113,9 +113,9 @@ func TestHintsAreSkippedOnlyIfTheStoredDeltasCanBeSent(t *testing.T) {
 			slices.Reverse(stored)
 		}
 		f.AddPack(stored, nil)
-		snapshot := f.OpenColdSnapshot()
-		sent := f.SelectHistory(snapshot, []object.ID{newBlob}, nil)
-		for clientObjects, expected := range map[*reach.Set]bool{nil: true, f.SelectHistory(snapshot, []object.ID{oldBlob}, nil): isNewestWhole} {
+		view := f.OpenColdView()
+		sent := f.SelectHistory(view, []object.ID{newBlob}, nil)
+		for clientObjects, expected := range map[*reach.Set]bool{nil: true, f.SelectHistory(view, []object.ID{oldBlob}, nil): isNewestWhole} {
 			canGain, err := packgen.CanGainFromHints(f.Context, sent, clientObjects)
 			require.NoError(t, err)
 			require.Equal(t, expected, canGain)
@@ -139,9 +139,9 @@ func TestReplacedIncompressibleFilesAreEncodedOnlyWithinTheLimit(t *testing.T) {
 		hints.ClientVersions[newIDs[index]], hints.Paths[newIDs[index]] = oldIDs[index], fmt.Sprint(index)
 	}
 	f.AddPack(slices.Concat(oldIDs, newIDs), nil)
-	snapshot := f.OpenColdSnapshot()
+	view := f.OpenColdView()
 
-	plan, err := packgen.PlanPack(f.Context, f.SelectHistory(snapshot, newIDs, nil), packgen.Options{ClientObjects: f.SelectHistory(snapshot, oldIDs, nil), DeltaHints: hints})
+	plan, err := packgen.PlanPack(f.Context, f.SelectHistory(view, newIDs, nil), packgen.Options{ClientObjects: f.SelectHistory(view, oldIDs, nil), DeltaHints: hints})
 
 	require.NoError(t, err)
 	require.Less(t, plan.EstimateSize(), int64((fileCount+1)*fileSize))

@@ -26,7 +26,7 @@ const (
 )
 
 // PlanObjects plans a self-contained pack that holds each of ids once, and no other object.
-func PlanObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID) (*Plan, error) {
+func PlanObjects(ctx context.Context, objects *odb.View, ids []object.ID) (*Plan, error) {
 	return odb.RetryWithResult(ctx, objects, func(*packreader.Reader) (*Plan, error) {
 		set := reach.NewSet(objects)
 		if err := set.Add(ctx, ids...); err != nil {
@@ -66,6 +66,9 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 		return nil, err
 	}
 	planner.rows.finish(reader.Packs.Format)
+	if reader.Packs.HasIndex() { // A cached plan would keep expired uploads in memory.
+		planner.source.Packs = reader.Packs.DetachIndex(reader.ListOpenedUploads())
+	}
 	return planner.Plan, nil
 }
 
@@ -185,7 +188,7 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 // unless it is large and the caller has offered another base.
 func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable bool, err error) {
 	ordinal, _ := p.source.Packs.SplitLocation(step.first)
-	base := p.source.Packs.Starts[ordinal] + row.Base
+	base := p.source.Packs.GetStart(ordinal) + row.Base
 	var baseRow storedpack.Row
 	if err := p.reader.ReadRow(p.access, base, &baseRow); err != nil {
 		return false, err

@@ -27,7 +27,7 @@ func TestStalledFetchesOfALargeFileLeaveDiskSpaceToPushes(t *testing.T) {
 	}).NewContext(f.Context, "acme/app", admission.Low)
 	responses := map[*io.PipeReader][]byte{}
 	for range fetchCount {
-		plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenColdSnapshot(), ids, nil), packgen.Options{})
+		plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenColdView(), ids, nil), packgen.Options{})
 		require.NoError(t, err)
 		reader, writer := io.Pipe()
 		t.Cleanup(func() { _ = reader.Close() })
@@ -53,7 +53,7 @@ func streamDuringReplacements(t *testing.T, f *odbtest.Fixture, spoolSize int64,
 		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: spoolSize}},
 	}).NewContext(f.Context, "acme/app", admission.Low)
 	require.NoError(t, admission.NewDiskMeter(admission.WithRepository(ctx, "other/app")).SetSize(spoolSize/2))
-	plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
+	plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenView(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
 	require.NoError(t, err)
 	output := &odbtest.ReplacingWriter{Fixture: f, IDs: ids, Interval: 14 << 20}
 	output.Grow(maxPackBytes)
@@ -110,7 +110,7 @@ func TestStreamedEntryIsCopiedOnceDiskSpaceIsFree(t *testing.T) {
 		}).NewContext(f.Context, "acme/app", admission.Low)
 		otherFiles := admission.NewDiskMeter(ctx)
 		require.NoError(t, otherFiles.SetSize(spoolSize*3/4))
-		plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
+		plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenView(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
 		require.NoError(t, err)
 		replacePacks := sync.OnceFunc(func() { f.ReplacePacks([]object.ID{ids[1], ids[0]}) })
 		output := &slowWriter{onProgress: func(length int) {

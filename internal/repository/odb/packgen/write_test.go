@@ -23,7 +23,7 @@ func planOldSnapshot(t *testing.T, f *odbtest.Fixture, cache *odb.Cache, fileCou
 	t.Helper()
 	root := f.AddRootCommit(fileCount, 100_000)
 	f.AddCompactedPack(f.AddEdit(root, editCount))
-	set := f.SelectShallow(f.OpenSnapshot(cache), root)
+	set := f.SelectShallow(f.OpenView(cache), root)
 	ids, err := set.ListIDs(f.Context)
 	require.NoError(t, err)
 	plan, err := packgen.PlanPack(f.Context, set, packgen.Options{OffsetDeltas: true})
@@ -68,8 +68,8 @@ func TestCloneSurvivesReplacementsInTheMiddle(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		tip := f.AddEdit(f.AddEdit(f.AddRootCommit(400, 100_000), 50), 50)
 		f.AddCompactedPack(tip)
-		snapshot := f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1}))
-		plan, err := packgen.PlanPack(f.Context, f.SelectHistory(snapshot, f.Commits, nil), packgen.Options{OffsetDeltas: true})
+		view := f.OpenView(f.NewCache(odb.CacheOptions{MemoryBytes: 1}))
+		plan, err := packgen.PlanPack(f.Context, f.SelectHistory(view, f.Commits, nil), packgen.Options{OffsetDeltas: true})
 		require.NoError(t, err)
 		require.NoError(t, plan.Write(f.Context, io.Discard))
 		output := &odbtest.ReplacingWriter{Fixture: f, IDs: f.ListReachable(f.Commits), Interval: 21 << 20}
@@ -89,7 +89,7 @@ func TestHugeBlobIsSentWithoutDiskSpace(t *testing.T) {
 		f.AddCompactedPack(f.AddRootCommit(1, 12<<20))
 		cache := f.NewCache(odb.CacheOptions{Directory: os.DevNull})
 		var output bytes.Buffer
-		require.NoError(t, odbtest.CloneAll(f, f.OpenSnapshot(cache), &output))
+		require.NoError(t, odbtest.CloneAll(f, f.OpenView(cache), &output))
 		f.RequirePack(f.ListReachable(f.Commits), output.Bytes())
 	})
 }

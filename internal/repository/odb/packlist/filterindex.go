@@ -43,12 +43,10 @@ type FilterRunCache interface {
 	SetFilterRun(key FilterRunKey, run *FilterRun)
 }
 
-// filterIndex finds the packs whose filter has a key. A busy repository has thousands of such packs and a new list for
-// each request, so the first lookups probe one shared table per slot. See journal/full-target.md.
+// filterIndex finds the packs whose filter has a key. A busy repository has thousands of such packs and a new Order for
+// each slot, so the first lookups probe one shared table per slot. See journal/full-target.md.
 type filterIndex struct {
 	packs []*repostate.Pack
-	// skippedIndexes is sorted, and selects the packs that the group omits. They stay in the runs, which are then equal for all requests.
-	skippedIndexes []int
 	// cache may be nil.
 	cache      FilterRunCache
 	probeCount atomic.Int64
@@ -93,18 +91,12 @@ func (x *filterIndex) selectRuns() []*FilterRun {
 	return runs
 }
 
-// visitMatches calls visit with the ascending ordinals of the packs that match key, where the first pack
-// has firstOrdinal. It returns false as soon as visit does.
-func (x *filterIndex) visitMatches(key uint32, firstOrdinal int, visit func(ordinal int, isFilterMatch bool) bool) bool {
+// visitMatches calls visit with the ascending indexes of the packs that match key. It returns false as soon as visit does.
+func (x *filterIndex) visitMatches(key uint32, visit func(packIndex int) bool) bool {
 	runStart := 0
 	for _, run := range x.selectRuns() {
 		for link := run.table.heads[run.table.getBucket(key)]; link != 0; link = run.table.nodes[link].next {
-			node := run.table.nodes[link]
-			if node.key != key {
-				continue
-			}
-			packIndex := runStart + int(node.packIndex)
-			if skippedCount, isSkipped := slices.BinarySearch(x.skippedIndexes, packIndex); !isSkipped && !visit(firstOrdinal+packIndex-skippedCount, true) {
+			if node := run.table.nodes[link]; node.key == key && !visit(runStart+int(node.packIndex)) {
 				return false
 			}
 		}

@@ -55,8 +55,8 @@ func TestSharedFilterRunsMatchThePrivateTable(t *testing.T) {
 		{nil, slices.Concat(uploads[:15], uploads[16:])},
 		{nil, slices.Concat(uploads[:16], uploads[17:])},
 	} {
-		shared := NewPreferring(object.SHA1, testCase.preferred, NewOrder(testCase.live), cache)
-		private := New(object.SHA1, shared.Ordered)
+		shared := NewPreferring(object.SHA1, Preference{Packs: testCase.preferred}, NewOrder(testCase.live, cache))
+		private := New(object.SHA1, slices.Concat(testCase.preferred, testCase.live))
 		for key := range uint32(keyLimit) {
 			require.NotEmpty(t, private.ListFilterMatches(key))
 			require.Equal(t, private.ListFilterMatches(key), shared.ListFilterMatches(key))
@@ -68,7 +68,7 @@ func TestNewListBuildsOnlyTheTablesOfChangedSlots(t *testing.T) {
 	uploads, cache := generateUploads(2*minSharedPackCount, 16, 1000), newCountingRunCache()
 	countBuilds := func(live []*repostate.Pack, preferred ...*repostate.Pack) int {
 		cache.buildCount = 0
-		NewPreferring(object.SHA1, preferred, NewOrder(live), cache).ListFilterMatches(0)
+		NewPreferring(object.SHA1, Preference{Packs: preferred}, NewOrder(live, cache)).ListFilterMatches(0)
 		return cache.buildCount
 	}
 	require.Zero(t, countBuilds(uploads[:minSharedPackCount-1]))
@@ -88,13 +88,13 @@ func TestManyLookupsUseOneTable(t *testing.T) {
 }
 
 func BenchmarkFirstLookups(b *testing.B) {
-	var orders OrderCache
 	uploads := generateUploads(20_000, 200, 1<<32-1)
 	for _, cache := range []FilterRunCache{nil, newCountingRunCache()} {
 		b.Run(fmt.Sprint("shared=", cache != nil), func(b *testing.B) {
+			var orders OrderCache
 			b.ReportAllocs()
 			for b.Loop() {
-				list := NewPreferring(object.SHA1, []*repostate.Pack{uploads[rand.N(len(uploads))]}, orders.GetOrder(uploads), cache)
+				list := NewPreferring(object.SHA1, Preference{Packs: []*repostate.Pack{uploads[rand.N(len(uploads))]}}, orders.GetOrder(uploads, cache))
 				for range 30 {
 					list.ListFilterMatches(rand.Uint32())
 				}

@@ -1,6 +1,7 @@
 package packlist
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"weak"
@@ -9,52 +10,141 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const orderCacheSize = 64
+const (
+	orderCacheSize = 64
+	// MaxQuietPackCount is the number of packs up to which a request may read from all of them on speculation.
+	MaxQuietPackCount = 64
+	// NewestPackCount is the number of the newest merged packs that a search among more than MaxQuietPackCount reads
+	// together. It covers the packs of every size class that await their next merge.
+	NewestPackCount = 32
+)
 
-// Order holds the search orders of one state's live packs, from which a list is derived without reading each pack. It is immutable.
+// Order holds the search orders of one state's live packs. It builds each on first use, and is otherwise immutable.
 type Order struct {
 	live []*repostate.Pack
-	// oldPacks holds the optimized and the condemned packs.
-	oldPacks []*repostate.Pack
-	// getNewFirst puts the other packs before oldPacks.
-	getUsual, getNewFirst func() indexedList
+	// The trusted packs are filtered, and segments and merged without a filter. merged includes the large pushes.
+	trusted, condemned packClasses
+	runCache           FilterRunCache
+
+	// getBySize returns the order for a walk of history: the segments and the merged packs, each by descending size, and then the filtered packs.
+	getBySize func() *liveSequence
+	// getSegmentsFirst returns the order for objects that an index lacks, which are old, or just older than that index.
+	getSegmentsFirst func() *liveSequence
+	// getNewestFirst returns the order for recent objects beside several segments, each of which would cost a read.
+	getNewestFirst func() *liveSequence
 }
 
-type indexedList struct {
-	*List
-	ordinalByKey map[string]int
+// packClasses holds packs in log order.
+type packClasses struct{ segments, merged, filtered []*repostate.Pack }
+
+func (c *packClasses) addPack(added *repostate.Pack) {
+	switch {
+	case IsFiltered(added):
+		c.filtered = append(c.filtered, added)
+	case storedpack.IsOptimized(added.Summary):
+		c.segments = append(c.segments, added)
+	default:
+		c.merged = append(c.merged, added)
+	}
 }
 
-// NewOrder returns the Order of live.
-func NewOrder(live []*repostate.Pack) *Order {
-	order := &Order{live: live}
-	var uploads, merged []*repostate.Pack
+// NewOrder returns the Order of live. runCache may be nil.
+func NewOrder(live []*repostate.Pack, runCache FilterRunCache) *Order {
+	o := &Order{live: live, runCache: runCache}
 	for _, candidate := range live {
-		switch {
-		case candidate.Condemned || storedpack.IsOptimized(candidate.Summary):
-			order.oldPacks = append(order.oldPacks, candidate)
-		case IsFiltered(candidate):
-			uploads = append(uploads, candidate)
-		default:
-			merged = append(merged, candidate)
+		if candidate.Condemned {
+			o.condemned.addPack(candidate)
+		} else {
+			o.trusted.addPack(candidate)
 		}
 	}
-	order.getUsual = sync.OnceValue(func() indexedList { return newIndexedList(live) })
-	order.getNewFirst = sync.OnceValue(func() indexedList { return newIndexedList(order.oldPacks, uploads, merged) })
-	return order
+	getFiltered := sync.OnceValue(func() packGroup { return newFilteredGroup(o.trusted.filtered, runCache) })
+	o.getBySize = sync.OnceValue(func() *liveSequence {
+		return o.newSequence(newUnfilteredGroup(sortBySize(o.trusted.segments, o.trusted.merged)), getFiltered())
+	})
+	o.getSegmentsFirst = sync.OnceValue(func() *liveSequence {
+		sequence := o.newSequence(newUnfilteredGroup(sortBySize(o.trusted.segments)), getFiltered(), newUnfilteredGroup(o.listNewestMerged()))
+		sequence.isByAge = true
+		return sequence
+	})
+	o.getNewestFirst = sync.OnceValue(func() *liveSequence {
+		segments, merged := sortBySize(o.trusted.segments), o.listNewestMerged()
+		if !o.hasManyMergedPacks() {
+			return o.newSequence(getFiltered(), newUnfilteredGroup(slices.Concat(sortBySize(merged), segments)))
+		}
+		sequence := o.newSequence(getFiltered(), newUnfilteredGroup(slices.Concat(merged[:NewestPackCount], segments, merged[NewestPackCount:])))
+		sequence.isByAge = true
+		return sequence
+	})
+	return o
 }
 
-func newIndexedList(lastPacks []*repostate.Pack, firstGroups ...[]*repostate.Pack) indexedList {
-	list := &List{}
-	for _, packs := range firstGroups {
-		list.groups = append(list.groups, list.appendGroup(packs, false, false))
+func (o *Order) hasManyMergedPacks() bool { return len(o.trusted.merged) > MaxQuietPackCount }
+
+// listNewestMerged returns the trusted merged packs, the last added first. An object is in one that was added after its push.
+func (o *Order) listNewestMerged() []*repostate.Pack {
+	newest := slices.Clone(o.trusted.merged)
+	slices.Reverse(newest)
+	return newest
+}
+
+// sortBySize returns a new slice of the packs of classes. First come those that hold a whole tree of the default
+// branch, then the other optimized ones, and within each kind the largest. Under load a merged pack can outgrow them all.
+func sortBySize(classes ...[]*repostate.Pack) []*repostate.Pack {
+	packs := slices.Concat(classes...)
+	type rankedPack struct {
+		rank  uint64
+		index int
 	}
-	list.appendLivePacks(lastPacks)
-	ordinalByKey := make(map[string]int, len(list.Ordered))
-	for ordinal, listed := range list.Ordered {
-		ordinalByKey[listed.Key] = ordinal
+	ranked := make([]rankedPack, len(packs))
+	for index, listed := range packs {
+		kind := uint64(2)
+		if storedpack.HasPrefixLookup(listed.Summary) {
+			kind = 0
+		} else if storedpack.IsOptimized(listed.Summary) {
+			kind = 1
+		}
+		ranked[index] = rankedPack{kind<<32 | uint64(^listed.ObjectCount), index}
 	}
-	return indexedList{list, ordinalByKey}
+	slices.SortFunc(ranked, func(a, b rankedPack) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.index-b.index) })
+	sorted := make([]*repostate.Pack, len(packs))
+	for index, member := range ranked {
+		sorted[index] = packs[member.index]
+	}
+	return sorted
+}
+
+// liveSequence is the live packs in one search order, numbered from 0. The condemned ones follow the trusted ones.
+type liveSequence struct {
+	// order stays in its OrderCache while a list uses the sequence.
+	order                       *Order
+	groups                      groupList
+	trustedCount, readableCount int
+	// isByAge means that the merged packs are ordered newest first.
+	isByAge          bool
+	getOrdinalsByKey func() map[string]int
+	// getRecentPacks is valid only in the result of getBySize.
+	getRecentPacks func() recentPacks
+}
+
+func (o *Order) newSequence(trusted ...packGroup) *liveSequence {
+	s := &liveSequence{order: o, groups: groupList{}.appendGroups(trusted...)}
+	s.trustedCount, s.readableCount = s.groups.countPacks(), len(o.live)
+	for _, group := range []packGroup{newUnfilteredGroup(sortBySize(o.condemned.segments, o.condemned.merged)), newFilteredGroup(o.condemned.filtered, o.runCache)} {
+		group.isCondemned = true
+		s.groups = s.groups.appendGroups(group)
+	}
+	s.getOrdinalsByKey = sync.OnceValue(func() map[string]int {
+		ordinalsByKey := make(map[string]int, s.readableCount)
+		for _, group := range s.groups {
+			for index, listed := range group.packs {
+				ordinalsByKey[listed.Key] = group.firstOrdinal + index
+			}
+		}
+		return ordinalsByKey
+	})
+	s.getRecentPacks = sync.OnceValue(func() recentPacks { return newRecentPacks(trusted[0].packs, len(o.trusted.segments)) })
+	return s
 }
 
 // OrderCache shares an Order among the concurrent requests on a state with many packs. It keeps
@@ -64,17 +154,17 @@ type OrderCache struct {
 	orders [orderCacheSize]weak.Pointer[Order]
 }
 
-// GetOrder returns the Order of live, which must not change afterwards.
-func (c *OrderCache) GetOrder(live []*repostate.Pack) *Order {
+// GetOrder returns the Order of live, which must not change afterwards. runCache must be the same in every call.
+func (c *OrderCache) GetOrder(live []*repostate.Pack, runCache FilterRunCache) *Order {
 	if len(live) < minSharedPackCount {
-		return NewOrder(live)
+		return NewOrder(live, runCache)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := &c.orders[live[len(live)-1].Slot%orderCacheSize]
 	order := cached.Value()
 	if order == nil || !slices.Equal(order.live, live) {
-		order = NewOrder(live)
+		order = NewOrder(live, runCache)
 		*cached = weak.Make(order)
 	}
 	return order

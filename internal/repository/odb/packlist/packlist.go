@@ -1,8 +1,8 @@
-// Package packlist orders the live packs of a repository, and numbers their entries. It does no I/O.
+// Package packlist orders the packs that a request searches, and numbers their entries. It does no I/O.
 package packlist
 
 import (
-	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -11,94 +11,63 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/uploadindex"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// Location numbers the entries of a List, pack after pack. An object that
-// is in several packs is always known by its lowest location.
+// Location numbers the entries of a List, pack after pack. An object that is in several packs is
+// always known by its lowest location: that in the first of List.VisitCandidates that has it.
 type Location = uint32
 
 // NoLocation stands for an absent object.
 const NoLocation Location = math.MaxUint32
 
-// List is the live packs in their one fixed search order. It is immutable.
+// List is packs in one fixed search order, in which the index of a pack is its ordinal. It is immutable.
+//
+// It has three parts: the preferred packs, the uploads of an index, and the live packs. The first two only
+// save reads, and may repeat live packs. Lists share the last two, so a new list costs no time per pack of those.
 type List struct {
 	Format object.Format
-	// Ordered has the trusted packs before the condemned ones. Each of these two
-	// groups has the packs without a filter first, and then the packs with a
-	// filter in log order. Two more such groups hold the packs of UnreadableKeys. An index into it is an ordinal.
-	Ordered []*repostate.Pack
-	// UnreadableKeys names lost or damaged packs. They stay in the list, so that their objects are never taken for absent.
+	// Live is the live packs in log order.
+	Live []*repostate.Pack
+	// UnreadableKeys names lost or damaged packs. They come last, so that their objects are never taken for absent.
 	UnreadableKeys []string
-	// Starts has the first location of each pack, and then the total count.
-	Starts []Location
-	// Live is the argument of the constructor. The first PreferredCount of Ordered precede the groups: see NewPreferring.
-	Live           []*repostate.Pack
-	PreferredCount int
-	groups         []packGroup
-	runCache       FilterRunCache
-	// order keeps the argument of NewPreferring in its OrderCache.
-	order *Order
+
+	preferred []*repostate.Pack
+	isBusy    bool
+	// uploads is nil unless the list searches an index.
+	uploads *uploadindex.View
+	live    *liveSequence
+	// groups holds all three parts. No group is empty.
+	groups groupList
+	// firstLiveOrdinal is the number of packs in the first two parts, and unfilteredCount the result of CountUnfilteredPacks.
+	firstLiveOrdinal, unfilteredCount int
 }
 
-// packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
-type packGroup struct {
-	first, firstFiltered, end int
-	// filters is nil if no pack has a filter.
-	filters *filterIndex
-}
-
-// New orders the live packs of a state.
+// New returns the live packs of a state, in the order of Order.getBySize.
 func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string) *List {
+	var readable, unreadable []*repostate.Pack
+	for _, candidate := range live {
+		if slices.Contains(unreadableKeys, candidate.Key) {
+			unreadable = append(unreadable, candidate)
+		} else {
+			readable = append(readable, candidate)
+		}
+	}
+	sequence := NewOrder(readable, nil).getBySize()
+	sequence.groups = sequence.groups.appendGroups(NewOrder(unreadable, nil).getBySize().groups...)
 	list := &List{Format: format, Live: live, UnreadableKeys: unreadableKeys}
-	list.appendLivePacks(live)
+	list.appendLivePacks(sequence)
 	return list
 }
 
-func (l *List) appendLivePacks(live []*repostate.Pack) {
-	l.Ordered = slices.Grow(l.Ordered, len(live))
-	end := len(l.Ordered) + len(live)
-	for index := range 4 {
-		if len(l.Ordered) == end {
-			live = nil
-		}
-		l.groups = append(l.groups, l.appendGroup(live, index%2 == 1, index >= 2))
+func (l *List) appendLivePacks(sequence *liveSequence) {
+	l.live, l.firstLiveOrdinal = sequence, l.CountPacks()
+	l.groups = l.groups.appendGroups(sequence.groups...)
+	l.unfilteredCount = min(l.groups.countUnfilteredPacks(), l.CountTrustedPacks())
+	if l.firstLiveOrdinal > 0 {
+		l.unfilteredCount = min(l.unfilteredCount, len(l.preferred))
 	}
-	l.computeStarts()
-}
-
-func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable bool) packGroup {
-	group := packGroup{first: len(l.Ordered)}
-	var unfiltered []*repostate.Pack
-	for _, candidate := range live {
-		switch {
-		case candidate.Condemned != isCondemned || slices.Contains(l.UnreadableKeys, candidate.Key) != isUnreadable:
-		case IsFiltered(candidate):
-			l.Ordered = append(l.Ordered, candidate)
-		default:
-			unfiltered = append(unfiltered, candidate)
-		}
-	}
-	l.Ordered = slices.Insert(l.Ordered, group.first, unfiltered...)
-	group.firstFiltered, group.end = group.first+len(unfiltered), len(l.Ordered)
-	slices.SortStableFunc(l.Ordered[group.first:group.firstFiltered], compareUnfilteredPacks)
-	group.filters = newFilterIndex(l.Ordered[group.firstFiltered:group.end], l.runCache)
-	return group
-}
-
-// compareUnfilteredPacks puts first the packs that hold a whole tree of the default branch, then the other
-// optimized ones, and within each kind the largest. Under load a merged pack can outgrow them all.
-func compareUnfilteredPacks(a, b *repostate.Pack) int {
-	GetRank := func(listed *repostate.Pack) int {
-		switch {
-		case storedpack.HasPrefixLookup(listed.Summary):
-			return 0
-		case storedpack.IsOptimized(listed.Summary):
-			return 1
-		}
-		return 2
-	}
-	return cmp.Or(cmp.Compare(GetRank(a), GetRank(b)), cmp.Compare(b.ObjectCount, a.ObjectCount))
 }
 
 // IsFiltered reports whether the log holds a filter of the pack's IDs.
@@ -107,34 +76,58 @@ func IsFiltered(candidate *repostate.Pack) bool {
 	return isFound
 }
 
-func (l *List) computeStarts() {
-	l.Starts = make([]Location, len(l.Ordered)+1)
-	for ordinal, listed := range l.Ordered {
-		l.Starts[ordinal+1] = l.Starts[ordinal] + listed.ObjectCount
-	}
-}
-
 // GetMemorySize assumes that the filter tables have been built, for packs of a dozen objects.
-func (l *List) GetMemorySize() int { return 200 * len(l.Ordered) }
+func (l *List) GetMemorySize() int { return 200 * l.CountPacks() }
 
-// PrependPack returns a list in which first precedes the packs of l.
+// PrependPack returns a list in which first precedes the packs of l. It has no preferred packs, although it searches those of l.
 func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
-	list := &List{Format: format, Ordered: []*repostate.Pack{first}, groups: slices.Clone(l.groups)}
-	for index := range list.groups {
-		group := &list.groups[index]
-		group.first, group.firstFiltered, group.end = group.first+min(index, 1), group.firstFiltered+1, group.end+1
-	}
-	list.Starts = append(make([]Location, 1, len(l.Starts)+1), first.ObjectCount)
-	list.appendRange(l, 0, len(l.Ordered))
-	return list
+	list := *l
+	list.Format, list.preferred = format, nil
+	list.groups = groupList{}.appendGroups(newUnfilteredGroup([]*repostate.Pack{first})).appendGroups(l.groups...)
+	list.firstLiveOrdinal, list.unfilteredCount = l.firstLiveOrdinal+1, l.unfilteredCount+1
+	return &list
 }
 
-func (l *List) SplitLocation(at Location) (ordinal int, position uint32) {
-	if at < l.Starts[1] {
-		return 0, at
+// CountPacks returns the number of ordinals.
+func (l *List) CountPacks() int { return l.groups.countPacks() }
+
+// GetPack returns the pack at ordinal.
+func (l *List) GetPack(ordinal int) *repostate.Pack {
+	group := l.groups.findByOrdinal(ordinal)
+	return group.packs[ordinal-group.firstOrdinal]
+}
+
+// All yields each ordinal with its pack.
+func (l *List) All() iter.Seq2[int, *repostate.Pack] {
+	return func(yield func(int, *repostate.Pack) bool) {
+		for _, group := range l.groups {
+			for index, listed := range group.packs {
+				if !yield(group.firstOrdinal+index, listed) {
+					return
+				}
+			}
+		}
 	}
-	next, _ := slices.BinarySearch(l.Starts, at+1)
-	return next - 1, at - l.Starts[next-1]
+}
+
+// HasSamePacks reports whether each location means the same entry in l and in other.
+func (l *List) HasSamePacks(other *List) bool {
+	return l == other || slices.EqualFunc(l.groups, other.groups, func(a, b packGroup) bool { return a.uploads == b.uploads && slices.Equal(a.packs, b.packs) })
+}
+
+// GetStart returns the first location of the pack at ordinal or, from CountPacks on, the number of locations.
+func (l *List) GetStart(ordinal int) Location {
+	if group := l.groups.findByOrdinal(ordinal); group != nil {
+		return group.getStart(ordinal - group.firstOrdinal)
+	}
+	return l.groups.countLocations()
+}
+
+// SplitLocation returns the pack of a location, and the position in that pack.
+func (l *List) SplitLocation(at Location) (ordinal int, position uint32) {
+	group := l.groups.findByLocation(at)
+	index := group.findIndex(at)
+	return group.firstOrdinal + index, at - group.getStart(index)
 }
 
 // JoinLocation returns NoLocation unless isFound is set.
@@ -142,18 +135,18 @@ func (l *List) JoinLocation(ordinal int, position uint32, isFound bool) Location
 	if !isFound {
 		return NoLocation
 	}
-	return l.Starts[ordinal] + position
+	return l.GetStart(ordinal) + position
 }
 
-// GetLaterTableBytes returns the size of the lookup tables of all packs but the first.
+// GetLaterTableBytes returns the size of the lookup tables of all live packs but the first.
 func (l *List) GetLaterTableBytes() int64 {
-	return int64(l.Starts[len(l.Ordered)]-l.Starts[min(1, len(l.Ordered))]) * storedpack.LookupBytesPerObject
+	return int64(l.groups.countLocations()-l.GetStart(max(l.firstLiveOrdinal, 1))) * storedpack.LookupBytesPerObject
 }
 
 // RemoveFirstPack returns the members of locations that are not in the first pack.
 func (l *List) RemoveFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
 	later := locations.Clone()
-	later.RemoveRange(0, uint64(l.Starts[min(1, len(l.Ordered))]))
+	later.RemoveRange(0, uint64(l.GetStart(1)))
 	return later
 }
 
@@ -161,45 +154,37 @@ func (l *List) RemoveFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
 // ordinals of the packs that may have an ID with the given key: those without
 // a filter, and those whose filter matches.
 func (l *List) VisitCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
+	l.VisitCandidatesBelow(key, math.MaxInt, visit)
+}
+
+// VisitCandidatesBelow is VisitCandidates for the ordinals below endOrdinal.
+func (l *List) VisitCandidatesBelow(key uint32, endOrdinal int, visit func(ordinal int, isFilterMatch bool) bool) {
 	for index := range l.groups {
-		group := &l.groups[index]
-		for ordinal := group.first; ordinal < group.firstFiltered; ordinal++ {
-			if !visit(ordinal, false) {
-				return
-			}
-		}
-		if group.filters != nil && !group.filters.visitMatches(key, group.firstFiltered, visit) {
+		if group := &l.groups[index]; group.firstOrdinal >= endOrdinal || !group.visitCandidates(key, endOrdinal, visit) {
 			return
 		}
 	}
 }
 
-// ListNearestCandidates returns the packs besides the one at origin that may have key: those whose
-// filter matches, and then the others by their distance from it in the log. A larger pack spans more of the log.
-func (l *List) ListNearestCandidates(key uint32, origin int) (ordinals []int) {
-	l.VisitCandidates(key, func(ordinal int, _ bool) bool {
-		if ordinal != origin {
-			ordinals = append(ordinals, ordinal)
+// ListFilterMatches returns the ordinals of the trusted packs whose filter has key.
+func (l *List) ListFilterMatches(key uint32) (ordinals []int) {
+	for index := range l.groups {
+		if group := &l.groups[index]; !group.isUnfiltered {
+			group.visitCandidates(key, l.CountTrustedPacks(), func(ordinal int, _ bool) bool {
+				ordinals = append(ordinals, ordinal)
+				return true
+			})
 		}
-		return true
-	})
-	getDistance := func(ordinal int) float64 {
-		a, b := l.Ordered[origin], l.Ordered[ordinal]
-		if IsFiltered(b) {
-			return 0
-		}
-		return math.Abs(float64(a.Slot)-float64(b.Slot)) / float64(a.Size+b.Size)
 	}
-	slices.SortStableFunc(ordinals, func(a, b int) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	return ordinals
 }
 
-// CountUnfilteredPacks returns the number of first packs that are trusted and have no filter.
-func (l *List) CountUnfilteredPacks() int { return l.groups[0].firstFiltered }
+// CountUnfilteredPacks returns the number of first packs that are trusted and have no filter. They are all preferred, or all live.
+func (l *List) CountUnfilteredPacks() int { return l.unfilteredCount }
 
 // CountOptimizedPacks returns the number of first packs that are trusted, optimized and have no filter.
 func (l *List) CountOptimizedPacks() (count int) {
-	for count < l.CountUnfilteredPacks() && storedpack.IsOptimized(l.Ordered[count].Summary) {
+	for count < l.unfilteredCount && storedpack.IsOptimized(l.GetPack(count).Summary) {
 		count++
 	}
 	return count
@@ -208,14 +193,17 @@ func (l *List) CountOptimizedPacks() (count int) {
 // JoinOptimizedKeys identifies the packs that CountOptimizedPacks counts, and their order.
 func (l *List) JoinOptimizedKeys() string {
 	var packKeys strings.Builder
-	for _, listed := range l.Ordered[:l.CountOptimizedPacks()] {
-		packKeys.WriteString(listed.Key)
+	for ordinal := range l.CountOptimizedPacks() {
+		packKeys.WriteString(l.GetPack(ordinal).Key)
 	}
 	return packKeys.String()
 }
 
+// CountTrustedPacks returns the number of first packs that are neither condemned nor unreadable.
+func (l *List) CountTrustedPacks() int { return l.firstLiveOrdinal + l.live.trustedCount }
+
+// CountReadablePacks returns the number of packs before those of UnreadableKeys.
+func (l *List) CountReadablePacks() int { return l.firstLiveOrdinal + l.live.readableCount }
+
 // IsCondemned reports whether a location is in a condemned pack.
-func (l *List) IsCondemned(at Location) bool {
-	live := l.groups[len(l.groups)-4:]
-	return at >= l.Starts[live[1].first] && (at < l.Starts[live[2].first] || at >= l.Starts[live[3].first])
-}
+func (l *List) IsCondemned(at Location) bool { return l.groups.findByLocation(at).isCondemned }

@@ -1,6 +1,7 @@
 package packlist_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestLookupPrefersTrustedPacks(t *testing.T) {
 		f.AddCompactedPack(commit).Condemned = true
 		f.AddPack(nil, nil)
 		f.AddPack([]object.ID{commit}, nil)
-		infos, err := f.OpenColdSnapshot().Lookup(f.Context, []object.ID{commit, f.GetTree(commit)})
+		infos, err := f.OpenColdView().Lookup(f.Context, []object.ID{commit, f.GetTree(commit)})
 		require.NoError(t, err)
 		require.Equal(t, []object.Type{object.TypeCommit, object.TypeTree}, []object.Type{infos[0].Type, infos[1].Type})
 		require.Equal(t, []bool{false, true}, []bool{infos[0].Condemned, infos[1].Condemned})
@@ -32,9 +33,15 @@ func TestLookupAmongManyUploadsReadsOne(t *testing.T) {
 			blobs = append(blobs, f.AddObject(object.TypeBlob, "", f.GenerateBytes(10)))
 			f.AddPack(blobs[len(blobs)-1:], nil)
 		}
-		f.RequireContent(f.OpenColdSnapshot(), blobs[1234])
+		f.RequireContent(f.OpenColdView(), blobs[1234])
 		require.Equal(t, odbtest.Cost{RoundTrips: 1, RequestCount: 1}, f.GetCost())
 	})
+}
+
+func TestListIsQuietUpTo64LivePacks(t *testing.T) {
+	for packCount, isQuiet := range map[int]bool{64: true, 65: false} {
+		require.Equal(t, isQuiet, packlist.New(object.SHA1, slices.Repeat([]*repostate.Pack{{}}, packCount)).IsQuiet())
+	}
 }
 
 func TestSearchOrderAndLocations(t *testing.T) {
@@ -49,9 +56,11 @@ func TestSearchOrderAndLocations(t *testing.T) {
 
 	packs := packlist.New(f.Format, f.State.Packs)
 
-	require.Equal(t, []*repostate.Pack{optimized, larger, large, olderUpload, newerUpload, condemned}, packs.Ordered)
+	expected := []*repostate.Pack{optimized, larger, large, olderUpload, newerUpload, condemned}
+	require.Equal(t, len(expected), packs.CountPacks())
 	require.Equal(t, 3, packs.CountUnfilteredPacks())
-	for ordinal, listed := range packs.Ordered {
+	for ordinal, listed := range packs.All() {
+		require.Same(t, expected[ordinal], listed)
 		for _, position := range []uint32{0, listed.ObjectCount - 1} {
 			at := packs.JoinLocation(ordinal, position, true)
 			actualOrdinal, actualPosition := packs.SplitLocation(at)
@@ -74,7 +83,7 @@ func TestPrependPackKeepsEveryGroupSearchable(t *testing.T) {
 
 	var isCondemned []bool
 	list.VisitCandidates(0, func(ordinal int, _ bool) bool {
-		isCondemned = append(isCondemned, list.IsCondemned(list.Starts[ordinal]))
+		isCondemned = append(isCondemned, list.IsCondemned(list.GetStart(ordinal)))
 		return true
 	})
 

@@ -2,45 +2,101 @@ package packlist
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// oldSegmentRatio is the ratio of object counts within which a segment counts as one of the largest.
-const oldSegmentRatio = 4
+const (
+	// oldSegmentRatio is the ratio of object counts within which a segment counts as one of the largest.
+	oldSegmentRatio = 4
+	// speculationRatio is the number of packs that a search reads together for each that it has searched in vain.
+	speculationRatio = 3
+)
 
-// IsSegmented reports whether the list starts with several segments, each of which a search for a new object would read.
-func (l *List) IsSegmented() bool { return l.PreferredCount == 0 && l.CountOptimizedPacks() >= 2 }
+// IsBusy returns Preference.IsBusy, which an index implies.
+func (l *List) IsBusy() bool { return l.isBusy }
 
-// ListRecentPacks returns the ordinals of the trusted packs without a filter, except the largest segments, the newest first.
-func (l *List) ListRecentPacks() (ordinals []int) {
-	var largestCount uint32
-	segmentCount := l.CountOptimizedPacks()
-	for _, segment := range l.Ordered[:segmentCount] {
-		largestCount = max(largestCount, segment.ObjectCount)
-	}
-	for ordinal, listed := range l.Ordered[:l.CountUnfilteredPacks()] {
-		if ordinal >= segmentCount || listed.ObjectCount < largestCount/oldSegmentRatio {
-			ordinals = append(ordinals, ordinal)
-		}
-	}
-	slices.SortStableFunc(ordinals, func(a, b int) int { return cmp.Compare(l.Ordered[b].Slot, l.Ordered[a].Slot) })
-	return ordinals
+// IsQuiet reports whether the live packs are few and stable enough for speculative reads in any of them.
+func (l *List) IsQuiet() bool { return !l.isBusy && len(l.Live) <= MaxQuietPackCount }
+
+// HasManyMergedPacks reports whether more than MaxQuietPackCount trusted packs are neither optimized nor filtered.
+func (l *List) HasManyMergedPacks() bool { return l.live.order.hasManyMergedPacks() }
+
+// PrefersRecentPacks reports whether the list has only live packs, of which the first probably lack a recent object:
+// they are several segments, or many merged packs, or the repository is busy. Each would cost a read.
+func (l *List) PrefersRecentPacks() bool {
+	return l.firstLiveOrdinal == 0 && !l.live.isByAge && (l.isBusy || l.HasManyMergedPacks() || l.CountOptimizedPacks() >= 2)
 }
 
-// CountTrustedPacks returns the number of first packs that are neither condemned nor unreadable.
-func (l *List) CountTrustedPacks() int { return l.groups[len(l.groups)-4].end }
+// recentPacks holds ordinals of the trusted packs without a filter.
+type recentPacks struct {
+	// newest omits the largest segments.
+	newest, searchOrder []int
+}
 
-// CountReadablePacks returns the number of packs before those of UnreadableKeys.
-func (l *List) CountReadablePacks() int { return l.groups[len(l.groups)-2].first }
-
-// ListFilterMatches returns the ordinals of the trusted packs whose filter has key.
-func (l *List) ListFilterMatches(key uint32) (ordinals []int) {
-	l.VisitCandidates(key, func(ordinal int, isFilterMatch bool) bool {
-		isTrusted := ordinal < l.CountTrustedPacks()
-		if isFilterMatch && isTrusted {
-			ordinals = append(ordinals, ordinal)
+// newRecentPacks orders unfiltered, of which the first segmentCount are segments.
+func newRecentPacks(unfiltered []*repostate.Pack, segmentCount int) (recent recentPacks) {
+	var largestCount uint32
+	for _, segment := range unfiltered[:segmentCount] {
+		largestCount = max(largestCount, segment.ObjectCount)
+	}
+	var largest []int
+	slots := make([]uint64, len(unfiltered))
+	for ordinal, listed := range unfiltered {
+		if slots[ordinal] = listed.Slot; ordinal < segmentCount && listed.ObjectCount >= largestCount/oldSegmentRatio {
+			largest = append(largest, ordinal)
+		} else {
+			recent.newest = append(recent.newest, ordinal)
 		}
-		return isTrusted
-	})
+	}
+	slices.SortFunc(recent.newest, func(a, b int) int { return cmp.Or(cmp.Compare(slots[b], slots[a]), a-b) })
+	if recent.searchOrder = recent.newest; len(unfiltered)-segmentCount > MaxQuietPackCount {
+		recent.searchOrder = slices.Concat(recent.newest[:NewestPackCount], largest, recent.newest[NewestPackCount:])
+	}
+	return recent
+}
+
+// ListRecentPacks returns the ordinals of the trusted packs without a filter, except the largest segments, the
+// newest first. Callers must not modify them. It is for a list with PrefersRecentPacks.
+func (l *List) ListRecentPacks() []int { return l.live.getRecentPacks().newest }
+
+// ListRecentSearchOrder is ListRecentPacks, except that among many merged packs the largest segments follow the first NewestPackCount.
+func (l *List) ListRecentSearchOrder() []int { return l.live.getRecentPacks().searchOrder }
+
+// SearchesByAge reports whether the order of the list has its merged packs newest first.
+func (l *List) SearchesByAge() bool { return l.live.isByAge }
+
+// GetSpeculationLimit returns the number of packs without a filter that a search by age, after searchedCount of them,
+// should read in one round. So the reads follow the age of the object, and the rounds its logarithm.
+func (l *List) GetSpeculationLimit(searchedCount int) int {
+	if !l.HasManyMergedPacks() {
+		return math.MaxInt
+	}
+	return max(NewestPackCount, speculationRatio*searchedCount)
+}
+
+// ListNearestPacks returns up to MaxQuietPackCount packs without a filter, besides the
+// one at origin, by their distance from that in the log. A larger pack spans more of the log.
+// In a busy repository, a chain of recent commits rarely continues in a segment.
+func (l *List) ListNearestPacks(origin int) (ordinals []int) {
+	var distances []float64
+	from := l.GetPack(origin)
+	skipsSegments := l.isBusy && !storedpack.IsOptimized(from.Summary)
+	for _, group := range l.groups {
+		for index := 0; group.isUnfiltered && index < len(group.packs); index++ {
+			to, ordinal := group.packs[index], group.firstOrdinal+index
+			distance := math.Abs(float64(from.Slot)-float64(to.Slot)) / float64(from.Size+to.Size)
+			isUnlikely := skipsSegments && storedpack.IsOptimized(to.Summary)
+			if ordinal == origin || isUnlikely || len(ordinals) == MaxQuietPackCount && distance >= distances[len(distances)-1] {
+				continue
+			}
+			rank, _ := slices.BinarySearchFunc(distances, distance, func(known, added float64) int { return cmp.Or(cmp.Compare(known, added), -1) })
+			count := min(len(ordinals)+1, MaxQuietPackCount)
+			ordinals, distances = slices.Insert(ordinals, rank, ordinal)[:count], slices.Insert(distances, rank, distance)[:count]
+		}
+	}
 	return ordinals
 }

@@ -17,7 +17,7 @@ func TestReadAllDecodesARepeatedCommitOnce(t *testing.T) {
 		Tree: f.GetTree(root), Parents: slices.Repeat([]object.ID{root}, 100), Author: signature, Committer: signature,
 	}))
 	f.AddPack([]object.ID{merge, root}, nil)
-	reader := f.OpenColdSnapshot().GetReader()
+	reader := f.OpenColdView().GetReader()
 	locations, err := reader.Commits.RequireAll(f.Context, []object.ID{merge, root, merge})
 	require.NoError(t, err)
 

@@ -39,7 +39,7 @@ func (p *CommitProbe) TryRead(id object.ID, at packlist.Location) (commit Commit
 	packs := p.commits.index.Packs
 	ordinal, _ := packs.SplitLocation(at)
 	for _, parent := range p.record.Parents {
-		p.parentLocations = append(p.parentLocations, packs.JoinLocation(ordinal, parent, parent < packs.Ordered[ordinal].ObjectCount))
+		p.parentLocations = append(p.parentLocations, packs.JoinLocation(ordinal, parent, parent < packs.GetPack(ordinal).ObjectCount))
 	}
 	if ordinal > 0 { // A later search would have to read the tables of the packs before it.
 		p.commits.locator.commitLocations.Store(id, at)

@@ -31,7 +31,7 @@ const (
 // FindLowestLocations returns the lowest location of the object at each of
 // copies. Only in the first pack is a location known to be the lowest.
 func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitmap) (*roaring.Bitmap, error) {
-	if copies.IsEmpty() || copies.Maximum() < l.index.Packs.Starts[1] {
+	if copies.IsEmpty() || copies.Maximum() < l.index.Packs.GetStart(1) {
 		return copies, nil
 	}
 	later := l.index.Packs.RemoveFirstPack(copies)
@@ -61,8 +61,14 @@ func (l *Locator) visitDuplicates(ctx context.Context, later *roaring.Bitmap, vi
 		if err != nil {
 			return err
 		}
-		resolved := slices.Clone(locations)
-		err = l.visitLocationsBelow(ctx, ids, locations, func(_ *blockcache.Access, index int, at packlist.Location, _ *storedpack.Row) error {
+		resolved, limits := slices.Clone(locations), slices.Clone(locations)
+		for index := 0; l.index.Packs.HasIndex() && index < len(limits); index++ {
+			// The index may omit this upload for the key, and the object is then known by a higher location.
+			if ordinal, _ := l.index.Packs.SplitLocation(limits[index]); l.index.Packs.IsIndexedUpload(ordinal) {
+				limits[index] = packlist.NoLocation
+			}
+		}
+		err = l.visitLocationsBelow(ctx, ids, limits, func(_ *blockcache.Access, index int, at packlist.Location, _ *storedpack.Row) error {
 			resolved[index] = at
 			return nil
 		})
@@ -82,7 +88,7 @@ func (l *Locator) visitDuplicates(ctx context.Context, later *roaring.Bitmap, vi
 // does not depend on the number of packs, in each of which a search would look for each object.
 func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitmap) (err error) {
 	packs := l.index.Packs
-	objectCount, count := int64(packs.Starts[packs.CountUnfilteredPacks()]), int64(locations.GetCardinality())
+	objectCount, count := int64(packs.GetStart(packs.CountUnfilteredPacks())), int64(locations.GetCardinality())
 	if objectCount == 0 || count < max(minScannedCopies, objectCount/maxScanRatio) {
 		return nil
 	}
@@ -99,7 +105,7 @@ func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitm
 			scanned, err = l.loadLookupTables(access, int64(keyRange), int64(rangesPerRound))
 		}
 		for ordinal := 0; err == nil && ordinal < len(scanned); ordinal++ {
-			start, firstKey := packs.Starts[ordinal], keyRange*keyRangeSize
+			start, firstKey := packs.GetStart(ordinal), keyRange*keyRangeSize
 			err = scanned[ordinal].VisitKeys(access, firstKey, firstKey+keyRangeSize-1, func(key, position uint32) {
 				index, at := key%keyRangeSize>>shift, start+position
 				word, bit := &seenKeys[index/64], uint64(1)<<(index%64)

@@ -34,7 +34,7 @@ type DerivedKey struct {
 // context key, variant must be comparable and of a type that only its package uses.
 func NewDerivedKey(packs *packlist.List, at packlist.Location, variant any) DerivedKey {
 	ordinal, position := packs.SplitLocation(at)
-	return DerivedKey{packKey: packs.Ordered[ordinal].Key, position: position, variant: variant}
+	return DerivedKey{packKey: packs.GetPack(ordinal).Key, position: position, variant: variant}
 }
 
 // GetDerived returns the result that was stored under key.

@@ -28,13 +28,13 @@ func (l *Locator) loadSegmentDuplicates(ctx context.Context, copies *roaring.Bit
 		return known, nil
 	}
 	packKeys := packs.JoinOptimizedKeys()
-	key, end := NewDerivedKey(packs, 0, duplicatesVariant(packKeys)), packs.Starts[count]
+	key, end := NewDerivedKey(packs, 0, duplicatesVariant(packKeys)), packs.GetStart(count)
 	known, isCached := GetDerived[segmentDuplicates](l.derived, key)
 	if isCached || copies.Rank(end-1) < uint64(max(minScannedCopies, end/maxScanRatio)) {
 		return known, nil
 	}
 	later := roaring.New()
-	later.AddRange(uint64(packs.Starts[1]), uint64(end))
+	later.AddRange(uint64(packs.GetStart(1)), uint64(end))
 	known.end = end
 	err := l.visitDuplicates(ctx, later, func(duplicate, original packlist.Location) {
 		known.duplicates, known.originals = append(known.duplicates, duplicate), append(known.originals, original)

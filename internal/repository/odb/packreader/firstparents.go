@@ -3,6 +3,7 @@ package packreader
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -92,12 +93,28 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 		return packlist.NoLocation, expectedID, err
 	}
 	key := storedpack.GetKey(&expectedID)
-	ordinals := f.commits.index.Packs.ListNearestCandidates(key, stored.File.Tag)
+	ordinals := f.commits.locator.listNearestCandidates(key, stored.File.Tag)
 	// A match in a table that is in memory makes the other tables unnecessary.
-	if parent, err = f.commits.locator.locateAnyKey(access.NewProbe(), ordinals, key); errors.Is(err, blockcache.ErrDeferred) {
+	parent, err = f.commits.locator.locateAnyKey(access.NewProbe(), ordinals, key)
+	switch {
+	case !errors.Is(err, blockcache.ErrDeferred):
+	case stored.Filter != nil && f.commits.index.Packs.HasIndex(): // From upload to upload, each link would cost a round trip.
+		err = nil
+	default:
 		parent, err = f.commits.locator.locateAnyKey(access, ordinals, key)
 	}
 	return parent, expectedID, err
+}
+
+// listNearestCandidates returns the packs besides the one at origin whose filter has key, and then the nearest ones without a filter.
+func (l *Locator) listNearestCandidates(key uint32, origin int) []int {
+	nearest, isKnown := l.nearestPacks.Load(origin)
+	if !isKnown {
+		nearest = l.index.Packs.ListNearestPacks(origin)
+		l.nearestPacks.Store(origin, nearest)
+	}
+	matches := slices.DeleteFunc(l.index.Packs.ListFilterMatches(key), func(ordinal int) bool { return ordinal == origin })
+	return append(matches, nearest.([]int)...)
 }
 
 // confirmLinks cuts each chain before its first link to another object with the same key.

@@ -51,7 +51,7 @@ func TestParentWithTheKeyOfAnotherCommit(t *testing.T) {
 				}
 				for _, tip := range tips {
 					expected := f.ListReachable([]object.ID{tip})
-					set := f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil)
+					set := f.SelectHistory(f.OpenColdView(), []object.ID{tip}, nil)
 					f.RequireMembers(expected, set)
 					require.NoError(t, set.Add(f.Context, slices.Repeat(expected, 128)...)) // Enough keys to join in both passes.
 					f.RequireMembers(expected, set)
@@ -64,7 +64,7 @@ func TestParentWithTheKeyOfAnotherCommit(t *testing.T) {
 
 // requireChain checks that ReadCommits returns only first-parent ancestors of tip.
 func requireChain(f *odbtest.Fixture, tip object.ID) (commitCount int) {
-	chains, err := f.OpenColdSnapshot().ReadCommits(f.Context, []object.ID{tip}, 1000)
+	chains, err := f.OpenColdView().ReadCommits(f.Context, []object.ID{tip}, 1000)
 	require.NoError(f.T, err)
 	for _, commit := range chains[0] {
 		references := append([]object.ID{commit.Tree}, commit.Parents...)

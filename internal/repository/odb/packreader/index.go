@@ -2,7 +2,6 @@ package packreader
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -14,21 +13,19 @@ import (
 type Index struct {
 	Packs  *packlist.List
 	Blocks *blockcache.Reader
-	// opened is indexed by ordinal, and filled on demand.
-	opened []atomic.Pointer[storedpack.Pack]
+	opened openedPacks
 }
 
 func (x *Index) OpenPack(ordinal int) (*storedpack.Pack, error) {
-	if stored := x.opened[ordinal].Load(); stored != nil {
+	if stored := x.opened.getPack(ordinal); stored != nil {
 		return stored, nil
 	}
-	stored, err := OpenStoredPack(x.Blocks, x.Packs.Ordered[ordinal])
+	stored, err := OpenStoredPack(x.Blocks, x.Packs.GetPack(ordinal))
 	if err != nil {
 		return nil, err
 	}
 	stored.File.Tag = ordinal
-	x.opened[ordinal].CompareAndSwap(nil, stored)
-	return x.opened[ordinal].Load(), nil
+	return x.opened.addPack(ordinal, stored), nil
 }
 
 // OpenStoredPack opens a pack that need not be in any list. It does no I/O.
@@ -65,7 +62,7 @@ func (x *Index) requireRowAndEntry(access *blockcache.Access, at packlist.Locati
 	if err != nil {
 		return err
 	}
-	sections, row := x.Packs.Ordered[stored.File.Tag].Sections, stored.GetRowsSpan(position, 1)
+	sections, row := x.Packs.GetPack(stored.File.Tag).Sections, stored.GetRowsSpan(position, 1)
 	if sections == nil {
 		return nil
 	}

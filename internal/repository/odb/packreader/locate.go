@@ -29,9 +29,10 @@ type Locator struct {
 	derived    *DerivedCache
 	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
 	commitLocations sync.Map
-	// isSegmented and getRecentPacks cache the results of packlist.List.
-	isSegmented    bool
-	getRecentPacks func() []int
+	// nearestPacks maps an ordinal to its packlist.List.ListNearestPacks.
+	nearestPacks sync.Map
+	// searchesRecentFirst makes a search for any copy start with locateRecent.
+	searchesRecentFirst bool
 }
 
 // packSearch returns the location of an object in the pack at ordinal, or NoLocation.
@@ -92,15 +93,12 @@ func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search pac
 		return found
 	}
 	probe, remainingCount := access.NewProbe(), maxProbedPackCount
-	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
-		if ordinal >= l.InterchangeableCount {
-			return false
-		}
+	l.index.Packs.VisitCandidatesBelow(key, l.InterchangeableCount, func(ordinal int, _ bool) bool {
 		if at, err := search(probe, ordinal); err == nil {
 			found = at
 		}
 		remainingCount--
-		return found == packlist.NoLocation && remainingCount > 0 && ordinal+1 < l.InterchangeableCount
+		return found == packlist.NoLocation && remainingCount > 0
 	})
 	return found
 }
@@ -109,22 +107,26 @@ func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search pac
 // load in the same round. A key in several small packs is skipped: it is a
 // popular base that completed thin packs, so an earlier pack has it too.
 func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, deferredOrdinal int, search packSearch) {
-	var matches []int
-	likelyCount := l.prefetcher.countLikelyPacks(deferredOrdinal)
+	packs, likelyCount := l.index.Packs, l.prefetcher.countLikelyPacks(deferredOrdinal)
 	if likelyCount <= deferredOrdinal+1 {
 		return
 	}
-	l.index.Packs.VisitCandidates(key, func(ordinal int, isFilterMatch bool) bool {
-		if ordinal >= likelyCount {
+	var matches []int
+	searchedCount, speculatedCount := 0, 0
+	packs.VisitCandidatesBelow(key, likelyCount, func(ordinal int, isFilterMatch bool) bool {
+		switch {
+		case len(matches) > 0 && packs.IsIndexedUpload(matches[0]) && !packs.IsIndexedUpload(ordinal):
 			return false
-		}
-		if isFilterMatch && ordinal >= l.index.Packs.PreferredCount {
+		case isFilterMatch && ordinal >= len(packs.ListPreferred()):
 			matches = append(matches, ordinal)
-		} else if ordinal > deferredOrdinal {
-			at, _ := search(access, ordinal)
-			return at == packlist.NoLocation && !isFilterMatch && ordinal+1 < likelyCount
+			return len(matches) < 2
+		case ordinal <= deferredOrdinal:
+			searchedCount++
+			return true
 		}
-		return len(matches) < 2
+		at, _ := search(access, ordinal)
+		speculatedCount++
+		return at == packlist.NoLocation && !isFilterMatch && (!packs.SearchesByAge() || speculatedCount < packs.GetSpeculationLimit(searchedCount))
 	})
 	if len(matches) == 1 {
 		_, _ = search(access, matches[0])

@@ -42,7 +42,7 @@ func (l *Locator) VisitLocations(ctx context.Context, ids []object.ID, visit loc
 
 // VisitForReading is VisitAnyCopies for a caller that will read the objects.
 func (l *Locator) VisitForReading(ctx context.Context, ids []object.ID, visit locationVisitor) error {
-	if l.isSegmented {
+	if l.searchesRecentFirst {
 		return l.VisitAnyCopies(ctx, ids, visit)
 	}
 	s := batchSearch{locator: l, ids: ids, limits: slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids)), loadsEntries: len(ids) <= maxEarlyEntryCount}
@@ -76,7 +76,7 @@ func (s *batchSearch) findCandidates(ctx context.Context) error {
 	}
 	return s.locator.index.Blocks.RunBatch(ctx, len(s.keys), func(access *blockcache.Access, item int) error {
 		key, index := s.keys[item].GetRank(), s.keys[item].GetIndex()
-		if s.candidates[index] <= s.locator.index.Packs.Starts[joinedCount] {
+		if s.candidates[index] <= s.locator.index.Packs.GetStart(joinedCount) {
 			return nil
 		}
 		at, err := s.locator.searchPacks(access, key, func(access *blockcache.Access, ordinal int) (packlist.Location, error) {

@@ -1,7 +1,6 @@
 package packreader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,7 +35,7 @@ func (l *Locator) matchesManyUploads(ids []object.ID) bool {
 // VisitAnyCopies is VisitLocations for a caller that needs only one trusted copy of each object, if there is one.
 // Most requests are for new objects, so it searches the largest segments only for the IDs that the other packs lack.
 func (l *Locator) VisitAnyCopies(ctx context.Context, ids []object.ID, visit locationVisitor) error {
-	if !l.isSegmented || len(ids) > maxRecentSearchCount || l.matchesManyUploads(ids) {
+	if !l.searchesRecentFirst || len(ids) > maxRecentSearchCount || l.matchesManyUploads(ids) {
 		return l.VisitLocations(ctx, ids, visit)
 	}
 	var oldIDs []object.ID
@@ -73,9 +72,9 @@ func (l *Locator) locateAnyCopies(ctx context.Context, ids []object.ID) ([]packl
 	})
 }
 
-// locateRecent is Locate for any copy outside the largest segments. Their tables load together, unless a filter matches.
+// locateRecent is Locate for any copy in a filter match or in packlist.List.ListRecentSearchOrder, whose tables load together.
 func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
-	if !l.isSegmented {
+	if !l.searchesRecentFirst {
 		return packlist.NoLocation, nil
 	}
 	if known, isKnown := l.commitLocations.Load(*id); isKnown && !l.index.Packs.IsCondemned(known.(packlist.Location)) {
@@ -89,12 +88,15 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 			return at, err
 		}
 	}
-	for _, ordinal := range l.getRecentPacks() {
-		at, err := l.LocateInPack(access, ordinal, id, row)
+	ordinals := l.index.Packs.ListRecentSearchOrder()
+	for index := 0; index < len(ordinals); index++ {
+		at, err := l.LocateInPack(access, ordinals[index], id, row)
 		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
 			return at, err
 		}
-		resultErr = cmp.Or(resultErr, err)
+		if resultErr == nil && err != nil {
+			resultErr, ordinals = err, ordinals[:index+min(l.index.Packs.GetSpeculationLimit(index), len(ordinals)-index)]
+		}
 	}
 	return packlist.NoLocation, resultErr
 }

@@ -23,6 +23,8 @@ type Prefetcher struct {
 	scope atomic.Int32
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.
 	smallPackRoundCount atomic.Int32
+	// unrelatedRoundCount counts, in a busy repository, the sequential loads that missed no segment.
+	unrelatedRoundCount atomic.Int32
 }
 
 // ReadAhead returns only once the loads have started, also if another goroutine starts
@@ -31,6 +33,10 @@ func (p *Prefetcher) ReadAhead(ctx context.Context, expected readahead.Scope, he
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.scope.Load() >= expected {
+		return
+	}
+	if expected == readahead.ScopeUploads {
+		p.scope.Store(expected)
 		return
 	}
 	spans := p.listPreferredSpans(expected)
@@ -57,7 +63,7 @@ func (p *Prefetcher) listPreferredSpans(expected readahead.Scope) (spans []block
 
 // listMainPackSpans also makes lookups start with the prefix if that holds the tree of head.
 func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID) []blockcache.Span {
-	if p.mainOrdinal == len(p.index.Packs.Ordered) {
+	if p.mainOrdinal == p.index.Packs.CountPacks() {
 		return nil
 	}
 	stored, err := p.index.OpenPack(p.mainOrdinal)
@@ -66,10 +72,10 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 	}
 	stored.PrefersPrefix.Store(stored.HasTreeInPrefix(head))
 	spans := readahead.ListFirstSpans(stored, expected)
-	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.IsSegmented() {
+	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.PrefersRecentPacks() {
 		spans = p.listRecentSpans(expected)
 	}
-	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.PreferredCount == 0 {
+	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.GetFirstLiveOrdinal() == 0 {
 		for _, ordinal := range readahead.ListHeadUploads(p.index.Packs, head) {
 			if upload, err := p.index.OpenPack(ordinal); err == nil {
 				spans = append(spans, upload.GetFileSpan())
@@ -79,9 +85,9 @@ func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID)
 	return spans
 }
 
-// listRecentSpans returns the indexes of the packs that hold the newest history of a repository with several segments.
+// listRecentSpans returns the indexes of the packs that hold the newest history of a repository with several segments, if it is quiet.
 func (p *Prefetcher) listRecentSpans(expected readahead.Scope) []blockcache.Span {
-	if expected < readahead.ScopeHistory || !readahead.IsQuiet(p.index.Packs) {
+	if expected < readahead.ScopeHistory || !p.index.Packs.IsQuiet() {
 		return nil
 	}
 	var recent []*storedpack.Pack
@@ -96,21 +102,20 @@ func (p *Prefetcher) listRecentSpans(expected readahead.Scope) []blockcache.Span
 // countLikelyPacks returns the number of first packs in which a lookup should go on while the pack at deferredOrdinal loads.
 func (p *Prefetcher) countLikelyPacks(deferredOrdinal int) int {
 	packs := p.index.Packs
-	switch isPreferred := deferredOrdinal < packs.PreferredCount; {
-	case isPreferred && packlist.IsFiltered(packs.Ordered[deferredOrdinal]):
+	switch isLive := deferredOrdinal >= packs.GetFirstLiveOrdinal(); {
+	case !isLive && packlist.IsFiltered(packs.GetPack(deferredOrdinal)):
 		return 0
-	case isPreferred && (packs.HasLayers() || !readahead.IsQuiet(packs)), p.isAwaitingPrefix():
-		return packs.PreferredCount
+	case p.isAwaitingPrefix():
+		return len(packs.ListPreferred())
+	case !isLive && (packs.HasLayers() || !packs.IsQuiet()):
+		return packs.GetFirstLiveOrdinal()
 	}
 	return packs.CountReadablePacks()
 }
 
 // isAwaitingPrefix reports whether the request expects its objects in a prefix that is still loading.
 func (p *Prefetcher) isAwaitingPrefix() bool {
-	if p.mainOrdinal == len(p.index.opened) {
-		return false
-	}
-	stored, scope := p.index.opened[p.mainOrdinal].Load(), p.scope.Load()
+	stored, scope := p.index.opened.getPack(p.mainOrdinal), p.scope.Load()
 	return stored != nil && stored.PrefersPrefix.Load() && scope < readahead.ScopeHistory &&
 		slices.ContainsFunc(readahead.ListFirstSpans(stored, scope), func(span blockcache.Span) bool { return !span.IsLoaded() })
 }
@@ -118,18 +123,22 @@ func (p *Prefetcher) isAwaitingPrefix() bool {
 // planRound is a blockcache.ReadAheadFunc.
 func (p *Prefetcher) planRound(ctx context.Context, missed blockcache.Round) []blockcache.Span {
 	packs, newestSmallPack := p.index.Packs, -1
-	round := readahead.Round{Round: missed, PackCount: len(packs.Ordered), CanRetainTables: p.index.Blocks.CanRetain(packs.GetLaterTableBytes())}
+	round := readahead.Round{Round: missed, IsQuiet: packs.IsQuiet(), ReadsUploadEnds: packs.HasWarmIndex(), CanRetainTables: p.index.Blocks.CanRetain(packs.GetLaterTableBytes())}
 	for _, miss := range round.Misses {
 		ordinal := miss.File.Tag
-		stored := p.index.opened[ordinal].Load()
+		stored := p.index.opened.getPack(ordinal)
 		round.MissedPacks = append(round.MissedPacks, stored)
-		if ordinal <= p.mainOrdinal && p.scope.Load() == readahead.NoScope && miss.Overlaps(stored.GetLookupSpan()) {
+		if ordinal <= p.mainOrdinal && !packs.IsBusy() && p.scope.Load() == readahead.NoScope && miss.Overlaps(stored.GetLookupSpan()) {
 			p.ReadAhead(ctx, readahead.ScopeHistory, object.ID{})
 		}
-		if stored.Filter != nil {
+		if stored.Filter != nil && !packs.IsIndexedUpload(ordinal) && !packs.HasWarmIndex() {
 			newestSmallPack = max(newestSmallPack, ordinal)
 		}
 	}
+	if packs.IsBusy() && !slices.ContainsFunc(round.MissedPacks, (*storedpack.Pack).IsOptimized) {
+		p.unrelatedRoundCount.Add(1)
+	}
+	round.UnrelatedRoundCount = int(p.unrelatedRoundCount.Load())
 	if newestSmallPack >= 0 {
 		round.OlderSmallPacks = p.listOlderSmallPacks(newestSmallPack, readahead.GetSmallPackLimit(int(p.smallPackRoundCount.Add(1))))
 	}

@@ -5,7 +5,6 @@ package packreader
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -33,11 +32,11 @@ type Reader struct {
 // New does no I/O.
 func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *Reader {
 	r := &Reader{Derived: derived, cache: cache}
-	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: make([]atomic.Pointer[storedpack.Pack], len(packs.Ordered))}
+	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: newOpenedPacks(packs.CountPacks())}
 	r.Prefetcher = Prefetcher{index: &r.Index, mainOrdinal: packs.FindMainPack()}
-	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher, isSegmented: packs.IsSegmented(), getRecentPacks: sync.OnceValue(packs.ListRecentPacks)}
+	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher, searchesRecentFirst: packs.PrefersRecentPacks()}
 	r.Contents = ContentReader{index: &r.Index}
-	r.Contents.cache.initialize(packs.Ordered)
+	r.Contents.cache.initialize(packs.Live)
 	r.Commits = CommitReader{index: &r.Index, locator: &r.Locator, contents: &r.Contents, derived: derived}
 	return r
 }
@@ -46,11 +45,11 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 // the packs of r. It shares no derived results, because first has no key.
 func (r *Reader) PrependPack(first *storedpack.Pack) *Reader {
 	combined := New(r.cache, nil, r.Packs.PrependPack(first.Format, &repostate.Pack{ObjectCount: first.ObjectCount}))
-	combined.opened[0].Store(first)
+	combined.opened.addPack(0, first)
 	combined.Locator.InterchangeableCount = r.Locator.InterchangeableCount + 1
-	if ordinal := r.Prefetcher.mainOrdinal; ordinal < len(r.opened) && r.opened[ordinal].Load() != nil {
-		reopened, _ := combined.OpenPack(ordinal + 1) // r has opened the same pack.
-		reopened.PrefersPrefix.Store(r.opened[ordinal].Load().PrefersPrefix.Load())
+	if main := r.opened.getPack(r.Prefetcher.mainOrdinal); main != nil {
+		reopened, _ := combined.OpenPack(r.Prefetcher.mainOrdinal + 1) // r has opened the same pack.
+		reopened.PrefersPrefix.Store(main.PrefersPrefix.Load())
 	}
 	return combined
 }

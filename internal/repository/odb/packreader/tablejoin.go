@@ -23,7 +23,7 @@ func (l *Locator) countJoinedPacks(keyCount int) int {
 	if keyCount*count < minJoinedSearches || l.index.Packs.GetLaterTableBytes() < minJoinedTableBytes {
 		return 0
 	}
-	if first := l.index.opened[0].Load(); first != nil && first.PrefersPrefix.Load() {
+	if first := l.index.opened.getPack(0); first != nil && first.PrefersPrefix.Load() {
 		return 0
 	}
 	return count
@@ -52,14 +52,14 @@ func (s *batchSearch) joinTables(ctx context.Context, packCount int) error {
 	var indexes []int
 	return s.locator.index.Blocks.RunBatch(ctx, len(parts), func(access *blockcache.Access, item int) error {
 		ordinal := parts[item].ordinal
-		start := s.locator.index.Packs.Starts[ordinal]
+		start := s.locator.index.Packs.GetStart(ordinal)
 		keys, indexes = keys[:0], indexes[:0]
 		for _, key := range parts[item].keys {
 			if s.candidates[key.GetIndex()] > start {
 				keys, indexes = append(keys, key.GetRank()), append(indexes, key.GetIndex())
 			}
 		}
-		return s.locator.index.opened[ordinal].Load().JoinKeys(access, keys, func(keyIndex int, position uint32) error {
+		return s.locator.index.opened.getPack(ordinal).JoinKeys(access, keys, func(keyIndex int, position uint32) error {
 			return s.addMatch(access, indexes[keyIndex], start+position)
 		})
 	})

@@ -41,7 +41,7 @@ type Commit struct {
 // Build returns the index of commits, which are in the first pack of reader, in ascending order. It is nil if it would cover none.
 // treeBytes is the inflated size of the trees of that pack.
 func Build(ctx context.Context, reader *packreader.Reader, known *KnownChanges, commits []Commit, treeBytes int64) ([]byte, error) {
-	objectCount := reader.Packs.Starts[1]
+	objectCount := reader.Packs.GetStart(1)
 	output, remainingCount := encoder{postings: map[pathKey]postingList{}}, maxChangesPerObject*int(objectCount)
 	remainingBytes := minReadBytes + readBytesPerObject*int64(objectCount) + readBytesPerTreeByte*treeBytes
 	for batch := range slices.Chunk(commits, concurrentGroupCount*commitsPerGroup) {

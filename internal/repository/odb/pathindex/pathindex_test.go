@@ -25,7 +25,7 @@ func searchHistory(t *testing.T, objects *repotest.Objects, commitCount int, pat
 	for index := range commitCount {
 		commits = append(commits, objects.AddCommit(index, trees[min(index, len(trees)-1)], commits[max(index-1, 0):]...))
 	}
-	reader := objects.OpenSnapshot(t, commits[commitCount-1]).GetReader()
+	reader := objects.OpenView(t, commits[commitCount-1]).GetReader()
 	locations, err := reader.Commits.RequireAll(t.Context(), commits)
 	require.NoError(t, err)
 	search, err := pathindex.SearchPath(t.Context(), reader, path)
@@ -89,11 +89,11 @@ func TestMergedPackIndexesItsLongestChainFromAllLivePacks(t *testing.T) {
 	cache, err := odb.NewCache(f.Bucket, odb.CacheOptions{})
 	require.NoError(t, err)
 	defer cache.Close()
-	empty := cache.OpenSnapshot(&repostate.State{}, func(context.Context) (*repostate.State, error) { return f.State, nil })
+	empty := cache.OpenView(&repostate.State{}, func(context.Context) (*repostate.State, error) { return f.State, nil })
 
 	f.AddPack(f.ListReachable(commits[1:], commits[0]), &trailer.GraphInput{Objects: empty, IsMerge: true})
 
-	reader := f.OpenColdSnapshot().GetReader()
+	reader := f.OpenColdView().GetReader()
 	locations, err := reader.Commits.RequireAll(t.Context(), commits[1:])
 	require.NoError(t, err)
 	search, err := pathindex.SearchPath(t.Context(), reader, "d0")

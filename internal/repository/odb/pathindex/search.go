@@ -32,7 +32,7 @@ type runsVariant struct{}
 func SearchPath(ctx context.Context, reader *packreader.Reader, path string) (*Search, error) {
 	search, key := &Search{packs: reader.Packs, results: map[int]packResult{}}, hashPath(path)
 	return search, reader.Blocks.RunBatch(ctx, reader.Packs.CountReadablePacks(), func(access *blockcache.Access, ordinal int) (err error) {
-		if storedpack.HasPathIndex(reader.Packs.Ordered[ordinal].Summary) {
+		if storedpack.HasPathIndex(reader.Packs.GetPack(ordinal).Summary) {
 			search.results[ordinal], err = searchPack(reader, access, ordinal, key)
 		}
 		return err
@@ -60,7 +60,7 @@ func searchPack(reader *packreader.Reader, access *blockcache.Access, ordinal in
 	if err != nil {
 		return result, err
 	}
-	runsKey := packreader.NewDerivedKey(reader.Packs, reader.Packs.Starts[ordinal], runsVariant{})
+	runsKey := packreader.NewDerivedKey(reader.Packs, reader.Packs.GetStart(ordinal), runsVariant{})
 	runs, hasRuns := packreader.GetDerived[[]commitRun](reader.Derived, runsKey)
 	if !hasRuns {
 		if runs, hasRuns = decodeRuns(readRange(offsetSize*(bucketCount+2), runsEnd)); hasRuns && err == nil {
@@ -128,7 +128,7 @@ func (s *Search) ListStops(at packlist.Location, maxCount int) (stops []packlist
 func (s *Search) ListLikelyStops(maxCount int) (stops []packlist.Location) {
 	var changes []packlist.Location
 	for ordinal, result := range s.results {
-		start := s.packs.Starts[ordinal]
+		start := s.packs.GetStart(ordinal)
 		longest := slices.MaxFunc(result.runs, func(a, b commitRun) int { return cmp.Compare(a.end-a.first, b.end-b.first) })
 		unchanged := Search{packs: s.packs, results: map[int]packResult{ordinal: {runs: result.runs}}}
 		for _, entry := range []packlist.Location{start + result.runs[0].first, start + longest.first} {

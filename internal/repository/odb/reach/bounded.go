@@ -18,7 +18,7 @@ var errNoNearBitmap = errors.New("no bitmap within the limit of the walk")
 func (s *Set) TryAddHistory(ctx context.Context, commits []object.ID, maxObjectCount int) (isAdded bool, _ error) {
 	locations, err := s.reader.Commits.RequireAll(ctx, commits)
 	// Each member of a later pack's bitmap would be searched in the packs before it.
-	if err != nil || slices.ContainsFunc(locations, func(at packlist.Location) bool { return at >= s.reader.Packs.Starts[1] }) {
+	if err != nil || slices.ContainsFunc(locations, func(at packlist.Location) bool { return at >= s.reader.Packs.GetStart(1) }) {
 		return false, err
 	}
 	history := s.Clone()

@@ -46,7 +46,7 @@ func ComputeChanges(ctx context.Context, reader *packreader.Reader, commits []pa
 		return err
 	}
 	groupSize := commitsPerDiffGroup
-	if len(commits) > 0 && slices.Max(commits) >= reader.Packs.Starts[1] {
+	if len(commits) > 0 && slices.Max(commits) >= reader.Packs.GetStart(1) {
 		groupSize = len(commits) // Groups in different packs would evict each other's indexes.
 	}
 	group, ctx := errgroup.WithContext(ctx)

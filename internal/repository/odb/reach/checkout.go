@@ -29,7 +29,7 @@ var errCheckoutLimit = errors.New("the tree exceeds MaxCheckoutDepth or maxCheck
 // for each subtree, so a similar tree costs only the directories that differ: see journal/checkouts.md.
 //
 // Members need not be at their lowest locations. So Subtract may leave a common object, and a pack needs RemoveDuplicates.
-func NewCheckoutSet(ctx context.Context, objects *odb.Snapshot, root object.ID, omitsBlobs bool) (*Set, error) {
+func NewCheckoutSet(ctx context.Context, objects *odb.View, root object.ID, omitsBlobs bool) (*Set, error) {
 	set := NewSet(objects)
 	walk := checkoutWalk{reader: set.reader, cache: newClosureCache(set.reader, omitsBlobs), nodes: map[packlist.Location]*treeNode{}}
 	closure, err := walk.walkTree(ctx, root)

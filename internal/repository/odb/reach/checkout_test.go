@@ -21,16 +21,16 @@ func TestCheckoutSetsOfOneCacheFollowChangingPacks(t *testing.T) {
 	for seed := range uint64(6) {
 		f := odbtest.NewFixture(t, object.Format(seed%2), seed, 0)
 		f.AddRandomPacks()
-		source, ids := f.OpenColdSnapshot(), f.ListReachable(f.Commits)
+		source, ids := f.OpenColdView(), f.ListReachable(f.Commits)
 		original := f.State.Packs
 		for range 30 {
 			commit := odbtest.PickRandom(f.Random, f.Commits)
 			f.Random.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
 			f.AddPack(ids[:len(ids)/20], nil)
 			copies := slices.Clone(f.State.Packs[max(len(original), len(f.State.Packs)-3):])
-			snapshot := source.NewSource(packlist.NewPreferring(f.Format, copies, packlist.NewOrder(original), nil)).OpenSnapshot()
+			view := source.NewSource(packlist.NewPreferring(f.Format, packlist.Preference{Packs: copies}, packlist.NewOrder(original, nil))).OpenView()
 
-			set, err := reach.NewCheckoutSet(f.Context, snapshot, f.GetTree(commit), false)
+			set, err := reach.NewCheckoutSet(f.Context, view, f.GetTree(commit), false)
 
 			require.NoError(t, err)
 			require.NoError(t, set.RemoveDuplicates(f.Context))
@@ -49,12 +49,12 @@ func TestCheckoutSetHoldsOneOfTwoCopies(t *testing.T) {
 	files["copy"] = files["d0/d0/d0/f0"]
 	second := f.AddCommit(files, first)
 	live := []*repostate.Pack{f.AddPack(f.ListReachable(f.Commits), nil)}
-	snapshot := f.OpenColdSnapshot()
-	before, err := reach.NewCheckoutSet(f.Context, snapshot, f.GetTree(first), false)
+	view := f.OpenColdView()
+	before, err := reach.NewCheckoutSet(f.Context, view, f.GetTree(first), false)
 	require.NoError(t, err)
-	packs := packlist.NewPreferring(f.Format, []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}, packlist.NewOrder(live), nil)
+	packs := packlist.NewPreferring(f.Format, packlist.Preference{Packs: []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}}, packlist.NewOrder(live, nil))
 
-	after, err := reach.NewCheckoutSet(f.Context, snapshot.NewSource(packs).OpenSnapshot(), f.GetTree(second), false)
+	after, err := reach.NewCheckoutSet(f.Context, view.NewSource(packs).OpenView(), f.GetTree(second), false)
 
 	require.NoError(t, err)
 	require.Equal(t, before.Len()+1, after.Len())
@@ -72,7 +72,7 @@ func TestCheckoutSetOnBothSidesOfTheDepthLimit(t *testing.T) {
 			entry.ID = objects.AddTree(entry)
 			entry.Mode = object.ModeTree
 		}
-		set, err := reach.NewCheckoutSet(t.Context(), objects.OpenSnapshot(t), entry.ID, true)
+		set, err := reach.NewCheckoutSet(t.Context(), objects.OpenView(t), entry.ID, true)
 		require.NoError(t, err)
 		require.Equal(t, depth+blobCount, set.Len())
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // minCachedClosureSize is the smallest closure whose cache entry is cheaper than a walk.
@@ -17,8 +18,8 @@ type checkoutVariant struct{ omitsBlobs, hasLayers bool }
 
 // packRanges is the part of a closure that is in one pack.
 type packRanges struct {
-	packKey string
-	ranges  []positionRange
+	pack   *repostate.Pack
+	ranges []positionRange
 }
 
 type positionRange struct{ first, end uint32 }
@@ -27,12 +28,12 @@ type positionRange struct{ first, end uint32 }
 type closureCache struct {
 	reader  *packreader.Reader
 	variant checkoutVariant
-	// starts maps the key of each readable pack to its first location. It is filled on demand.
-	starts map[string]packlist.Location
+	// starts maps a pack to its first location, or to NoLocation if it is absent or unreadable. It is filled on demand.
+	starts map[*repostate.Pack]packlist.Location
 }
 
 func newClosureCache(reader *packreader.Reader, omitsBlobs bool) *closureCache {
-	return &closureCache{reader: reader, variant: checkoutVariant{omitsBlobs, reader.Packs.HasLayers()}}
+	return &closureCache{reader: reader, variant: checkoutVariant{omitsBlobs, reader.Packs.HasLayers()}, starts: map[*repostate.Pack]packlist.Location{}}
 }
 
 // getClosure returns nil unless the closure of the tree at a location is cached, and the reader has all its packs.
@@ -43,7 +44,7 @@ func (c *closureCache) getClosure(at packlist.Location) *roaring.Bitmap {
 	}
 	var locations []packlist.Location
 	for _, part := range parts {
-		start, isListed := c.findStart(part.packKey)
+		start, isListed := c.findStart(part.pack)
 		if !isListed {
 			return nil
 		}
@@ -56,18 +57,14 @@ func (c *closureCache) getClosure(at packlist.Location) *roaring.Bitmap {
 	return roaring.BitmapOf(locations...)
 }
 
-func (c *closureCache) findStart(packKey string) (packlist.Location, bool) {
-	if packs := c.reader.Packs; c.starts == nil {
-		c.starts = make(map[string]packlist.Location, len(packs.Ordered))
-		for ordinal, listed := range packs.Ordered {
-			c.starts[listed.Key] = packs.Starts[ordinal]
-		}
-		for _, key := range packs.UnreadableKeys {
-			delete(c.starts, key)
-		}
+func (c *closureCache) findStart(pack *repostate.Pack) (packlist.Location, bool) {
+	start, isKnown := c.starts[pack]
+	if packs := c.reader.Packs; !isKnown {
+		ordinal, isListed := packs.FindOrdinal(pack)
+		start = packs.JoinLocation(ordinal, 0, isListed && ordinal < packs.CountReadablePacks())
+		c.starts[pack] = start
 	}
-	start, isListed := c.starts[packKey]
-	return start, isListed
+	return start, start != packlist.NoLocation
 }
 
 func (c *closureCache) setClosure(at packlist.Location, closure *roaring.Bitmap) {
@@ -79,10 +76,10 @@ func (c *closureCache) setClosure(at packlist.Location, closure *roaring.Bitmap)
 	for first, end := range closure.Ranges() {
 		for uint64(first) < end {
 			ordinal, position := packs.SplitLocation(first)
-			if key := packs.Ordered[ordinal].Key; len(parts) == 0 || parts[len(parts)-1].packKey != key {
-				parts, byteCount = append(parts, packRanges{packKey: key}), byteCount+int(unsafe.Sizeof(packRanges{}))
+			if listed := packs.GetPack(ordinal); len(parts) == 0 || parts[len(parts)-1].pack != listed {
+				parts, byteCount = append(parts, packRanges{pack: listed}), byteCount+int(unsafe.Sizeof(packRanges{}))
 			}
-			count, part := min(packlist.Location(end), packs.Starts[ordinal+1])-first, &parts[len(parts)-1]
+			count, part := min(packlist.Location(end), packs.GetStart(ordinal+1))-first, &parts[len(parts)-1]
 			part.ranges, byteCount = append(part.ranges, positionRange{position, position + count}), byteCount+int(unsafe.Sizeof(positionRange{}))
 			first += count
 		}

@@ -32,7 +32,7 @@ func (w *walk) addImportedTrees(ctx context.Context) error {
 	if len(w.uncompared) < minDeltaOrderCommits {
 		return nil
 	}
-	packEnd, key := w.reader.Packs.Starts[1], packreader.NewDerivedKey(w.reader.Packs, 0, closureVariant{})
+	packEnd, key := w.reader.Packs.GetStart(1), packreader.NewDerivedKey(w.reader.Packs, 0, closureVariant{})
 	commits := packlist.NewBitmap(w.uncompared)
 	commits.RemoveRange(uint64(packEnd), uint64(packlist.NoLocation))
 	if commits.GetCardinality() < minDeltaOrderCommits {
@@ -69,7 +69,7 @@ func (c commitClosure) isUsableFor(commits *roaring.Bitmap) bool {
 // findClosure returns the trees roots and everything below them. It visits each
 // directory level in delta order, so that a tree's base is still in the content cache.
 func (w *walk) findClosure(ctx context.Context, roots []object.ID) (*roaring.Bitmap, error) {
-	set := &Set{snapshot: w.set.snapshot, reader: w.reader, members: roaring.New()}
+	set := &Set{view: w.set.view, reader: w.reader, members: roaring.New()}
 	ranks, err := rankInDeltaOrder(ctx, w.reader)
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func (w *walk) findClosure(ctx context.Context, roots []object.ID) (*roaring.Bit
 type deltaRanks []uint32
 
 func rankInDeltaOrder(ctx context.Context, reader *packreader.Reader) (deltaRanks, error) {
-	objectCount := reader.Packs.Starts[1]
+	objectCount := reader.Packs.GetStart(1)
 	firstPack := roaring.New()
 	firstPack.AddRange(0, uint64(objectCount))
 	var stack []packlist.Location

@@ -11,7 +11,7 @@ import (
 // clientObjects through such deltas alone, each after its base, and a set of the other members.
 func (s *Set) SplitForwardDeltas(ctx context.Context, clientObjects *Set) (deltas []storedpack.ForwardDelta, others *Set, err error) {
 	atClient, others := s.getMembersOf(clientObjects), s.Clone()
-	if s.members.IsEmpty() || s.members.Minimum() >= s.reader.Packs.Starts[1] {
+	if s.members.IsEmpty() || s.members.Minimum() >= s.reader.Packs.GetStart(1) {
 		return nil, others, s.err
 	}
 	// Only in the first pack is a position also the lowest location.

@@ -30,7 +30,7 @@ func (s *Set) ContainsEach(ctx context.Context, ids []object.ID) ([]bool, error)
 // ContainsCopy is ContainsEach for one object. It needs no lookup if reader is that of s,
 // and has the object at a location in its first pack. at may be NoLocation.
 func (s *Set) ContainsCopy(ctx context.Context, id object.ID, reader *packreader.Reader, at packlist.Location) (bool, error) {
-	if reader == s.reader && at < reader.Packs.Starts[1] {
+	if reader == s.reader && at < reader.Packs.GetStart(1) {
 		return s.members.Contains(at), s.err
 	}
 	isMember, err := s.ContainsEach(ctx, []object.ID{id})
@@ -40,16 +40,17 @@ func (s *Set) ContainsCopy(ctx context.Context, id object.ID, reader *packreader
 // findMember requires that end exceeds every member.
 func (s *Set) findMember(access *blockcache.Access, id *object.ID, end packlist.Location) (isMember bool, resultErr error) {
 	var row storedpack.Row
-	starts := s.reader.Packs.Starts
-	s.reader.Packs.VisitCandidates(storedpack.GetKey(id), func(ordinal int, _ bool) bool {
-		hasLastMember := starts[ordinal] < end && end <= starts[ordinal+1]
-		if !hasLastMember && !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
+	packs := s.reader.Packs
+	lastOrdinal, _ := packs.SplitLocation(end - 1)
+	packs.VisitCandidatesBelow(storedpack.GetKey(id), lastOrdinal+1, func(ordinal int, _ bool) bool {
+		start, packEnd := packs.GetStart(ordinal), packs.GetStart(ordinal+1)
+		if ordinal != lastOrdinal && !s.members.IntersectsWithInterval(uint64(start), uint64(packEnd)) {
 			return true
 		}
 		stored, err := s.reader.OpenPack(ordinal)
 		if err == nil {
-			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(id), min(end, starts[ordinal+1])-starts[ordinal], func(position uint32) (bool, error) {
-				if !s.members.Contains(starts[ordinal] + position) {
+			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(id), min(end, packEnd)-start, func(position uint32) (bool, error) {
+				if !s.members.Contains(start + position) {
 					return false, nil
 				}
 				return stored.HasIDAt(access, position, id, &row)

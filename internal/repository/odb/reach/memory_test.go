@@ -47,12 +47,12 @@ func TestMemoryOfChangeListDoesNotGrowWithParentCount(t *testing.T) {
 	}
 	tips := []object.ID{addCommitOfTree(f, trees[0], parents...)}
 	stored := f.AddPack(f.ListReachable(tips), nil)
-	snapshot := f.OpenColdSnapshot()
+	view := f.OpenColdView()
 
-	allocatedBytes := odbtest.MeasureAllocation(func() { require.NoError(t, reach.NewSet(snapshot).AddChanges(f.Context, tips)) })
+	allocatedBytes := odbtest.MeasureAllocation(func() { require.NoError(t, reach.NewSet(view).AddChanges(f.Context, tips)) })
 
 	assert.Less(t, allocatedBytes, stored.Size)
-	f.RequireMembers(f.ListReachable(tips), f.SelectHistory(snapshot, tips, nil))
+	f.RequireMembers(f.ListReachable(tips), f.SelectHistory(view, tips, nil))
 }
 
 func TestMemoryOfWalkDoesNotGrowWithRepeatedEntries(t *testing.T) {
@@ -64,12 +64,12 @@ func TestMemoryOfWalkDoesNotGrowWithRepeatedEntries(t *testing.T) {
 	}
 	tips := []object.ID{addCommitOfTree(f, f.AddObject(object.TypeTree, "root", object.EncodeTree(entries), trees...))}
 	stored := f.AddPack(f.ListReachable(tips), nil)
-	snapshot := f.OpenColdSnapshot()
-	f.RequireContent(snapshot, trees...)
+	view := f.OpenColdView()
+	f.RequireContent(view, trees...)
 
 	for name, selectObjects := range map[string]func() *reach.Set{
-		"change list": func() *reach.Set { return f.SelectHistory(snapshot, tips, nil) },
-		"tree walk":   func() *reach.Set { return f.SelectShallow(snapshot, tips[0]) },
+		"change list": func() *reach.Set { return f.SelectHistory(view, tips, nil) },
+		"tree walk":   func() *reach.Set { return f.SelectShallow(view, tips[0]) },
 	} {
 		allocatedBytes := odbtest.MeasureAllocation(func() { f.RequireMembers(f.ListReachable(tips), selectObjects()) })
 		assert.Less(t, allocatedBytes, 5*stored.Size, name)

@@ -3,22 +3,21 @@ package reach
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// AddPacks adds every object of packs, which must be among the packs of the set's snapshot.
+// AddPacks adds every object of packs, which must be among the packs of the set's view.
 func (s *Set) AddPacks(ctx context.Context, packs ...*repostate.Pack) error {
 	list, copies := s.reader.Packs, roaring.New()
 	for _, added := range packs {
-		ordinal := slices.IndexFunc(list.Ordered, func(listed *repostate.Pack) bool { return listed.Key == added.Key })
-		if ordinal < 0 {
+		ordinal, isListed := list.FindOrdinal(added)
+		if !isListed {
 			return errPacksReplaced
 		}
-		copies.AddRange(uint64(list.Starts[ordinal]), uint64(list.Starts[ordinal+1]))
+		copies.AddRange(uint64(list.GetStart(ordinal)), uint64(list.GetStart(ordinal+1)))
 	}
 	lowest, err := s.reader.Locator.FindLowestLocations(ctx, copies)
 	if err == nil {
@@ -40,9 +39,9 @@ func (s *Set) Select(locations *roaring.Bitmap) *Set {
 // SelectCondemned returns a set of the members whose odb.Info has Condemned. It does no I/O.
 func (s *Set) SelectCondemned() *Set {
 	list, condemned := s.reader.Packs, roaring.New()
-	for ordinal, listed := range list.Ordered {
+	for ordinal, listed := range list.All() {
 		if listed.Condemned {
-			condemned.AddRange(uint64(list.Starts[ordinal]), uint64(list.Starts[ordinal+1]))
+			condemned.AddRange(uint64(list.GetStart(ordinal)), uint64(list.GetStart(ordinal+1)))
 		}
 	}
 	return s.Select(condemned)

@@ -89,7 +89,7 @@ func (w *walk) addExternals(ctx context.Context, bitmaps []bitmapExternals, pare
 			if located, err = w.locateExternals(ctx, bitmaps[index:index+1]); err != nil {
 				return err
 			}
-			if !located.leaves.IsEmpty() && located.leaves.Maximum() < packs.Starts[packs.CountOptimizedPacks()] {
+			if !located.leaves.IsEmpty() && located.leaves.Maximum() < packs.GetStart(packs.CountOptimizedPacks()) {
 				w.reader.Derived.Set(key, located, len(variant)+int(located.leaves.GetSizeInBytes())+cap(located.commits)*packreader.IDBytes)
 			}
 		}

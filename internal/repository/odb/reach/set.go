@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -17,20 +16,20 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
-// Set is a set of objects of one Snapshot. It is bound to the packs that
+// Set is a set of objects of one View. It is bound to the packs that
 // were live when it was created, so its methods can fail with ErrPackMissing:
-// use it inside Snapshot.Retry. It must not be used concurrently with a change.
+// use it inside View.Retry. It must not be used concurrently with a change.
 type Set struct {
-	snapshot *odb.Snapshot
-	reader   *packreader.Reader
-	members  *roaring.Bitmap
+	view    *odb.View
+	reader  *packreader.Reader
+	members *roaring.Bitmap
 	// err is set once the set has been combined with one of other packs.
 	err error
 }
 
 // NewSet returns an empty set.
-func NewSet(objects *odb.Snapshot) *Set {
-	return &Set{snapshot: objects, reader: objects.GetReader(), members: roaring.New()}
+func NewSet(objects *odb.View) *Set {
+	return &Set{view: objects, reader: objects.GetReader(), members: roaring.New()}
 }
 
 // Selection is a Set and a second one, as locations of the same packs. Callers must not modify it.
@@ -42,7 +41,7 @@ type Selection struct {
 
 // GetSelection returns the locations of the members of s and of others, which may be nil.
 func (s *Set) GetSelection(others *Set) (Selection, error) {
-	selection := Selection{Source: s.snapshot.NewSource(s.reader.Packs), Reader: s.reader, Members: s.members, Others: s.getMembersOf(others)}
+	selection := Selection{Source: s.view.NewSource(s.reader.Packs), Reader: s.reader, Members: s.members, Others: s.getMembersOf(others)}
 	return selection, s.err
 }
 
@@ -81,7 +80,7 @@ func (s *Set) Subtract(other *Set) { s.members.AndNot(s.getMembersOf(other)) }
 func (s *Set) getMembersOf(other *Set) *roaring.Bitmap {
 	switch {
 	case other == nil:
-	case other.err != nil || other.reader != s.reader && !slices.Equal(other.reader.Packs.Ordered, s.reader.Packs.Ordered):
+	case other.err != nil || !other.reader.Packs.HasSamePacks(s.reader.Packs):
 		s.err = errPacksReplaced
 	default:
 		return other.members
@@ -129,7 +128,7 @@ func (s *Set) visitRows(ctx context.Context, visit func(at packlist.Location, ro
 	return s.reader.VisitRows(ctx, s.members, visit)
 }
 
-// PrefetchTrees is Snapshot.Prefetch for the trees among the members. It needs no lookup.
+// PrefetchTrees is View.Prefetch for the trees among the members. It needs no lookup.
 func (s *Set) PrefetchTrees(ctx context.Context) error {
 	var trees []packlist.Location
 	err := s.visitRows(ctx, func(at packlist.Location, row *storedpack.Row) error {

@@ -18,9 +18,9 @@ func TestHistoryOfTagsTreesAndBlobs(t *testing.T) {
 		blob := f.AddObject(object.TypeBlob, "", nil)
 		tips := []object.ID{f.AddTag(f.AddTag(f.AddRootCommit(3, 10))), f.AddTag(f.GetTree(f.AddRootCommit(3, 10))), f.AddTag(blob)}
 		f.AddPack(f.ListReachable(tips), &trailer.GraphInput{Tips: tips})
-		snapshot := f.OpenColdSnapshot()
-		f.RequireMembers(f.ListReachable(tips), f.SelectHistory(snapshot, tips, nil))
-		f.RequireContent(snapshot, blob)
+		view := f.OpenColdView()
+		f.RequireMembers(f.ListReachable(tips), f.SelectHistory(view, tips, nil))
+		f.RequireContent(view, blob)
 	})
 }
 
@@ -33,7 +33,7 @@ func TestHistoryThroughTheEmptyTree(t *testing.T) {
 		}
 		ids := f.ListReachable([]object.ID{tip})
 		f.AddPack(ids, nil)
-		f.RequireMembers(ids, f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil))
+		f.RequireMembers(ids, f.SelectHistory(f.OpenColdView(), []object.ID{tip}, nil))
 	})
 }
 
@@ -46,7 +46,7 @@ func TestRepeatedSubtreesAreWalkedOnce(t *testing.T) {
 		}
 		tips := []object.ID{f.AddObject(object.TypeCommit, "commit", object.EncodeCommit(object.Commit{Tree: tree}), tree)}
 		f.AddCompactedPack(tips...)
-		f.RequireMembers(f.ListReachable(tips), f.SelectHistory(f.OpenColdSnapshot(), tips, nil))
+		f.RequireMembers(f.ListReachable(tips), f.SelectHistory(f.OpenColdView(), tips, nil))
 	})
 }
 
@@ -58,7 +58,7 @@ func TestLargeSetHasOneCopyOfEachObject(t *testing.T) {
 		f.AddMergedPack(expected[1500:2200], 5000)
 		f.AddMergedPack(expected[2000:], 3000)
 		f.AddMergedPack(expected, 0)
-		set := f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil)
+		set := f.SelectHistory(f.OpenColdView(), []object.ID{tip}, nil)
 		require.NoError(t, set.Add(f.Context, expected...))
 		f.RequireMembers(expected, set)
 	})
@@ -67,14 +67,14 @@ func TestLargeSetHasOneCopyOfEachObject(t *testing.T) {
 func TestSetsFromBeforeAndAfterARefreshAreNotMixed(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		f.AddRandomPacks()
-		snapshot, ids := f.OpenColdSnapshot(), f.ListReachable(f.Commits)
+		view, ids := f.OpenColdView(), f.ListReachable(f.Commits)
 		f.ReplacePacks(ids)
 		attemptCount := 0
-		require.NoError(t, snapshot.Retry(f.Context, func() error {
+		require.NoError(t, view.Retry(f.Context, func() error {
 			attemptCount++
-			earlier := reach.NewSet(snapshot)
-			f.RequireContent(snapshot, ids[0])
-			earlier.Subtract(f.SelectHistory(snapshot, f.Commits, nil))
+			earlier := reach.NewSet(view)
+			f.RequireContent(view, ids[0])
+			earlier.Subtract(f.SelectHistory(view, f.Commits, nil))
 			_, err := earlier.ListIDs(f.Context)
 			return err
 		}))
@@ -100,7 +100,7 @@ func TestHistoryOfALargeImportIsExact(t *testing.T) {
 
 		cache := f.NewCache(odb.CacheOptions{})
 		for _, wants := range [][]object.ID{{tip}, {tips[1060]}, {pushedTip}, {sideTip}, {tips[1060], sideTip}, {tips[10]}} {
-			f.RequireMembers(f.ListReachable(wants), f.SelectHistory(f.OpenSnapshot(cache), wants, nil))
+			f.RequireMembers(f.ListReachable(wants), f.SelectHistory(f.OpenView(cache), wants, nil))
 		}
 	})
 }

@@ -47,7 +47,7 @@ func (l *objectList) addIDs(ids ...object.ID) {
 // addReferences adds objects that the graph of stored names.
 func (w *walk) addReferences(access *blockcache.Access, list *objectList, stored *storedpack.Pack, references []storedpack.Reference) error {
 	list.locations = growList(list.locations, len(references), minCompactedLocations, cmp.Compare[packlist.Location])
-	start := w.reader.Packs.Starts[stored.File.Tag]
+	start := w.reader.Packs.GetStart(stored.File.Tag)
 	for _, reference := range references {
 		if reference < stored.ObjectCount {
 			list.locations = append(list.locations, start+reference)

@@ -33,19 +33,18 @@ type Scope = int32
 // The scopes.
 const (
 	NoScope Scope = iota
+	// ScopeUploads is nothing but the uploads that the caller loads itself.
+	ScopeUploads
 	ScopeTree
 	ScopeCommit
 	ScopeFormerTrees
 	ScopeHistory
 )
 
-// IsQuiet reports whether packs are few enough for speculative reads in any of them.
-func IsQuiet(packs *packlist.List) bool { return len(packs.Ordered) <= maxQuietPackCount }
-
 // ListHeadUploads returns the ordinals of the small pack that holds head and those just before it. They hold
 // the newest trees of the default branch, which a request would otherwise discover one level at a time.
 func ListHeadUploads(packs *packlist.List, head object.ID) (ordinals []int) {
-	if !IsQuiet(packs) {
+	if !packs.IsQuiet() {
 		return nil
 	}
 	headOrdinal := -1
@@ -57,7 +56,7 @@ func ListHeadUploads(packs *packlist.List, head object.ID) (ordinals []int) {
 	})
 	remainingBytes := int64(maxSectionBytes)
 	for ordinal := headOrdinal; ordinal >= max(headOrdinal+1-maxHeadUploadCount, packs.CountUnfilteredPacks()); ordinal-- {
-		if size := packs.Ordered[ordinal].Size; size <= min(remainingBytes, maxMediumPackBytes) {
+		if size := packs.GetPack(ordinal).Size; size <= min(remainingBytes, maxMediumPackBytes) {
 			ordinals, remainingBytes = append(ordinals, ordinal), remainingBytes-size
 		}
 	}

@@ -40,7 +40,7 @@ func (p LayerPack) getIndexSpan() blockcache.Span {
 	return p.GetLookupSpan()
 }
 
-// ListLayerSpans returns what to load on the first use of the snapshot. A push knows all the IDs that it needs, so
+// ListLayerSpans returns what to load on the first use of the tree cache. A push knows all the IDs that it needs, so
 // the lookup tables let it read them in one round trip. Other requests find them one directory level at a time.
 func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
 	var tables, trees, contents []blockcache.Span

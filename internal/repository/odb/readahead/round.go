@@ -14,12 +14,13 @@ import (
 const (
 	// MaxSmallPackBytes is the largest pack, besides the first, that is read whole.
 	MaxSmallPackBytes = 256 << 10
-	// maxMediumPackBytes replaces that limit while at most maxQuietPackCount packs are live. On a
+	// maxMediumPackBytes replaces that limit in a quiet repository. On a
 	// busy repository every instance would load each merged pack whole, seconds before its replacement.
 	maxMediumPackBytes = blockcache.ChunkSize
-	maxQuietPackCount  = 64
 	// uploadEndBytes is read of each end of a larger upload. Its commits and trees come first, and its thin bases last.
 	uploadEndBytes = 64 << 10
+	// busyUploadEndBytes replaces it with Round.ReadsUploadEnds.
+	busyUploadEndBytes = 24 << 10
 	// maxTrailerBytes is the largest trailer that is read whole. It covers 130,000 objects.
 	maxTrailerBytes = 7 << 20
 	// maxMergedTrailerBytes replaces that limit for a merged pack, of whose rows most requests use few.
@@ -35,8 +36,12 @@ type Round struct {
 	blockcache.Round
 	// MissedPacks has the pack of each of Misses.
 	MissedPacks []*storedpack.Pack
-	// PackCount is the number of live packs.
-	PackCount int
+	// IsQuiet reports that few packs are live, and that they are rarely replaced.
+	IsQuiet bool
+	// ReadsUploadEnds omits the middle of an upload, which holds its blobs, unless that is missed.
+	ReadsUploadEnds bool
+	// UnrelatedRoundCount is the number of earlier rounds that say nothing about the use of a segment.
+	UnrelatedRoundCount int
 	// CanRetainTables reports that the cache can hold the lookup tables of all packs but the first.
 	CanRetainTables bool
 	// OlderSmallPacks holds the files of IterateOlderSmallPacks that are worth loading.
@@ -46,26 +51,41 @@ type Round struct {
 // PlanRound returns the spans to load together with the misses of round, the most useful first.
 func PlanRound(round *Round) []blockcache.Span {
 	var neighbors, sections, windows []blockcache.Span
-	window := getWindowBytes(round.Round)
+	segmentRound := *round
+	segmentRound.Index = max(round.Index-round.UnrelatedRoundCount, 0)
 	for index, miss := range round.Misses {
-		stored := round.MissedPacks[index]
+		stored, round := round.MissedPacks[index], round
+		if stored.IsOptimized() {
+			round = &segmentRound
+		}
+		if round.ReadsUploadEnds && stored.Filter != nil {
+			if miss.Overlaps(stored.GetTrailerSpan()) {
+				sections = append(sections, listEndSpans(stored, busyUploadEndBytes)...)
+			}
+			continue
+		}
 		if miss.Overlaps(stored.GetLookupSpan()) { // The interpolation search may end in an adjacent block.
 			neighbors = append(neighbors, miss.File.GetSpan(miss.Offset-blockcache.BlockSize, 3*blockcache.BlockSize))
 		}
 		if section := getEnclosingSpan(round, stored, miss); !slices.Contains(sections, section) {
 			sections = append(sections, section)
-			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && round.PackCount <= maxQuietPackCount {
+			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && round.IsQuiet {
 				sections = append(sections, file)
 			} else if stored.Filter != nil && miss.Overlaps(stored.GetTrailerSpan()) {
-				sections = append(sections, file.Slice(0, uploadEndBytes), file.Slice(max(file.Length-uploadEndBytes, 0), uploadEndBytes))
+				sections = append(sections, listEndSpans(stored, uploadEndBytes)...)
 			}
 		}
-		if !stored.IsMerged() { // In a merged pack the adjacent ranges belong to other branches.
+		if window := getWindowBytes(round.Round); !stored.IsMerged() { // In a merged pack the adjacent ranges belong to other branches.
 			windows = append(windows, miss.File.GetSpan(miss.Offset/window*window, window))
 		}
 	}
 	slices.SortStableFunc(sections, func(a, b blockcache.Span) int { return cmp.Compare(a.Length, b.Length) })
 	return slices.Concat(neighbors, sections, round.OlderSmallPacks, windows)
+}
+
+func listEndSpans(stored *storedpack.Pack, length int64) []blockcache.Span {
+	file := stored.GetFileSpan()
+	return []blockcache.Span{file.Slice(0, length), file.Slice(max(file.Length-length, 0), length)}
 }
 
 // getWindowBytes returns the aligned range that each miss is extended to. It
@@ -120,8 +140,8 @@ func GetSmallPackLimit(roundCount int) int {
 // IterateOlderSmallPacks yields the ordinals of the small packs before the one at ordinal, the newest first.
 func IterateOlderSmallPacks(packs *packlist.List, ordinal int) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for older, listed := range slices.Backward(packs.Ordered[:ordinal]) {
-			if !packlist.IsFiltered(listed) || listed.Size <= MaxSmallPackBytes && !yield(older) {
+		for older := ordinal - 1; older >= 0 && !packs.IsIndexedUpload(older); older-- {
+			if listed := packs.GetPack(older); !packlist.IsFiltered(listed) || listed.Size <= MaxSmallPackBytes && !yield(older) {
 				return
 			}
 		}

@@ -19,7 +19,7 @@ func TestNewObjectsAreReadWithoutSearchingTheSegments(t *testing.T) {
 		for _, fileCount := range []int{3, 2 * storedpack.MaxFilteredObjects} {
 			tip := f.AddRootCommit(fileCount, 12)
 			f.AddPack(f.ListReachable([]object.ID{tip}), nil)
-			snapshot := f.OpenColdSnapshot()
+			snapshot := f.OpenColdView()
 
 			_, err := snapshot.ReadCommits(f.Context, []object.ID{tip}, 0)
 			require.NoError(t, err)
@@ -45,7 +45,7 @@ func TestObjectsThatMatchManyUploadsAreReadFromTheSegments(t *testing.T) {
 			f.AddPack([]object.ID{id}, nil)
 		}
 		countUploadReads := func(ids []object.ID) (count int) {
-			snapshot := f.OpenColdSnapshot()
+			snapshot := f.OpenColdView()
 			// While the table of a segment loads, the matching uploads are read ahead.
 			_, err := snapshot.Lookup(f.Context, []object.ID{tip})
 			require.NoError(t, err)

@@ -60,20 +60,23 @@ func TestListFirstSpans(t *testing.T) {
 func TestPlanRound(t *testing.T) {
 	small, medium, large := describePack(100<<10, 100, nil), describePack(1<<20, 100, nil), describePack(1<<30, 1e6, nil)
 	merged := describePack(1<<30, 100_000, &storedpack.GraphSummary{IsMerge: true})
+	segment := describePack(1<<30, 1e6, &storedpack.GraphSummary{})
 	getBlocks := func(count int64) spans { return spans{large.File.GetSpan(0, count*blockcache.BlockSize)} }
 	for name, test := range map[string]struct {
-		stored                *storedpack.Pack
-		missOffset            int64
-		roundIndex, packCount int
-		exceedsCache          bool
-		included, excluded    spans
+		stored                     *storedpack.Pack
+		missOffset                 int64
+		roundIndex, unrelatedCount int
+		isBusy, exceedsCache       bool
+		included, excluded         spans
 	}{
-		"small pack":        {stored: small, packCount: 1000, included: spans{small.GetFileSpan()}},
-		"medium pack":       {stored: medium, packCount: 64, included: spans{medium.GetFileSpan()}},
-		"medium pack, busy": {stored: medium, packCount: 65, excluded: getBlocks(2)},
-		"first window":      {stored: large, excluded: getBlocks(2)},
-		"fourth window":     {stored: large, roundIndex: 3, included: getBlocks(16), excluded: getBlocks(17)},
-		"merged entries":    {stored: merged, roundIndex: 3, excluded: getBlocks(2)},
+		"small pack":               {stored: small, isBusy: true, included: spans{small.GetFileSpan()}},
+		"medium pack":              {stored: medium, included: spans{medium.GetFileSpan()}},
+		"medium pack, busy":        {stored: medium, isBusy: true, excluded: getBlocks(2)},
+		"first window":             {stored: large, excluded: getBlocks(2)},
+		"fourth window":            {stored: large, roundIndex: 3, included: getBlocks(16), excluded: getBlocks(17)},
+		"first round in a segment": {stored: segment, missOffset: segment.GetLookupSpan().Offset, roundIndex: 9, unrelatedCount: 9, excluded: spans{segment.GetLookupSpan()}},
+		"later round in a segment": {stored: segment, missOffset: segment.GetLookupSpan().Offset, roundIndex: 9, unrelatedCount: 8, included: spans{segment.GetLookupSpan()}},
+		"merged entries":           {stored: merged, roundIndex: 3, excluded: getBlocks(2)},
 		"merged index": {
 			stored: merged, missOffset: merged.GetLookupSpan().Offset, roundIndex: 1,
 			included: spans{merged.GetGraphAndLookupSpan()}, excluded: spans{merged.GetTrailerSpan()},
@@ -84,7 +87,7 @@ func TestPlanRound(t *testing.T) {
 	} {
 		planned := readahead.PlanRound(&readahead.Round{
 			Round:       blockcache.Round{Misses: spans{test.stored.File.GetSpan(test.missOffset, blockcache.BlockSize)}, Index: test.roundIndex, Budget: 32 << 20},
-			MissedPacks: []*storedpack.Pack{test.stored}, PackCount: test.packCount, CanRetainTables: !test.exceedsCache,
+			MissedPacks: []*storedpack.Pack{test.stored}, IsQuiet: !test.isBusy, UnrelatedRoundCount: test.unrelatedCount, CanRetainTables: !test.exceedsCache,
 		})
 		assertCoverage(t, name, planned, test.included, test.excluded)
 	}

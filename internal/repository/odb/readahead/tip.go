@@ -16,14 +16,14 @@ const (
 	minLiveToTipRatio = 10
 )
 
-// SnapshotPack is an opened pack that holds objects of the default branch's tree.
-type SnapshotPack struct {
+// TreeCachePack is an opened pack that holds objects of the default branch's tree.
+type TreeCachePack struct {
 	Listed *repostate.Pack
 	*storedpack.Pack
 }
 
 // splitSpans returns what a push reads of the pack. The trees and the smaller files are at the end of entries.
-func (p SnapshotPack) splitSpans() (entries blockcache.Span, index []blockcache.Span) {
+func (p TreeCachePack) splitSpans() (entries blockcache.Span, index []blockcache.Span) {
 	switch {
 	case p.Listed.IsLayer():
 		return p.GetPackSpan(), []blockcache.Span{LayerPack{p.Pack, p.Listed.Sections}.getIndexSpan()}
@@ -39,7 +39,7 @@ func (p SnapshotPack) splitSpans() (entries blockcache.Span, index []blockcache.
 
 // PlanTipSpans returns for each of packs the whole blocks that a cold instance should read beside the log: the
 // indexes that fit, and then the ends of the entries. Earlier packs come first. liveBytes is the size of the repository.
-func PlanTipSpans(packs []SnapshotPack, liveBytes int64) [][]blockcache.Span {
+func PlanTipSpans(packs []TreeCachePack, liveBytes int64) [][]blockcache.Span {
 	planned, indexBytes := make([][]blockcache.Span, len(packs)), int64(0)
 	for ordinal, pack := range packs {
 		_, index := pack.splitSpans()

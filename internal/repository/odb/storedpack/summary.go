@@ -76,6 +76,9 @@ func (g *GraphSummary) listFields() []*int64 {
 // IsMerged reports whether the pack has the commit graph of a merge.
 func (s *Summary) IsMerged() bool { return s.Graph != nil && s.Graph.IsMerge }
 
+// IsOptimized reports whether the pack has the commit graph of a repack.
+func (s *Summary) IsOptimized() bool { return s.Graph != nil && !s.Graph.IsMerge }
+
 // HasTreeInPrefix reports whether the prefix has its own lookup table, and was written for the commit head.
 func (s *Summary) HasTreeInPrefix(head object.ID) bool {
 	return !head.IsZero() && s.Graph != nil && s.Graph.HasPrefixLookup && s.Graph.HeadKey == GetKey(&head)

@@ -25,7 +25,7 @@ func TestForwardDeltaOfStreamedBlob(t *testing.T) {
 
 			f.AddPack(f.ListInCompactedOrder(tip), &trailer.GraphInput{Tips: []object.ID{tip}, MaxForwardBytes: 1 << 20})
 
-			snapshot, haves := f.OpenColdSnapshot(), f.Commits[1:2]
+			snapshot, haves := f.OpenColdView(), f.Commits[1:2]
 			clientObjects := f.SelectHistory(snapshot, haves, nil)
 			response := f.WritePack(f.SelectHistory(snapshot, []object.ID{tip}, clientObjects), packgen.Options{ClientObjects: clientObjects})
 			f.RequirePack(f.ListReachable([]object.ID{tip}, haves...), response, f.ListReachable(haves)...)

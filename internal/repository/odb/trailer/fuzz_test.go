@@ -39,7 +39,7 @@ func FuzzTrailer(fuzz *testing.F) {
 		stored.Summary = summary.Encode()
 		f.OverwriteStored(stored, append(data, storedpack.EncodeFooter(stored.Summary)...))
 
-		snapshot := f.OpenColdSnapshot()
+		snapshot := f.OpenColdView()
 		for _, id := range ids {
 			_, _, _ = snapshot.ReadObject(f.Context, id)
 		}

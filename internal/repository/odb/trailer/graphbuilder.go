@@ -47,7 +47,7 @@ func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphIn
 			return nil, err
 		}
 		defer cache.Close()
-		objects = cache.OpenSnapshot(&repostate.State{}, nil)
+		objects = cache.OpenView(&repostate.State{}, nil)
 	}
 	return odb.RetryWithResult(ctx, objects, func(live *packreader.Reader) (*storedpack.Graph, error) {
 		graphBuilder := graphBuilder{

@@ -25,7 +25,7 @@ func TestGraphRecordsABoundedNumberOfParents(t *testing.T) {
 	}
 	f.AddCompactedPack(tip)
 
-	reader, recordedCount := f.OpenColdSnapshot().GetReader(), 0
+	reader, recordedCount := f.OpenColdView().GetReader(), 0
 	stored, _, err := reader.OpenLocation(0)
 	require.NoError(t, err)
 	for position := range stored.ObjectCount {
@@ -35,5 +35,5 @@ func TestGraphRecordsABoundedNumberOfParents(t *testing.T) {
 		recordedCount += len(record.Parents)
 	}
 	require.Equal(t, 13*parentCount+mergeCount, recordedCount, "two merges have no record, and each side commit has one")
-	f.RequireMembers(f.ListReachable([]object.ID{tip}), f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil))
+	f.RequireMembers(f.ListReachable([]object.ID{tip}), f.SelectHistory(f.OpenColdView(), []object.ID{tip}, nil))
 }

@@ -29,7 +29,7 @@ func (b *graphBuilder) addPathIndex(ctx context.Context, commits []packlist.Loca
 	if !input.IsMerge || input.Objects == nil {
 		return b.buildPathIndex(ctx, b.reader, commits, &input.KnownPaths)
 	}
-	objects, err := input.Objects.OpenFreshSnapshot(ctx) // A merge sees only the newest packs.
+	objects, err := input.Objects.OpenFreshView(ctx) // A merge sees only the newest packs.
 	if err != nil {
 		return err
 	}

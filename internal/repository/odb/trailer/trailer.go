@@ -38,7 +38,7 @@ type GraphInput struct {
 	IsHistorical bool
 	// Objects supplies the parents and trees that the pack lacks. If it is nil,
 	// readers compare the trees of the commits that need them.
-	Objects *odb.Snapshot
+	Objects *odb.View
 	// UsesOnlyMemory makes a read of Objects that is not cached fail with blockcache.ErrNotCached.
 	UsesOnlyMemory bool
 	// MaxChangeCount, unless 0, is the length of a computed change list above which Write fails with ErrTooManyChanges.

@@ -29,20 +29,20 @@ func TestDamageIsAnError(t *testing.T) {
 			damaged[offset] ^= 1
 			for _, data := range [][]byte{damaged, intact[:offset+1]} {
 				f.OverwriteStored(stored, data)
-				require.ErrorIs(t, odbtest.CloneAll(f, f.OpenColdSnapshot(), io.Discard), odb.ErrDamaged, "offset %d", offset)
-				require.Error(t, odbtest.VerifyPack(f.Context, f.OpenColdSnapshot(), f.Bucket, stored), "offset %d", offset)
+				require.ErrorIs(t, odbtest.CloneAll(f, f.OpenColdView(), io.Discard), odb.ErrDamaged, "offset %d", offset)
+				require.Error(t, odbtest.VerifyPack(f.Context, f.OpenColdView(), f.Bucket, stored), "offset %d", offset)
 			}
 		}
 		intact[stored.Size-1] ^= 1
 		f.OverwriteStored(stored, intact)
-		require.ErrorContains(t, odbtest.VerifyPack(f.Context, f.OpenColdSnapshot(), f.Bucket, stored), "footer")
+		require.ErrorContains(t, odbtest.VerifyPack(f.Context, f.OpenColdView(), f.Bucket, stored), "footer")
 	})
 }
 
 func TestUnknownVersionIsAnError(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		f.AddCompactedPack(f.AddRootCommit(1, 1)).Summary[0] = 3
-		_, err := f.OpenColdSnapshot().Lookup(f.Context, f.Commits)
+		_, err := f.OpenColdView().Lookup(f.Context, f.Commits)
 		require.ErrorContains(t, err, "unsupported stored pack version")
 	})
 }

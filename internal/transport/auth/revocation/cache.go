@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 const (
@@ -66,6 +67,7 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 	if list, isRecent := c.Prefetch(); isRecent {
 		return list, nil
 	}
+	defer trace.StartWait(ctx, trace.PhaseSync)()
 	// The first refresh may have been sent before a pause of the process.
 	for c.current.Load().getAge(calledAt) > MaxAge {
 		select {

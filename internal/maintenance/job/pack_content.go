@@ -1,0 +1,18 @@
+package job
+
+import (
+	"context"
+	"io"
+
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// CheckPackContent verifies the block checksums of the entries of pack.
+func CheckPackContent(ctx context.Context, objects *odb.View, pack *repostate.Pack) error {
+	content, err := objects.OpenPack(ctx, pack)
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	return err
+}

@@ -1,0 +1,26 @@
+package repostate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRulesSeeARewindOfTheDefaultBranchInTheirOwnSlot(t *testing.T) {
+	m := newMachine(t)
+	m.accept(newPush(newUpdate("main", 0, 1)), "pack")
+	trusting := newPush(newUpdate("topic", 0, 3))
+	trusting.Push.TrustedBranches = m.state.NewTrustedBranches()
+	trusting.Push.TrustedBranches.Commit = newID(1)
+	var proposals []Proposal
+	for index, operation := range []Operation{newPush(newUpdate("main", 1, 2)), trusting, {Promote: &Promote{Commit: newID(1)}}} {
+		operation.ValidatedAt = m.state.Slot
+		proposals = append(proposals, Proposal{UploadWindow: newWindow(m.state, index), Operation: &operation})
+	}
+	previous := m.state
+	record := m.commit(proposals...)
+	for index, expected := range []VerdictCode{Accepted, Revalidate, Superseded} {
+		require.Equal(t, expected, record.Decisions[index].Verdict.Code, "decision %d", index)
+	}
+	require.Zero(t, previous.CountContradictions(record))
+}

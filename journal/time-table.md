@@ -1,0 +1,242 @@
+# Where the time of the main job goes
+
+The main job is `packlog-bench burst-clones`: 300 pushes in 2 s among 2,000 clones, on 200 cold instances, with 30-80 ms per store request.
+[The manual](../docs/benchmarks.md#where-the-time-goes) defines the phases. Times are in milliseconds.
+
+```sh
+for seed in 1 2 3 4; do packlog-bench burst-clones --seed $seed --trace $seed.json; done    # add --minio FILE
+packlog-bench time-table 1.json 2.json 3.json 4.json
+```
+
+## The limit
+
+A slot has one writer, and instances exchange no messages. So a push needs one read for its advertisement, and then four one-way trips: the upload in, a listing out, the slot in, and a probe out.
+It also waits for the slot in flight. With random routing, 22-25% of the pushes meet a cold instance, and need one more read for their bases.
+The benchmark simulates that protocol on the run's own arrivals, with continuous polls, and with no CPU time, bandwidth or election. An independent script with 20% cold gave 177 and 272.
+
+## With the commit protocol of 0.5.0
+
+One otherwise idle machine with 32 cores (AMD EPYC) and ext4. Each table pools four runs, 1,200 pushes, with the stores in turn. No operation failed, and R was 56-60.
+
+| | p50 | p99 | p99 of each run | Last `ok` |
+|---|--:|--:|---|--:|
+| Embedded store | 261 | **455** | 478, 453, 445, 444; a warm-up took 461 | 2,282 |
+| MinIO of 2025-01-20 | 1,099 | **1,479** | 1,590, 1,670, 1,290, 1,360 | 3,188 |
+| **Limit** | 177 | **273** | | 2,198 |
+| Limit if every instance were warm | 168 | 228 | | 2,167 |
+
+The last three columns say when half, 90% and all of the instances had finished the phase for their pushes. The first row shows the arrivals, which end at 1,991.
+
+| Embedded store | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 4 | 13 | 0 | 1,396 | 1,872 | 1,991 |
+| 401 | 1 | 3 | 9 | 18 | 1 | 1,398 | 1,873 | 1,992 |
+| Advertisement | 75 | 91 | 143 | 164 | 73 | 1,474 | 1,951 | 2,074 |
+| Validation | 3 | 80 | 105 | 127 | **81** | 1,479 | 1,953 | 2,076 |
+| Upload | 30 | 40 | 67 | 91 | 37 | 1,508 | 1,979 | 2,114 |
+| Discovery | 38 | 56 | 90 | 107 | **80** | 1,558 | 2,012 | 2,158 |
+| Upload read | 0 | 45 | 79 | 98 | **66** | 1,558 | 2,012 | 2,158 |
+| Slot wait | 29 | 59 | 85 | 89 | 54 | 1,587 | 2,038 | 2,209 |
+| Slot write | 27 | 35 | 40 | 41 | 33 | 1,613 | 2,070 | 2,240 |
+| Verdict | 40 | 59 | 78 | 92 | 59 | 1,646 | 2,123 | 2,281 |
+| Confirmation | 1 | 6 | 61 | 91 | 3 | 1,648 | 2,131 | 2,282 |
+| **Push** | 260 | 377 | 462 | 554 | 488 | 1,648 | 2,131 | 2,282 |
+
+| MinIO | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 5 | 26 | 0 | 1,329 | 1,864 | 1,991 |
+| 401 | 1 | 3 | 8 | 31 | 2 | 1,332 | 1,866 | 1,992 |
+| Advertisement | **326** | 409 | 518 | 652 | 355 | 1,661 | 2,150 | 2,369 |
+| Validation | 4 | 88 | 137 | 202 | 85 | 1,668 | 2,152 | 2,375 |
+| Upload | 41 | 65 | 103 | 149 | 57 | 1,708 | 2,183 | 2,412 |
+| Discovery | 98 | 175 | 447 | 633 | **392** | 1,824 | 2,267 | 2,543 |
+| Upload read | 0 | 51 | 102 | 167 | 55 | 1,824 | 2,267 | 2,543 |
+| Slot wait | **185** | 349 | 466 | 487 | 191 | 2,107 | 2,400 | 2,702 |
+| Slot write | 31 | 86 | 134 | 134 | 28 | 2,136 | 2,428 | 2,731 |
+| Verdict | 64 | 145 | 214 | 282 | 119 | 2,184 | 2,588 | 2,870 |
+| Confirmation | **304** | 347 | 408 | 519 | 368 | 2,485 | 2,913 | 3,188 |
+| **Push** | 1,086 | 1,388 | 1,601 | 1,869 | 1,651 | 2,485 | 2,913 | 3,188 |
+
+The long tail, from 90% to all, is 151 and 275 ms, of which the arrivals explain about 120.
+
+| Share of the latency, % | Embedded: fastest 90% | Slowest 1% | MinIO: fastest 90% | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Computing | 0.9 | 0.8 | ¹ | ¹ |
+| Sending | 1.6 | 0.8 | 0.5 | 0.3 |
+| Two PUTs inside the store, with its disk | 1.7 | 1.7 | 2.7 | 2.3 |
+| Waiting for the advertisement's sync | 27.7 | 14.5 | 26.7¹ | 21.5¹ |
+| ...the state and the bases for validation | 3.7 | 15.7 | 1.8 | 4.9 |
+| ...two PUTs in transit | 20.0 | 12.5 | 4.8 | 2.8 |
+| ...the combiner's listing | 14.7 | 16.3 | 9.8 | 23.7 |
+| ...the combiner's read of the upload | 1.2 | 13.6 | 0.8 | 3.3 |
+| ...the previous slot | 11.3 | 11.0 | 17.3 | 11.6 |
+| ...the read of the verdict | 15.4 | 12.2 | 6.9 | 7.2 |
+| ...the confirmation | 1.5 | 0.6 | 28.8 | 22.3 |
+| ...the generator, capacity, or the start of the upload | 0.3 | 0.2 | 0.1 | 0.0 |
+
+¹ One figure for both: in these runs the instances did not record the advertisement's wait for a read-back. With that wait recorded, one run on 20 instances computed for 0.2%.
+
+| The machine until 90%, with the store and the generator | User | System | Withheld by the host | Idle | Disk busy | Loopback |
+|---|--:|--:|--:|--:|--:|--:|
+| Embedded store | 20% | 20% | 9% | 51% | 2% | 2.8 GB/s |
+| MinIO | 31% | 21% | 4% | 45% | 10% | 2.3 GB/s |
+
+**Pushes wait: for 96% of their time on the embedded store.** So the cure is in how instances coordinate.
+
+- **Embedded store.** The ten slowest pushes all started in the first 180 ms. In 11 of the slowest 12, the largest excess was more work: a cold instance loaded the state and the bases, for 72-85 ms.
+  They then lost about as much again while the first combiner read and hashed their uploads. No machine was slower, and there was no fault.
+- **MinIO.** A push waits for three read-backs of slots: in its advertisement, before the next slot, and before `ok`. All of the slowest 12 waited for others, most of them for a listing of the first combiner.
+
+## With the baseline listing
+
+The same kind of machine, with ext4. Commit `36043081` and the new code ran alternately on the same seeds, each with its own `packlog-bench`; only the new one wrote traces. No operation failed.
+
+| Store | Code | Push p99 of each run | Median | R |
+|---|---|---|--:|--:|
+| Embedded, first series | `36043081` | 476, 470, 437 | 470 | 57-59 |
+| | `06009432` | 485, 432, 364 | 432 | 56-57 |
+| Embedded, second series | `36043081` | 549, 419, 446, 442, 446, 425 | 444 | 56-60 |
+| | `a08d1d4f` | 393, 383, 396, 398, 374, 402 | **395** | 56-57 |
+| MinIO, in turn with the first series | `36043081` | 1,430, 1,400, 1,520 | 1,430 | 58 |
+| | `06009432` | 1,280, 1,980, 1,820 | **1,820** | 58, 62, 66 |
+
+The tables pool the six runs of `a08d1d4f` and the three of `06009432` on MinIO. Their mean p50 and p99 are 259 and 391, and 1,119 and 1,696. The limit is 176-179 and 271-275.
+
+| Embedded store | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 4 | 13 | 1 | 1,363 | 1,889 | 1,990 |
+| 401 | 1 | 2 | 4 | 7 | 1 | 1,364 | 1,890 | 1,992 |
+| Advertisement | 74 | 85 | 142 | 213 | **100** | 1,435 | 1,963 | 2,064 |
+| Validation | 3 | 77 | 90 | 147 | **85** | 1,438 | 1,966 | 2,067 |
+| Upload | 30 | 39 | 43 | 72 | 33 | 1,471 | 1,995 | 2,100 |
+| Discovery | 39 | 54 | 78 | 127 | 43 | 1,506 | 2,033 | 2,137 |
+| Upload read | 0 | 0 | 48 | 81 | 21 | 1,506 | 2,033 | 2,137 |
+| Slot wait | 35 | 66 | 85 | 90 | 52 | 1,555 | 2,079 | 2,164 |
+| Slot write | 25 | 38 | 43 | 44 | 26 | 1,584 | 2,111 | 2,195 |
+| Verdict | 38 | 57 | 78 | 109 | 45 | 1,621 | 2,148 | 2,244 |
+| Confirmation | 1 | 4 | 67 | 98 | 2 | 1,623 | 2,150 | 2,255 |
+| **Push** | 258 | 328 | 396 | 450 | 409 | 1,623 | 2,150 | 2,255 |
+
+| MinIO; the row of the 401 was not recorded | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 6 | 10 | 1 | 1,310 | 1,866 | 1,989 |
+| Advertisement | **285** | 443 | 636 | 851 | 367 | 1,728 | 2,213 | 2,478 |
+| Validation | 4 | 88 | 181 | 237 | 113 | 1,731 | 2,217 | 2,481 |
+| Upload | 41 | 87 | 234 | 278 | 128 | 1,768 | 2,252 | 2,512 |
+| Discovery | 109 | 218 | 382 | 441 | **324** | 1,857 | 2,397 | 2,612 |
+| Upload read | 0 | 56 | 84 | 89 | 0 | 1,857 | 2,397 | 2,612 |
+| Slot wait | **200** | 331 | 489 | 534 | **411** | 2,064 | 2,602 | 2,862 |
+| Slot write | 28 | 45 | 109 | 109 | 22 | 2,091 | 2,633 | 2,888 |
+| Verdict | 65 | 138 | 238 | 292 | 153 | 2,168 | 2,706 | 2,995 |
+| Confirmation | **317** | 393 | 560 | 654 | **469** | 2,490 | 3,011 | 3,289 |
+| **Push** | 1,106 | 1,479 | 1,917 | 2,217 | 1,991 | 2,490 | 3,011 | 3,289 |
+
+| Share of the latency, % | Embedded: fastest 90% | Slowest 1% | MinIO: fastest 90% | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Computing | 0.8 | 0.7 | 0.2 | 0.2 |
+| Sending | 1.2 | 1.1 | 0.5 | 0.2 |
+| Two PUTs inside the store, with its disk | 1.3 | 1.1 | 2.4 | 4.9 |
+| Waiting for the advertisement's sync | 27.5 | 23.7 | 24.0 | 18.3 |
+| ...the state and the bases for validation | 3.0 | 20.1 | 1.7 | 5.4 |
+| ...two PUTs in transit | 20.6 | 13.3 | 4.8 | 2.7 |
+| ...the combiner's listing | 15.3 | 10.6 | 10.9 | 16.3 |
+| ...the combiner's read of the upload | 0.1 | 5.1 | 1.0 | 0.0 |
+| ...the previous slot | 13.4 | 12.7 | 17.9 | 20.7 |
+| ...the read of the verdict | 15.2 | 11.0 | 6.8 | 7.7 |
+| ...the confirmation | 1.4 | 0.4 | 29.6 | 23.6 |
+| ...the generator, capacity, or the start of the upload | 0.3 | 0.2 | 0.2 | 0.1 |
+
+| The machine until 90% | User | System | Withheld by the host | Idle | Disk busy | Loopback |
+|---|--:|--:|--:|--:|--:|--:|
+| Embedded store | 22% | 21% | 0% | 57% | 1% | 2.9 GB/s |
+| MinIO | 33% | 22% | 3% | 43% | 12% | 2.3 GB/s |
+
+- **Embedded store.** The p99 is 1.44 times the limit, against 1.67, and misses the aim of 360. The slowest 1% wait 64 ms for discovery and the upload read, against 146. In 15 of those 18 pushes, the largest excess is a cold instance's.
+  [The baseline](baseline-listing.md) does not cover every onset. In the runs with 485 and 432, the six slowest pushes started in the first 34 ms, and the first run's still spent 13% on the upload read. The cause was not examined.
+- **MinIO.** There is no gain: the three read-backs remain, and all of the slowest 9 waited for others. Two of three runs were slower than every run of `36043081`.
+  The store's round trips were slower in those two, and three runs do not show whether the code, the traces or the machine caused that.
+
+### Other workloads
+
+Three alternating runs each, on seeds 1-3, with the store on tmpfs. No operation failed. The first table is of `sustained --instances 40 --agents 1500 --rates 200 --duration 90s --realistic-sizes --fetch-pushes`, with R at 57.
+
+| | `36043081` | `d01b56c5` | Aim |
+|---|---|---|--:|
+| GB read | 24.2, 25.8, 25.9 | 19.4, 19.0, 18.7 | 15 |
+| GB written | 14.2, 14.8, 15.3 | 14.1, 13.9, 13.8 | 7.5 |
+| Server CPU per push | 39.1, 35.2, 35.5 | 29.2, 29.3, 28.9 | 25 |
+| Push p50 | 350, 344, 343 | 326, 324, 318 | |
+| Push p99 | 519, 505, 502 | **557, 553, 523** | |
+| Fetch p99 | 542, 545, 561 | 275, 284, 283 | |
+| From push to fetch, p99 | 940, 926, 947 | 781, 779, 747 | |
+
+The next runs were pinned to the stated number of cores, and those on fewer than 29 ran concurrently. They compare the two commits with each other, and not with the manual's figures. The causes of the bold figures were not examined.
+
+| Workload | Cores | Figure | `36043081` | `7e9e85b4` |
+|---|--:|---|---|---|
+| `single` | 2 | p50 | 193, 197, 185 | 184, 196, 190 |
+| `steady` | 10 | p99 | 501, 499, 478 | 530, 494, 510 |
+| | | Requests per push | 35.2, 34.5, 35.4 | 31.3, 29.9, 31.3 |
+| `wake --samples 10` | 5 | Round trips of a clone; of a push | 3; 4 | 3; 4 |
+| `history --pushes 5000 --agent-branches 300` | 5 | Round trips of a listing; of a depth-1 clone | 2; 3 | 2; 3 |
+| `clone --peer --requests 10` | 4 | CPU of a clone / the peer's | 0.03-0.05 | 0.04-0.07 |
+| | | The same for an incremental fetch | 0.29, 0.26, 0.25 | 0.34, 0.35, 0.27 |
+| `import` | 8 | Duration / that of `git index-pack` | 0.52, 0.43, 0.41 | 0.44, 0.40, 0.46 |
+| `cost --cooldown 20s` | 3 | Idle requests; MiB after the start; settled bytes / `git gc` | 0; 33; 1.23 | 0; 33-34; 1.23 |
+| `land` | 29 | p99 | 2,380, 2,910, 2,040 | **2,570, 3,510, 2,100** |
+| | | GB read | 1.95, 1.84, 2.01 | 1.89, 1.88, 1.95 |
+| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` | 29 | p99 | 716, 1,860, 608 | 885, 805, 641 |
+| | | R | 59, 78, 58 | 74, 65, 59 |
+| `watchers --throttle --duration 5s` | 29 | Push p99 among streams; R was 59-78 | 742, 717, 590 | 839, 479, 678 |
+| | | Event lag p99 | 556, 557, 526 | 546, 521, 556 |
+| | | Push p50 among listings | 274, 286, 273 | **397, 394, 348** |
+| | | Push p99 among listings | 663, 4,710, 956 | **4,650, 5,600, 5,110** |
+| | | Listing p99 | 3,730, 4,890, 4,570 | 5,620, 5,200, 4,380 |
+
+## On 47 machines
+
+These runs of 0.5.0 preceded `--breakdown`. Their phases come from the instances' logs, and the machines' use from `/proc`. Each row is one run, with the profile `aws` unless it names another, and with `--clone-generators 7`.
+
+The virtual machines had 8 cores: 25 with 8 instances each, 10 store front ends with a fault proxy, 4 store shards in memory, and 8 generators. R was 61-75.
+Their links were user-space tunnels of about 350 MB/s. Their hosts withheld 6-22% of the instances' CPU time on average, and up to 67% on one machine. No operation failed.
+
+| Run | p50 | p90 | p99 | Max | Of the slowest 15, started in the first second | Last `ok` on half, 90% and all of the 25 machines |
+|---|--:|--:|--:|--:|--:|---|
+| 1 | 329 | 490 | **699** | 751 | 13 | 2,230; 2,349; 2,457 |
+| 2 | 351 | 584 | **944** | 1,040 | 14 | 2,225; 2,321; 2,360 |
+| 3 | 363 | 544 | **774** | 1,050 | 12 | 2,216; 2,425; 2,490 |
+| Profile `generic` | 358 | 516 | **640** | 779 | 15 | 2,224; 2,331; 2,402 |
+| Warmed by the clones: `--burst-delay 6s` | 300 | 352 | **399** | 491 | 3 | 2,177; 2,278; 2,327 |
+| Profile `unknown`, which has MinIO's defenses | 1,320 | 1,920 | **2,080** | 2,220 | | |
+
+| Phase on the instance: p50 / p90 / p99 | Runs 1-3, the range of each | Warm |
+|---|---|---|
+| The advertisement's sync | 81-87 / 127-161 / 253-588 | 83 / 103 / 158 |
+| Indexing, with the reads of the bases | 1 / 108-148 / 295-412 | 1 / 1 / 11 |
+| Upload, slot and verdict | 196-209 / 291-308 / 450-498 | 192 / 232 / 276 |
+| Mean bytes read per push | 574-600 KB | 18 KB |
+
+In the first 2.5 s of runs 1-3, the instances' machines spent 3% in user code and 7% in the system. Their hosts withheld 9-14%, and **76-81% was idle.** Disks were idle, and each machine received 33-37 MB/s and sent 28-34.
+
+**The tail is the cold start.** The slowest pushes start while the instances load 4-5 GB for the first clones over the same links, and a cold push itself reads a hint of 2.5 MB.
+Every phase is then slower, also the syncs, which carry a few KB. The runs do not separate the instances' links from the store's. With the profile `unknown`, slots were about 400 ms apart, against 60.
+
+| Beyond the main job | Push p50 | p99 | Read from the store | What limited it |
+|---|--:|--:|---|---|
+| 3,000 pushes in 2 s among 4,000 clones | 438 | 797 | 13 GB | Full clones took 12 s at p99, mostly in sending. |
+| 3,000 pushes among 2,000 clones on 1,000 instances | 737 | 2,170 | 22 GB | Each instance loads its own copies: 8.4 GB of uploads, and 2.8 GB of hints. |
+| 1,000 small pushes a second for 60 s, each fetched | 729 | 1,540 | 56 GB, for 3.8 GB written | At p50, indexing took 166 and the commit 407. The machines were 58% idle. |
+| 2,625 small pushes a second for 60 s | 663 | 1,120 | 0.6 GB/s | Slots are paced at 180 ms. |
+| 500 pushes a second of realistic sizes for 90 s, each fetched | 813 | 17,000 | 83 GB, for 28 GB written | One front end lost 54% of its CPU time, so a tenth of the instances had round trips of 670 ms. They stayed in service. |
+
+## How the table is measured
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which upload and slot belong to a push? | Its log line names both, and the client's request ID finds that line. | The first upload of its instance after the POST. That fails behind a balancer, swaps concurrent pushes, and gives no slot. |
+| Where do the phases of the commit come from? | The proxies' traces: when each upload, listing and slot took effect | Events logged by the combiner, as in a prototype. They are exact, but each change of the protocol must maintain them. |
+| How do other machines' logs and `/proc` arrive? | A read-only monitor on each machine | A `Server-Timing` trailer, which shows every client the server's phases, and nothing of the machine |
+| Must clocks agree? | No. Each offset is that of the fastest of 8 requests. | |
+
+**`computing` is an upper bound,** because it is whatever an instance did not record as a wait. The first tables showed 86 ms of it in cold pushes, and 19% on MinIO.
+Those were waits for the first state and for read-backs, which a request's log line had counted as `index` and `other`. Both now count as `sync`.
