@@ -31,7 +31,7 @@ func TestCollectionDropsAPackWhoseReadsTheStoreFails(t *testing.T) {
 			_, err := collector.TryCollect(t.Context(), project, maintenance.Policy{Grace: maintenance.DefaultGrace, Exhaustive: true})
 
 			assert.Equal(t, detectsCorruption, err == nil, "error: %v", err)
-			assert.Equal(t, !detectsCorruption, c.Sync(project).GetProtectedKeys()[corruptKey])
+			assert.Equal(t, !detectsCorruption, repostate.NewKeySet(c.Sync(project).ListLiveAndPinnedPacks())[corruptKey])
 			c.requireIntact(project)
 		})
 	}

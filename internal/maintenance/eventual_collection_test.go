@@ -165,7 +165,7 @@ func TestPinnedKeysOutliveTheirPinByTheGracePeriod(t *testing.T) {
 
 		protectedAt := make(map[string]time.Time)
 		for range 48 {
-			protectedKeys := c.Sync(project).GetProtectedKeys()
+			protectedKeys := repostate.NewKeySet(c.Sync(project).ListLiveAndPinnedPacks())
 			for _, key := range pinnedKeys {
 				if protectedKeys[key] || protectedKeys[key[:strings.LastIndex(key, "/")+1]] {
 					protectedAt[key] = time.Now()

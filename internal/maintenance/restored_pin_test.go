@@ -64,9 +64,9 @@ func TestForkOfARecoveredForkCopiesNothing(t *testing.T) {
 		c.requireIntact(earlierFork)
 
 		c.forkRepository(fork, laterFork)
-		expectedKeys := c.Sync(laterFork).GetProtectedKeys()
+		expectedKeys := repostate.NewKeySet(c.Sync(laterFork).ListLiveAndPinnedPacks())
 		c.runSweeps(8 * time.Hour)
-		assert.Equal(t, expectedKeys, c.Sync(laterFork).GetProtectedKeys())
+		assert.Equal(t, expectedKeys, repostate.NewKeySet(c.Sync(laterFork).ListLiveAndPinnedPacks()))
 		c.requireIntact(laterFork)
 	})
 }

@@ -56,7 +56,7 @@ func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
 // It omits the uploads that this collection deletes regardless of their age.
 func (c *garbageRemover) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
-	isProtected := c.GetState().GetProtectedKeys()
+	isProtected := repostate.NewKeySet(c.GetState().ListLiveAndPinnedPacks())
 	prefixes := c.listPackPrefixes()
 	for _, prefix := range prefixes {
 		query, limit := objstore.ListQuery{Prefix: prefix}, len(objects)+maxListedKeys/len(prefixes)
@@ -151,7 +151,10 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 
 func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObject) (garbagePlan, error) {
 	state := c.GetState()
-	unprotected := listUnprotected(objects, state)
+	unprotected, err := listUnprotected(ctx, c.Store, objects, state)
+	if err != nil {
+		return garbagePlan{}, err
+	}
 	retiredKeys, lowestBase := make(map[string]bool), state.Slot
 	for _, stored := range unprotected {
 		retiredKeys[keys.GetIdentity(stored.key)] = false
@@ -159,7 +162,7 @@ func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObje
 			lowestBase = min(lowestBase, stored.base)
 		}
 	}
-	err := c.visitRecentRetirements(ctx, lowestBase+1, state.Slot, func(identity string) {
+	err = c.visitRecentRetirements(ctx, lowestBase+1, state.Slot, func(identity string) {
 		if _, isListed := retiredKeys[identity]; isListed {
 			retiredKeys[identity] = true
 		}
@@ -167,7 +170,7 @@ func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObje
 	return planGarbage(unprotected, state.Floor, retiredKeys), err
 }
 
-func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan) error {
+func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan) (err error) {
 	deletions := plan.deletions
 	if !c.Policy.DryRun {
 		if plan.floor > c.GetState().Floor {
@@ -175,7 +178,9 @@ func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan)
 				return err
 			}
 		}
-		deletions = listDeletable(deletions, c.GetState())
+		if deletions, err = listDeletable(ctx, c.Store, deletions, c.GetState()); err != nil {
+			return err
+		}
 	}
 	if err := c.deleteHints(ctx, deletions); err != nil {
 		return err

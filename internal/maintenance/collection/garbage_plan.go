@@ -1,14 +1,17 @@
 package collection
 
 import (
+	"context"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -48,9 +51,13 @@ type garbagePlan struct {
 	deferred  job.Usage
 }
 
-// listUnprotected returns the objects that are neither live, pinned nor a layer in state.
-func listUnprotected(objects []storedObject, state *repostate.State) []storedObject {
-	isProtected := state.GetProtectedKeys()
+// listUnprotected returns the objects that state does not protect, and that are no layer in it.
+func listUnprotected(ctx context.Context, store protection.Reader, objects []storedObject, state *repostate.State) ([]storedObject, error) {
+	files, err := protection.ListFiles(ctx, store, state)
+	if err != nil {
+		return nil, err
+	}
+	isProtected := protection.NewKeySet(files)
 	maps.Copy(isProtected, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
 	var unprotected []storedObject
 	for _, stored := range objects {
@@ -58,7 +65,7 @@ func listUnprotected(objects []storedObject, state *repostate.State) []storedObj
 			unprotected = append(unprotected, stored)
 		}
 	}
-	return unprotected
+	return unprotected, nil
 }
 
 // planGarbage chooses among unprotected objects. retiredKeys holds, by keys.GetIdentity, the packs
@@ -90,12 +97,7 @@ func planGarbage(unprotected []storedObject, currentFloor uint64, retiredKeys ma
 // listDeletable applies the safety rule of collection: a pack may be deleted
 // only if, in one state, it is unprotected and its base is below the floor.
 // No later state can then make it live.
-func listDeletable(deletions []storedObject, state *repostate.State) []storedObject {
-	var deletable []storedObject
-	for _, stored := range listUnprotected(deletions, state) {
-		if stored.isManifest || stored.base < state.Floor {
-			deletable = append(deletable, stored)
-		}
-	}
-	return deletable
+func listDeletable(ctx context.Context, store protection.Reader, deletions []storedObject, state *repostate.State) ([]storedObject, error) {
+	unprotected, err := listUnprotected(ctx, store, deletions, state)
+	return slices.DeleteFunc(unprotected, func(stored storedObject) bool { return !stored.isManifest && stored.base >= state.Floor }), err
 }

@@ -74,7 +74,7 @@ func mayCreateRepository(decision repostate.Decision) bool {
 func isLFSPrefixGarbage(prefix string, state *repostate.State) bool {
 	createdSlot, ok := keys.ParseLFSKey(prefix)
 	isDeleted := createdSlot <= state.Slot && (createdSlot != state.CreatedSlot || !state.Exists())
-	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
+	return ok && isDeleted && !repostate.NewKeySet(state.ListLiveAndPinnedPacks())[prefix]
 }
 
 // deletePrefix keeps the objects that were written within the grace period, since a repair may restore their lost registration.

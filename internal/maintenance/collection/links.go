@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,8 +24,12 @@ func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error
 		if err != nil {
 			return nil, fmt.Errorf("read what %s has inherited: %w", link.Holder, err)
 		}
-		for _, protected := range holder.State.GetProtectedPacks() {
-			isLinked[protected.Key] = isLinked[protected.Key] || protected.AddedAt == link.AddedAt
+		files, err := protection.ListFiles(ctx, c.Store, holder.State)
+		if err != nil {
+			return nil, fmt.Errorf("list what %s has inherited: %w", link.Holder, err)
+		}
+		for _, file := range files {
+			isLinked[file.Key] = isLinked[file.Key] || file.Pack.AddedAt == link.AddedAt
 		}
 	}
 	return isLinked, nil

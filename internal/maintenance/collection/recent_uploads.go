@@ -21,7 +21,11 @@ func (c *garbageRemover) omitUnselectedUploads(ctx context.Context, objects []st
 	if err != nil {
 		return nil, err
 	}
-	recent := slices.DeleteFunc(listUnprotected(objects, c.GetState()), func(stored storedObject) bool {
+	unprotected, err := listUnprotected(ctx, c.Store, objects, c.GetState())
+	if err != nil {
+		return nil, err
+	}
+	recent := slices.DeleteFunc(unprotected, func(stored storedObject) bool {
 		isOfEarlierRepository := !stored.isManifest && stored.base < c.GetState().DeletedSlot
 		return !stored.isUpload || !stored.isExpired || isOfEarlierRepository || stored.size == 0 && !stored.isManifest || job.HasElapsed(defaults.Grace, stored.modifiedAt, c.Clock.ReadTime())
 	})

@@ -26,7 +26,11 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []stored
 	isOfDeletedRepository := func(stored storedObject) bool {
 		return !stored.isManifest && stored.size > 0 && stored.base < state.DeletedSlot
 	}
-	if !c.Policy.DryRun && slices.ContainsFunc(listUnprotected(objects, state), isOfDeletedRepository) {
+	unprotected, err := listUnprotected(ctx, c.Store, objects, state)
+	if err != nil {
+		return false, err
+	}
+	if !c.Policy.DryRun && slices.ContainsFunc(unprotected, isOfDeletedRepository) {
 		unusedCount := len(unused)
 		unused = slices.DeleteFunc(unused, func(release repostate.ReleaseSource) bool { return !release.KeepsLFSPrefixes })
 		if isPostponed = len(unused) < unusedCount; len(unused) == 0 {

@@ -17,11 +17,11 @@ func (c *garbageRemover) addUnlistedPacks(ctx context.Context, listed []storedOb
 	if c.InitialState == nil || !c.Policy.IsPartOfPurge() || !c.Store.GetProfile().MayOmitKeys {
 		return listed, nil
 	}
-	isKnown := c.GetState().GetProtectedKeys()
+	isKnown := repostate.NewKeySet(c.GetState().ListLiveAndPinnedPacks())
 	for _, stored := range listed {
 		isKnown[stored.key] = true
 	}
-	packs := slices.DeleteFunc(c.InitialState.GetProtectedPacks(), func(pack *repostate.Pack) bool {
+	packs := slices.DeleteFunc(c.InitialState.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool {
 		owner, _ := keys.ParseRepository(pack.Key)
 		return isKnown[pack.Key] || owner != c.Repository.Name || pack.IsLFSPrefix()
 	})

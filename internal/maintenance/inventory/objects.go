@@ -96,7 +96,7 @@ func readPacks(ctx context.Context, repo lineage.SyncedRepository, packs []*repo
 	visible.Format, visible.Packs = summary.Format, packs
 	ids, err := read(repo.OpenObjects(&visible))
 	if err != nil {
-		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !job.AreLive(packs, current.GetProtectedPacks()) {
+		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !job.AreLive(packs, current.ListLiveAndPinnedPacks()) {
 			return nil, job.ErrSuperseded
 		}
 	}

@@ -66,7 +66,7 @@ func loadTransferRecord(ctx context.Context, env *job.Environment, arrival linea
 		}
 	}
 	create, err := readCreation(ctx, arrival)
-	if create == nil || !job.AreLive(create.Packs, formerNames[0].State.GetProtectedPacks()) {
+	if create == nil || !job.AreLive(create.Packs, formerNames[0].State.ListLiveAndPinnedPacks()) {
 		return nil, false, ignoreDamage(err)
 	}
 	ids, err := listDiscardedObjects(ctx, env, formerNames, create)

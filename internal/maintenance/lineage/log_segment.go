@@ -29,7 +29,7 @@ func (s LogSegment) ContainsSlot(slot uint64) bool {
 
 // ListProtectedPacks returns the live and pinned packs that the repository had under this name.
 func (s LogSegment) ListProtectedPacks() []*repostate.Pack {
-	return slices.DeleteFunc(s.State.GetProtectedPacks(), func(pack *repostate.Pack) bool {
+	return slices.DeleteFunc(s.State.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool {
 		incarnation, _ := s.Incarnations.FindBySequence(pack.AddedAt)
 		return incarnation.RepositoryID != s.Incarnation.RepositoryID
 	})

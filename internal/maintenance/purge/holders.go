@@ -52,7 +52,7 @@ type packMatches map[string][]object.ID
 func (m packMatches) findHolders(network []lineage.SyncedRepository, scope searchScope) (holders []Holder) {
 	var pinned []Holder
 	for _, member := range network {
-		holder, isHolder := m.newHolder(member.Name, member.State.GetProtectedPacks(), scope)
+		holder, isHolder := m.newHolder(member.Name, member.State.ListLiveAndPinnedPacks(), scope)
 		if !isHolder {
 			continue
 		}

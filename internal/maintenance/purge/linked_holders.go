@@ -30,7 +30,7 @@ func (p *Purger) listLinkedHolders(ctx context.Context, owner reponame.Name) (ho
 			return nil, fmt.Errorf("read what %s has inherited: %w", link.Holder, err)
 		}
 		if slices.ContainsFunc(holder.State.Sources, func(source repostate.Source) bool { return source.Name == owner }) ||
-			slices.ContainsFunc(holder.State.GetProtectedPacks(), func(pack *repostate.Pack) bool {
+			slices.ContainsFunc(holder.State.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool {
 				keyOwner, _ := keys.ParseRepository(pack.Key)
 				return keyOwner == owner
 			}) {

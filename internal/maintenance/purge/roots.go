@@ -107,7 +107,7 @@ func (p *purgeRun) loadPackRoots(ctx context.Context, network []lineage.SyncedRe
 	}
 	loaded, err := parallel.Map(ctx, p.pool, network, func(ctx context.Context, member lineage.SyncedRepository) (map[string]repositoryRoot, error) {
 		rootsByKey, rootsByID := make(map[string]repositoryRoot), make(map[uint64]repositoryRoot)
-		for _, pack := range member.State.GetProtectedPacks() {
+		for _, pack := range member.State.ListLiveAndPinnedPacks() {
 			if len(matches[pack.Key]) == 0 && !isMatchedPrefix[pack.Key] {
 				continue
 			}

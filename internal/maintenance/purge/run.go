@@ -266,7 +266,7 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 	search.ids = inventory.NewObjectIDs(search.ids)
 	var packs []inventory.ProtectedPack
 	for _, member := range network {
-		packs = appendProtectedPacks(packs, member, member.State.GetProtectedPacks())
+		packs = appendProtectedPacks(packs, member, member.State.ListLiveAndPinnedPacks())
 	}
 	matches, err := p.searchPacks(ctx, packs, search.ids)
 	if err != nil {

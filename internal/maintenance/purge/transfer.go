@@ -114,7 +114,7 @@ func (p *Purger) excludeReachedObjects(
 	}
 	var packs []inventory.ProtectedPack
 	for _, relative := range relatives {
-		packs = appendProtectedPacks(packs, relative, relative.State.GetProtectedPacks())
+		packs = appendProtectedPacks(packs, relative, relative.State.ListLiveAndPinnedPacks())
 	}
 	matches, err := p.searchPacks(ctx, packs, ids)
 	if err != nil {

@@ -214,7 +214,7 @@ func (d *draft) isSettled() bool {
 
 // needsCollection reports whether a due marker, which the copy may lack, must lead a sweep to the name.
 func (d *draft) needsCollection() bool {
-	state, isProtected := d.state, d.state.GetProtectedKeys()
+	state, isProtected := d.state, repostate.NewKeySet(d.state.ListLiveAndPinnedPacks())
 	for key := range d.content {
 		if !isProtected[getProtectionKey(key)] {
 			return true

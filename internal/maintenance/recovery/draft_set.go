@@ -110,7 +110,7 @@ func (s *draftSet) listUndamagedDrafts() []*draft {
 func (s *draftSet) listProtectedKeys() map[string]bool {
 	isProtected := make(map[string]bool)
 	for _, d := range s.byName {
-		maps.Copy(isProtected, d.state.GetProtectedKeys())
+		maps.Copy(isProtected, repostate.NewKeySet(d.state.ListLiveAndPinnedPacks()))
 	}
 	return isProtected
 }

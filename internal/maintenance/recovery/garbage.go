@@ -50,7 +50,7 @@ func (g *garbagePlanner) planGarbage(ctx context.Context) error {
 func (g *garbagePlanner) loadOwners(ctx context.Context) error {
 	for _, d := range g.drafts.listUndamagedDrafts() {
 		if d.lastValidSlot < d.head.state.Slot || len(d.substitutedKeys) > 0 {
-			d.releasePacks(d.head.state.GetProtectedPacks())
+			d.releasePacks(d.head.state.ListLiveAndPinnedPacks())
 		}
 		for _, key := range d.releasedKeys {
 			if _, err := g.drafts.loadOwner(ctx, key); err != nil {

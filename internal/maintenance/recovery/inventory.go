@@ -132,7 +132,7 @@ func parseBaseSlot(key string) uint64 {
 	return lfsKey.Base
 }
 
-// getProtectionKey returns the element of State.GetProtectedKeys that would protect key.
+// getProtectionKey returns the element of protection.ListFiles that would protect key.
 func getProtectionKey(key string) string {
 	if strings.HasPrefix(key, keys.LFSRoot) {
 		return path.Dir(key) + "/"
@@ -179,7 +179,7 @@ func (i *inventory) findContent(ctx context.Context, own *listing, key string) (
 	return info, isListed, nil
 }
 
-// listFiles returns the stored files that the element protectionKey of State.GetProtectedKeys covers.
+// listFiles returns the stored files that the element protectionKey of protection.ListFiles covers.
 func (l *listing) listFiles(protectionKey string) (files []objstore.ObjectInfo) {
 	if info, isListed := l.content[protectionKey]; isListed {
 		return append(files, info)

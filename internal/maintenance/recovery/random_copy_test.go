@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // recoveredCopy compares the result of recovering a copy with the randomHistory from which it was taken.
@@ -121,7 +122,7 @@ func (c *recoveredCopy) recoverWithInterruption(options recovery.Options) (damag
 	require.Equal(c.t, expectedNames, listDamagedNames(finished))
 	for _, name := range c.listNames() {
 		if !slices.Contains(expectedNames, name) {
-			maps.Copy(c.wasProtected, c.Sync(name).GetProtectedKeys())
+			maps.Copy(c.wasProtected, repostate.NewKeySet(c.Sync(name).ListLiveAndPinnedPacks()))
 		}
 	}
 	return expectedNames

@@ -171,7 +171,7 @@ func TestCopiedPackStaysPinnedForAFork(t *testing.T) {
 		require.NoError(t, f.planBranchLoss().Execute(t.Context()))
 		state := f.readColdState()
 		assert.NotEqual(t, f.uploadKeys[1], state.Packs[0].Key)
-		assert.True(t, state.GetProtectedKeys()[f.uploadKeys[1]])
+		assert.True(t, repostate.NewKeySet(state.ListLiveAndPinnedPacks())[f.uploadKeys[1]])
 		maintenancetest.RequireIntact(t, f.store, "team/fork")
 	})
 }

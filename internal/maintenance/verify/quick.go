@@ -5,14 +5,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/protection"
 )
 
 // checkPacksAreListed is the check of the packs that reads none: each must be stored, with at least its size.
 func (c *checker) checkPacksAreListed(ctx context.Context) error {
 	c.report.PackCount = len(c.state.Packs)
 	storedSizes, isListed := make(map[string]int64), make(map[string]bool)
-	for _, pack := range slices.DeleteFunc(c.state.GetProtectedPacks(), (*repostate.Pack).IsLFSPrefix) {
+	files, err := protection.ListFiles(ctx, c.Store, c.state)
+	if err != nil {
+		return err
+	}
+	for _, pack := range slices.DeleteFunc(files, func(file protection.File) bool { return strings.HasSuffix(file.Key, "/") }) {
 		if prefix := strings.Join(strings.SplitAfter(pack.Key, "/")[:3], ""); !isListed[prefix] { // ROOT/NAMESPACE/NAME/
 			if err := c.listSizes(ctx, prefix, storedSizes); err != nil {
 				return err

@@ -162,7 +162,7 @@ func (c *checker) findReleasedDependencies(earlier map[string]bool) map[string]b
 
 // listDependencies returns the keys of the packs and Git LFS objects, and the names of the sources, that the state needs.
 func (c *checker) listDependencies() map[string]bool {
-	dependencies := c.state.GetProtectedKeys()
+	dependencies := repostate.NewKeySet(c.state.ListLiveAndPinnedPacks())
 	for _, source := range c.state.Sources {
 		if c.state.NeedsSource(source) {
 			dependencies[string(source.Name)] = true

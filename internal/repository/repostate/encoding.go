@@ -154,7 +154,7 @@ func (c *Checkpoint) openRefs() error {
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
-	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
+	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil)
 }
 

@@ -59,9 +59,9 @@ func TestPinProtectsOnlyThePacksThatWereLive(t *testing.T) {
 	pinID := machine.state.Sequence
 	machine.accept(newPush(newUpdate("b", 0, 1)), "b")
 	machine.accept(Operation{Replace: &Replace{Inputs: []string{"a", "b"}}}, "ab")
-	assert.Equal(t, []string{"ab", "a"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+	assert.Equal(t, []string{"ab", "a"}, listPackKeys(t, machine.state.ListLiveAndPinnedPacks()))
 	machine.accept(Operation{Unpin: &Unpin{PinIDs: []uint64{pinID}}}, "")
-	assert.Equal(t, []string{"ab"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+	assert.Equal(t, []string{"ab"}, listPackKeys(t, machine.state.ListLiveAndPinnedPacks()))
 }
 
 func TestDeletedForkKeepsItsSourceUntilItCannotBeRestored(t *testing.T) {
@@ -125,7 +125,7 @@ func TestPinDoesNotCoverPacksThatWereRestoredLater(t *testing.T) {
 	machine.accept(Operation{Delete: &Delete{}}, "")
 	machine.accept(Operation{Create: &Create{RestoredPinID: deletionPinID}}, "")
 	machine.accept(Operation{Replace: &Replace{Inputs: []string{"restored"}}}, "merged")
-	require.Equal(t, []string{"merged", "forked"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+	require.Equal(t, []string{"merged", "forked"}, listPackKeys(t, machine.state.ListLiveAndPinnedPacks()))
 }
 
 func TestReplaceOmitsTheManifestsOfItsInputs(t *testing.T) {

@@ -44,19 +44,15 @@ func (s *State) HasCondemnedPacks() bool {
 
 func isCondemned(pack *Pack) bool { return pack.Condemned }
 
-// GetProtectedPacks returns the packs and LFS prefixes that are live or pinned.
-// Among keys whose base is below Floor, this set never gains a member that
-// this repository could have deleted.
-func (s *State) GetProtectedPacks() []*Pack {
+// ListLiveAndPinnedPacks returns those packs and LFS prefixes. They are not all the stored files
+// that the state needs: whoever deletes, copies or checks keys must use protection.ListFiles.
+func (s *State) ListLiveAndPinnedPacks() []*Pack {
 	packs := slices.Concat(s.Packs, s.LFSPrefixes)
 	for _, retained := range s.Retained {
 		packs = append(packs, retained.Pack)
 	}
 	return packs
 }
-
-// GetProtectedKeys returns the set of the keys of GetProtectedPacks.
-func (s *State) GetProtectedKeys() map[string]bool { return NewKeySet(s.GetProtectedPacks()) }
 
 // NewKeySet returns the set of the keys of packs.
 func NewKeySet(packs []*Pack) map[string]bool {

@@ -207,7 +207,7 @@ func (s *schedule) requireSettled() {
 		require.Positive(s.t, remainingCount, "every collection writes a slot")
 		state = s.readState()
 	}
-	isUsed := state.GetProtectedKeys()
+	isUsed := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
 	maps.Copy(isUsed, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
 	for _, key := range maintenancetest.ListKeys(s.t, s.store, keys.GetPrefix(keys.PacksRoot, s.name)) {
 		require.True(s.t, isUsed[key], "%s has leaked", key)

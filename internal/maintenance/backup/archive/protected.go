@@ -82,14 +82,14 @@ func (s LFSObjectSizes) addSlot(data []byte, slot uint64, isLastReset bool) erro
 type ProtectedFile struct {
 	Key  string
 	Size int64
-	// Pack is the file's element of State.GetProtectedPacks.
+	// Pack is the file's element of State.ListLiveAndPinnedPacks.
 	Pack *repostate.Pack
 }
 
 // ListProtectedFiles returns the protected packs of state, and those of s whose prefixes it protects. A key may repeat.
 func (s LFSObjectSizes) ListProtectedFiles(state *repostate.State) (files []ProtectedFile) {
 	lfsPrefixes := make(map[string][]*repostate.Pack)
-	for _, protected := range state.GetProtectedPacks() {
+	for _, protected := range state.ListLiveAndPinnedPacks() {
 		if protected.IsLFSPrefix() {
 			lfsPrefixes[protected.Key] = append(lfsPrefixes[protected.Key], protected)
 		} else {

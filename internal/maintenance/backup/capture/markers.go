@@ -96,7 +96,7 @@ func (s shardMarkers) getMarkers(name reponame.Name) markers {
 
 // hasPendingUpload reports whether a slot after state may accept an operation without a change of the markers.
 func (m markers) hasPendingUpload(state *repostate.State) bool {
-	isProtected := state.GetProtectedKeys()
+	isProtected := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
 	return m.isIncomplete || slices.ContainsFunc(m.uploadKeys, func(key string) bool {
 		upload, _ := keys.ParseUploadKey(key)
 		if upload.HasPack { // It may be uploaded again after its window.

@@ -85,7 +85,7 @@ func (w *worker) findLastLinkedBase(ctx context.Context, owner reponame.Name, li
 		} else if err != nil {
 			return 0, false, err
 		}
-		for _, protected := range holder.State.GetProtectedPacks() {
+		for _, protected := range holder.State.ListLiveAndPinnedPacks() {
 			if name, _ := keys.ParseRepository(protected.Key); name == owner {
 				createdSlot, _ := keys.ParseLFSKey(protected.Key)
 				if lastBase, isLinked = max(lastBase, protected.Base), true; protected.IsLFSPrefix() {

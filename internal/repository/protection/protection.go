@@ -1,0 +1,47 @@
+// Package protection lists the stored files that a state needs. Collection deletes none of them, a backup copies them,
+// and verify and recover require them. A state names only some of them, so the list may need reads of the store.
+package protection
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Reader is the part of objstore.Store through which the files are read.
+type Reader interface {
+	Get(ctx context.Context, key string, byteRange objstore.Range) ([]byte, error)
+}
+
+// File is a stored key, or a prefix of Git LFS objects.
+type File struct {
+	Key string
+	// Size is the minimum length of the stored object.
+	Size int64
+	// Pack is the live or pinned pack with which the file is protected, pinned and inherited.
+	Pack *repostate.Pack
+}
+
+// ListFiles returns the files that state protects, or an error: never a partial list. A key may repeat.
+// Among keys whose base is below State.Floor, the list never gains one that the repository could have deleted.
+func ListFiles(_ context.Context, _ Reader, state *repostate.State) ([]File, error) {
+	return listNamedFiles(state), nil
+}
+
+// listNamedFiles returns the files whose keys are in state.
+func listNamedFiles(state *repostate.State) (files []File) {
+	for _, pack := range state.ListLiveAndPinnedPacks() {
+		files = append(files, File{Key: pack.Key, Size: pack.Size, Pack: pack})
+	}
+	return files
+}
+
+// NewKeySet returns the set of the keys of files.
+func NewKeySet(files []File) map[string]bool {
+	keySet := make(map[string]bool, len(files))
+	for _, file := range files {
+		keySet[file.Key] = true
+	}
+	return keySet
+}
