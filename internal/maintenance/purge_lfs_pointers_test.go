@@ -18,7 +18,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -103,7 +102,7 @@ func (c *cluster) registerLFSObjects(objectCount int) {
 	state := c.Sync(project)
 	lfsObjects := make([]repostate.LFSObject, objectCount)
 	for index := range lfsObjects {
-		lfsObjects[index] = repostate.LFSObject{OID: lfsFile(strconv.Itoa(index)).getOID(), Size: 1, LFSPrefix: keys.GetLFSPrefix(project, state.CreatedSlot)}
+		lfsObjects[index] = state.NewLFSObject(project, lfsFile(strconv.Itoa(index)).getOID(), 1)
 	}
 	c.Submit(project, repostate.Operation{ValidatedAt: state.Slot, AddLFSObjects: &repostate.AddLFSObjects{Objects: lfsObjects}})
 }
@@ -111,7 +110,12 @@ func (c *cluster) registerLFSObjects(objectCount int) {
 func TestPointerToAPurgedLFSObjectIsRejectedAfterManyRemovalsARestoreOrARename(t *testing.T) {
 	t.Parallel()
 	for name, runPurge := range map[string]func(c *cluster){
-		"4096 newer removals": func(c *cluster) {
+		"4096 newer uploads": func(c *cluster) {
+			c.registerLFSObjects(repostate.MaxLFSObjectsPerRemoval)
+			require.Empty(c.t, c.purge(project))
+		},
+		"4096 later removals": func(c *cluster) {
+			require.Empty(c.t, c.purge(project))
 			c.registerLFSObjects(repostate.MaxLFSObjectsPerRemoval)
 			require.Empty(c.t, c.purge(project))
 		},
@@ -129,23 +133,16 @@ func TestPointerToAPurgedLFSObjectIsRejectedAfterManyRemovalsARestoreOrARename(t
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var violation error
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				c.uploadLFSFile(assetFile)
 				runPurge(c)
 				require.False(t, c.servesLFSFile(project, assetFile))
 				c.allowMissingLFSObjects()
 
-				verdict, missingOIDs := c.pushCheckedCommit(assetFile.newCommit())
+				verdict, _ := c.pushCheckedCommit(assetFile.newCommit())
 
-				if verdict.IsAccepted() {
-					violation = fmt.Errorf("a pointer to the purged object %s was accepted with %d reported OIDs", assetFile.getOID(), len(missingOIDs))
-				}
+				assert.Contains(t, verdict.Message, assetFile.getOID()+", which a purge has removed")
 			})
-			if name == "4096 newer removals" {
-				knownbug.ExpectFailure(t, violation, `was accepted with 0 reported OIDs$`)
-			}
-			assert.NoError(t, violation)
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 const (
 	bytesPerRepository = 2 << 10
 	bytesPerLFSObject  = 160
+	bytesPerRemovedOID = 8
 	bytesPerID         = 33
 	bytesPerPack       = 900
 )

@@ -1,7 +1,6 @@
 package purge
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -128,8 +127,6 @@ func (p *purgeRun) unregisterLFSObjects(ctx context.Context, target *purgeTarget
 	if candidates, err = inventory.ExcludeReferencedLFSObjects(ctx, repo, repo.State.Packs, candidates); err != nil {
 		return err
 	}
-	// The state remembers the last removed objects, and the push of the newest upload is the likeliest to follow.
-	slices.SortStableFunc(candidates, func(left, right repostate.LFSObject) int { return cmp.Compare(left.Slot, right.Slot) })
 	for batch := range slices.Chunk(candidates, repostate.MaxLFSObjectsPerRemoval) {
 		retired, err := p.retireLFSObjects(ctx, repo, batch)
 		if err != nil {

@@ -218,7 +218,7 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 
 // buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
 func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.State, baseSlot uint64) (checkpoint *repostate.Checkpoint, err error) {
-	if state.Refs.Len()+state.LFSObjects.Len() < minDeltaEntryCount {
+	if state.CountEntries() < minDeltaEntryCount {
 		baseSlot = 0
 	}
 	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
@@ -231,7 +231,7 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 // isSmallDelta reports whether a checkpoint of state stays a delta at size.
 func isSmallDelta(state *repostate.State, size repostate.DeltaSize) bool {
 	return size.RefCount <= maxDeltaRefCount && size.DeletionCount <= repostate.MaxDeltaDeletionCount &&
-		(size.RefCount+size.DeletionCount+size.LFSObjectCount)*deltaRatio <= state.Refs.Len()+state.LFSObjects.Len()
+		(size.RefCount+size.DeletionCount+size.LFSObjectCount)*deltaRatio <= state.CountEntries()
 }
 
 // writeLatest stores the latest checkpoint of a state whose refs are not detached.

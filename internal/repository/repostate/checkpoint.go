@@ -18,6 +18,8 @@ type Checkpoint struct {
 	Decided    []DecidedUpload `cbor:"5,keyasint,omitempty"`
 	// Deletions holds, oldest first, the ref deletions after the BaseSlot of a delta that Metadata.Tombstones lacks.
 	Deletions []RefDeletion `cbor:"9,keyasint,omitempty"`
+	// RemovedLFSObjects is that of the State if hasRemovedLFSObjects, and otherwise empty.
+	RemovedLFSObjects []uint64 `cbor:"190,keyasint,omitempty"`
 	// RefCount is the number of all refs, and Head is the default branch, if it exists, encoded as a block.
 	RefCount uint32 `cbor:"7,keyasint,omitempty"`
 	Head     []byte `cbor:"8,keyasint,omitempty"`
@@ -49,6 +51,9 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 	} else {
 		changed := s.Refs.listChangedAfter(baseSlot)
 		checkpoint.Refs, checkpoint.Deletions = newRefTable(s.Slot, slices.Values(changed), len(changed)), s.evicted.listDeletionsAfter(baseSlot)
+	}
+	if checkpoint.hasRemovedLFSObjects() {
+		checkpoint.RemovedLFSObjects = s.RemovedLFSObjects
 	}
 	head, _ := s.Refs.get(s.Head)
 	checkpoint.Head = encodeSingleRef(head)
@@ -141,6 +146,9 @@ func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 		sharedSlot, next.LFSObjects = s.Slot, s.LFSObjects
 	}
 	setChangedEntries(&next.LFSObjects, next.Slot, checkpoint.LFSObjects, sharedSlot)
+	if next.RemovedLFSObjects = s.RemovedLFSObjects; checkpoint.hasRemovedLFSObjects() {
+		next.RemovedLFSObjects = checkpoint.RemovedLFSObjects
+	}
 	if checkpoint.BaseSlot == 0 {
 		next.Refs, next.evicted.horizon = newRefMap(&checkpoint.Refs), next.TombstoneHorizon
 	} else {

@@ -155,7 +155,7 @@ func (c *Checkpoint) openRefs() error {
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
-		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil)
+		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) && slices.IsSorted(c.RemovedLFSObjects)
 }
 
 // DecodeManifest parses the stored form of a manifest.

@@ -10,7 +10,7 @@ import (
 
 // A purge removes Git LFS objects in three operations, between which it may pause for any time. See journal/lfs-removal.md.
 
-// MaxLFSObjectsPerRemoval bounds the OIDs of one operation, to about 400 KB, and Metadata.RemovedLFSObjects.
+// MaxLFSObjectsPerRemoval bounds the OIDs of one operation, to about 400 KB.
 const MaxLFSObjectsPerRemoval = 4096
 
 // CondemnLFSObjects makes writes treat objects as missing, while reads still serve them. It replaces the marks of an earlier one.
@@ -46,8 +46,7 @@ func (r *RetireLFSObjects) apply(state draftState, _ *Operation) {
 			removed = append(removed, abbreviateOID(oid))
 		}
 	}
-	removed = slices.Concat(state.RemovedLFSObjects, removed)
-	state.RemovedLFSObjects = removed[max(len(removed)-MaxLFSObjectsPerRemoval, 0):]
+	state.addRemovedLFSObjects(removed)
 	state.CondemnedLFSObjects, state.LFSFloor, state.ValidationFloor = nil, state.Slot, state.Slot
 	state.raiseDeltaHorizon()
 }
@@ -71,12 +70,34 @@ func (*ReleaseLFSKeys) evaluateOperation(*State, *Operation) Verdict { return Ve
 
 // apply changes the state only after a repair has omitted an earlier step, and would otherwise leave a deleted key registered.
 func (r *ReleaseLFSKeys) apply(state draftState, _ *Operation) {
+	var removed []uint64
 	for _, storeKey := range r.Keys {
 		if key, ok := keys.ParseLFSObjectKey(storeKey); ok && state.HasLFSKey(key) {
 			state.LFSObjects.remove(state.Slot, key.OID)
+			removed = append(removed, abbreviateOID(key.OID))
 			state.raiseDeltaHorizon()
 		}
 	}
+	state.addRemovedLFSObjects(removed)
+}
+
+// addRemovedLFSObjects adds results of abbreviateOID, in any order, to a copy of RemovedLFSObjects.
+func (s draftState) addRemovedLFSObjects(abbreviatedOIDs []uint64) {
+	if len(abbreviatedOIDs) > 0 {
+		merged := slices.Concat(s.RemovedLFSObjects, abbreviatedOIDs)
+		slices.Sort(merged)
+		s.RemovedLFSObjects = slices.Compact(merged)
+	}
+}
+
+// hasRemovedLFSObjects reports whether State.RemovedLFSObjects may differ from its value at BaseSlot.
+func (c *Checkpoint) hasRemovedLFSObjects() bool {
+	return c.BaseSlot == 0 || c.BaseSlot < c.Metadata.CreatedSlot
+}
+
+// CountEntries returns the number of refs and of registered and removed Git LFS objects, all of which a full checkpoint stores.
+func (s *State) CountEntries() int {
+	return s.Refs.Len() + s.LFSObjects.Len() + len(s.RemovedLFSObjects)
 }
 
 // IsLFSObjectCondemned reports whether a write that needs the object oid must upload it again.
@@ -96,10 +117,11 @@ func (s *State) HasPurgedLFSObjects() bool {
 	return len(s.CondemnedLFSObjects)+len(s.RemovedLFSObjects) > 0
 }
 
-// IsLFSObjectPurged reports whether a purge is removing the object oid, or has removed it recently, and no upload has followed.
+// IsLFSObjectPurged reports whether a purge is removing the object oid, or has removed it, and no upload has followed.
 // A client may have been told before that purge that the repository has the object.
 func (s *State) IsLFSObjectPurged(oid string) bool {
-	return s.IsLFSObjectCondemned(oid) || !s.HasUsableLFSObject(oid) && slices.Contains(s.RemovedLFSObjects, abbreviateOID(oid))
+	_, isRemoved := slices.BinarySearch(s.RemovedLFSObjects, abbreviateOID(oid))
+	return s.IsLFSObjectCondemned(oid) || isRemoved && !s.HasUsableLFSObject(oid)
 }
 
 // abbreviateOID returns the first 64 bits of oid, or 0 if those are malformed.

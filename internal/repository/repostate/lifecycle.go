@@ -74,7 +74,7 @@ func (c *Create) apply(state draftState, _ *Operation) {
 		state.Refs.add(state.Slot, ref)
 	}
 	state.addLFSObjects(c.LFSObjects)
-	state.RemovedLFSObjects = c.RemovedLFSObjects
+	state.addRemovedLFSObjects(c.RemovedLFSObjects)
 	if c.Source != nil {
 		state.Sources = append(state.Sources, Source{Name: c.Source.Name, PinID: c.Source.PinID, AddedAt: state.Sequence})
 	}

@@ -43,6 +43,9 @@ type State struct {
 	Refs RefMap
 	// LFSObjects holds the Git LFS objects by their hexadecimal SHA-256.
 	LFSObjects Map[LFSObject]
+	// RemovedLFSObjects holds, sorted, the first 64 bits of the OID of every object that a purge has removed.
+	// Only a Create or an operation that calls raiseDeltaHorizon changes it, so later delta checkpoints omit it.
+	RemovedLFSObjects []uint64
 	// IsIncomplete means that a SlotRecord with IsLost was applied after the last Reset. Only past states can be.
 	IsIncomplete bool
 	// hasEarlierVersion means that the last applied slot or checkpoint is stored in a format version before FormatVersion.
@@ -97,8 +100,6 @@ type Metadata struct {
 	LFSFloor uint64 `cbor:"80,keyasint,omitempty"`
 	// CondemnedLFSObjects holds the sorted OIDs of the objects that a purge is about to remove.
 	CondemnedLFSObjects []string `cbor:"81,keyasint,omitempty"`
-	// RemovedLFSObjects holds the first 64 bits of the OIDs of the last objects that purges have removed, oldest first.
-	RemovedLFSObjects []uint64 `cbor:"82,keyasint,omitempty"`
 	// StagedSegmentCount counts the accepted Condemn operations that had a SegmentNumber.
 	StagedSegmentCount uint64 `cbor:"60,keyasint,omitempty"`
 	// LastPromotion may be outdated: see GetPromotedCommit.
