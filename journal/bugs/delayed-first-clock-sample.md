@@ -15,3 +15,7 @@ But a late push undid a rollback after a forward step of 8 s, which `TestLateWri
 The change precedes the write in the first run, and follows it in the second. Only the instances' wall clocks differ, and no slot may count as earlier by those. The checker was not widened.
 
 **Test.** `TestLateWriteAppliesAfterAnOldRollbackDespiteADelayedFirstClockSample` is expected to fail.
+
+**The checker.** Seeds 77,224 (`aws`) and 76,094 (`minio`) showed the same limit for a deletion and a fork: the only sample was 5.7 and 6.4 s old, and the changes preceded the arrivals by 4.7 and 4.8 s.
+The checker was wrong. It allowed a push 10 s more until a prompt reply, and other writes nothing, although the manual and the server have one rule for all.
+Each write now gets the measured delay of the instance's fastest sample, less the 1 s that the 4 s include. That is stricter for pushes, and unchanged for an instance with a prompt reply.

@@ -116,7 +116,7 @@ func (c *client) restoreRef(ctx context.Context) {
 		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})
-	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(0, repostate.RefUpdate{Name: name}), c.repository)
+	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(repostate.RefUpdate{Name: name}), c.repository)
 	var expected *version
 	c.runLocked(func() { expected = c.getLog().slotVersions[slot] })
 	rejection := getRejection(request.err)

@@ -141,9 +141,10 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	var storeTime time.Time
 	i.simulation.runLocked(func() { storeTime = i.simulation.storeClockStep.toStoreTime(sentAt.Add(plan.requestDelay)) })
 	i.storeClock.AddSample(storeTime.Truncate(time.Second).Add(-i.initialClockOffset), sentAt)
-	if time.Since(sentAt) < time.Second {
-		i.hasPromptClockSample.Store(true)
-	}
+	i.simulation.runLocked(func() {
+		delay := max(time.Since(sentAt), time.Nanosecond)
+		i.minClockSampleDelay = min(cmp.Or(i.minClockSampleDelay, delay), delay)
+	})
 	answer := <-replies
 	return answer.response, answer.err
 }

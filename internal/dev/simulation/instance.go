@@ -38,8 +38,8 @@ type instance struct {
 	clockOffset atomic.Int64
 	// storeClock orders late writes. It is not Node.Clock, whose samples would correct the skew that maintenance must tolerate.
 	storeClock objstore.Clock
-	// hasPromptClockSample means that storeClock has had a sample that was under a second old.
-	hasPromptClockSample atomic.Bool
+	// minClockSampleDelay is the duration of the fastest request that storeClock was given, or 0 before the first.
+	minClockSampleDelay time.Duration
 	// initialClockOffset applies to storeClock and the times of slots, which are compared on the monotonic clock.
 	initialClockOffset time.Duration
 	pausedUntil        time.Time

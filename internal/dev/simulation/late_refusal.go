@@ -18,8 +18,8 @@ const (
 	maxUploadRoundTrips = 16
 	// maxUnorderedAge is how long before the arrival of a late write a change may still refuse it: the store's clock has whole seconds.
 	maxUnorderedAge = 4 * time.Second
-	// maxClockSampleDelay is the age of the oldest reply that gives a sample of the store's clock. It widens the doubt of a push: see docs/known-issues.md.
-	maxClockSampleDelay = 10 * time.Second
+	// maxPromptSampleDelay is the delay of a sample of the store's clock that maxUnorderedAge includes.
+	maxPromptSampleDelay = time.Second
 )
 
 // arrival is what an instance knew when it began to serve a request.
@@ -32,7 +32,9 @@ type arrival struct {
 	// cachedSequences holds the number of operations that the instance had applied, and loggedSequences the number in the log.
 	cachedSequences, loggedSequences map[reponame.Name]uint64
 	// A real instance has a sample of the store's clock from its probe.
-	hasClockSample, hasPromptClockSample bool
+	hasClockSample bool
+	// minClockSampleDelay is the duration of the fastest store request that had given the instance a sample.
+	minClockSampleDelay time.Duration
 	// duration is how long the request was served, and maxUploadDuration the lower value of maxUploadRoundTrips at its start and end.
 	duration, maxUploadDuration time.Duration
 }
@@ -43,9 +45,9 @@ func (c *client) recordArrival(server *instance) (_ *arrival, recordEnd func()) 
 	a := &arrival{
 		arrivedAt: cmp.Or(c.precondition.PausedAt, startedAt), isPaused: !c.precondition.PausedAt.IsZero(), timestamp: repostate.NewTimestamp(runtime.ReadWallClock()),
 		cachedSequences: map[reponame.Name]uint64{}, loggedSequences: map[reponame.Name]uint64{},
-		hasClockSample: !server.storeClock.GetMinStoreTime(startedAt).IsZero(), hasPromptClockSample: server.hasPromptClockSample.Load(),
-		maxUploadDuration: runtime.ToDuration(maxUploadRoundTrips),
+		hasClockSample: !server.storeClock.GetMinStoreTime(startedAt).IsZero(), maxUploadDuration: runtime.ToDuration(maxUploadRoundTrips),
 	}
+	c.runLocked(func() { a.minClockSampleDelay = server.minClockSampleDelay })
 	for _, name := range repositoryNames {
 		if !a.isPaused {
 			a.cachedSequences[name] = server.Repositories.Open(name).Log.NewCursor().State.Sequence
@@ -57,18 +59,22 @@ func (c *client) recordArrival(server *instance) (_ *arrival, recordEnd func()) 
 	}
 }
 
+// getMaxUnorderedAge returns how long before a a change may still refuse its write, of any kind. Without a prompt sample,
+// the instance knows the store's clock only to within minClockSampleDelay: see journal/bugs/delayed-first-clock-sample.md.
+func (a *arrival) getMaxUnorderedAge() time.Duration {
+	return maxUnorderedAge + max(0, a.minClockSampleDelay-maxPromptSampleDelay)
+}
+
 // refusalRule describes a kind of write.
 type refusalRule struct {
-	maxDelay time.Duration
-	// maxSampleDelay adds to maxUnorderedAge until the instance has a prompt sample of the store's clock.
-	maxSampleDelay time.Duration
-	isConflict     func(acceptedOperation) bool
+	maxDelay   time.Duration
+	isConflict func(acceptedOperation) bool
 }
 
 // newRefRule returns the rule for a write of updates.
-func newRefRule(maxSampleDelay time.Duration, updates ...repostate.RefUpdate) refusalRule {
+func newRefRule(updates ...repostate.RefUpdate) refusalRule {
 	push := &repostate.Operation{Push: &repostate.Push{Updates: updates}}
-	return refusalRule{maxWriteDelay, maxSampleDelay, func(change acceptedOperation) bool { return change.invalidates(push) }}
+	return refusalRule{maxWriteDelay, func(change acceptedOperation) bool { return change.invalidates(push) }}
 }
 
 // newLifecycleRule returns the rule for a write that depends on names and settings.
@@ -83,10 +89,7 @@ func (c *client) hasUnseenConflict(a *arrival, rule refusalRule, names ...repona
 	if a == nil {
 		return false
 	}
-	maxAge := maxUnorderedAge
-	if !a.hasPromptClockSample {
-		maxAge += rule.maxSampleDelay
-	}
+	maxAge := a.getMaxUnorderedAge()
 	isLate := a.isPaused || a.duration >= min(rule.maxDelay, a.maxUploadDuration)
 	c.runLocked(func() {
 		for _, name := range repositoryNames {

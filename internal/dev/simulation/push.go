@@ -52,7 +52,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 		}
 		return err
 	})
-	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(maxClockSampleDelay, plan.updates...), c.repository)
+	request.hasUnseenConflict = c.hasUnseenConflict(request.arrival, newRefRule(plan.updates...), c.repository)
 	c.runLocked(func() {
 		request.hasUnseenConflict = request.hasUnseenConflict && (copyKind != ingest.SameUpdates || !c.getLog().hasNewCommit(c.objects, plan.updates))
 	})

@@ -80,6 +80,12 @@ func TestSeeds(t *testing.T) {
 	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasSmallSegments: true})
 }
 
+// On the commit that added this test, each seed refuses a change of a name at an instance whose only sample of the store's clock was delayed.
+func TestSeedsWithADelayedFirstClockSample(t *testing.T) {
+	checkSeeds(t, 77224, 77224, simulation.Options{Profile: objstore.AWSProfile})
+	checkSeeds(t, 76094, 76094, simulation.Options{Profile: objstore.MinIOProfile})
+}
+
 func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, options simulation.Options) {
 	name := options.Profile.Name
 	if options.HasStoreClockStep {
