@@ -84,3 +84,9 @@ It left two more, which tests then reproduced:
 - The log does not distinguish a purge from a sweep, so the report lists the undone prunings of both.
 - A damaged name whose state is readable, through a checkpoint or despite a missing file, is still collected. Its earlier states then lose their packs, as in the original.
 - If the copy lacks the restore of a deleted repository and one of its keys, the report names that repository, but not its pushes.
+
+## Lost keys of unknown origin
+
+An erasure found the dropped forks of a name by their creations and pins, so it missed a fork that lacked both. Any missing slot may have been such a creation.
+It now also fails for each name with a lost slot, checkpoint or upload that no unbroken sequence of slots connects to the start of its log. A slot of the live log counts only if the store dates it before the lost key, since the name may have been used again.
+That can name an unrelated repository, whose operator then empties that part of `lost/` earlier. Failing for every lost key would be simpler, and would also name those that are provably unrelated.

@@ -22,6 +22,8 @@ type lostCreations struct {
 	isOwner map[reponame.Name]bool
 	// holdersBySource maps the name of a source to the names that have a lost slot with a creation from it.
 	holdersBySource map[reponame.Name][]reponame.Name
+	// untracedOwners is the result of listUntracedOwners. Each may descend from any name.
+	untracedOwners []reponame.Name
 }
 
 // scanLostCreations reads every lost slot, because no log may show a dropped fork or its pin. It skips the damaged ones.
@@ -31,21 +33,29 @@ func (p *Purger) scanLostCreations(ctx context.Context) (lostCreations, error) {
 		return lostCreations{}, err
 	}
 	var mutex sync.Mutex
-	lost := lostCreations{make(map[reponame.Name]bool), make(map[reponame.Name][]reponame.Name)}
-	return lost, parallel.ForEach(ctx, parallel.NewPool(maxConcurrentLogReads), files, func(ctx context.Context, file LostFile) error {
-		sources, err := p.readLostSourceNames(ctx, file)
+	lost := lostCreations{isOwner: make(map[reponame.Name]bool), holdersBySource: make(map[reponame.Name][]reponame.Name)}
+	isIntactSlot := make(map[string]bool)
+	err = parallel.ForEach(ctx, parallel.NewPool(maxConcurrentLogReads), files, func(ctx context.Context, file LostFile) error {
+		record, err := p.readLostSlot(ctx, file)
 		mutex.Lock()
 		defer mutex.Unlock()
 		lost.isOwner[file.Owner] = true
-		for _, source := range sources {
-			lost.holdersBySource[source] = append(lost.holdersBySource[source], file.Owner)
+		if record != nil {
+			isIntactSlot[file.Key] = true
+			for _, source := range appendSourceNames(nil, record) {
+				lost.holdersBySource[source] = append(lost.holdersBySource[source], file.Owner)
+			}
 		}
 		return err
 	})
+	if err == nil {
+		lost.untracedOwners, err = p.listUntracedOwners(ctx, files, isIntactSlot)
+	}
+	return lost, err
 }
 
-// readLostSourceNames returns the sources of the creations in file, and none unless it is an intact slot.
-func (p *Purger) readLostSourceNames(ctx context.Context, file LostFile) ([]reponame.Name, error) {
+// readLostSlot returns nil unless file is an intact slot.
+func (p *Purger) readLostSlot(ctx context.Context, file LostFile) (*repostate.SlotRecord, error) {
 	slot, isSlot := keys.ParseSlotKey(file.OriginalKey)
 	if !isSlot {
 		return nil, nil
@@ -54,17 +64,15 @@ func (p *Purger) readLostSourceNames(ctx context.Context, file LostFile) ([]repo
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return nil, fmt.Errorf("read %s: %w", file.Key, err)
 	}
-	if record, err := repostate.DecodeRecord(frame, slot); err == nil {
-		return appendSourceNames(nil, record), nil
-	}
-	return nil, nil
+	record, _ := repostate.DecodeRecord(frame, slot) // The record is nil after an error.
+	return record, nil
 }
 
-// checkDescendants fails if one of names, or a name that descends from one by lost creations, has a lost key.
+// checkDescendants fails if one of names, or a name that may descend from one by lost or missing creations, has a lost key.
 // It precedes the erasure of the pins that lead to names. The error has every such name, since the deletion of one's keys hides its descendants.
 func (l lostCreations) checkDescendants(names []reponame.Name) error {
 	isVisited := make(map[reponame.Name]bool)
-	for pending := slices.Clone(names); len(pending) > 0; pending = pending[1:] {
+	for pending := slices.Concat(names, l.untracedOwners); len(pending) > 0; pending = pending[1:] {
 		if name := pending[0]; !isVisited[name] {
 			isVisited[name], pending = true, append(pending, l.holdersBySource[name]...)
 		}
@@ -89,6 +97,6 @@ func (p *Purger) checkLostSlots(ctx context.Context, logs []reponame.Name) error
 }
 
 func newLostSlotsError(owners []reponame.Name) error {
-	return fmt.Errorf("recover has saved keys of the related names %v that may hold its actors or ref names; "+
+	return fmt.Errorf("recover has saved keys of the names %v, which are related or of unknown origin, that may hold its actors or ref names; "+
 		"take from %s what is still needed, delete the keys of those names there, and erase again", owners, keys.LostRoot)
 }

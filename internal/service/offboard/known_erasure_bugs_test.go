@@ -51,19 +51,3 @@ func TestRepeatedErasureRemovesWhatAnEarlierReleaseLeft(t *testing.T) {
 		require.Empty(t, maintenancetest.ListKeys(t, store, keys.PurgesRoot))
 	})
 }
-
-func TestErasureReportsTheLostKeysOfAForkWithoutCreationAndPin(t *testing.T) {
-	var violation error
-	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
-		const forkName = "initech/app"
-		server.Fork(erasedName, forkName)
-		pinSlot := server.Sync(erasedName).Slot
-		server.Push(forkName, personalText+"0", maintenancetest.NewCommit(personalText+"0"), maintenancetest.Commit{})
-		server = recoverWithoutKeys(t, store, server, keys.GetSlotKey(forkName, 1), keys.GetSlotKey(erasedName, pinSlot))
-
-		if len(purgeNamespace(t, server, true)) == 0 {
-			violation = checkNoKeyHasPersonalText(t, store)
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "remains in .*lost/.*initech/app")
-}

@@ -156,8 +156,14 @@ func TestErasureReportsTheLostSlotsOfAFormerNameInAnotherNamespace(t *testing.T)
 func TestErasureReportsTheLostSlotsOfAForkInAnotherNamespace(t *testing.T) {
 	const forkName, secondForkName = "initech/app", "trial/app"
 	for description, dropSlots := range map[string]func(*testing.T, objstore.Store, *maintenancetest.Instance) *maintenancetest.Instance{
-		"fork without its pin": dropForks(forkName),
-		"fork of such a fork":  dropForks(forkName, secondForkName),
+		"fork without its pin":              dropForks(forkName),
+		"fork of such a fork":               dropForks(forkName, secondForkName),
+		"fork without its creation and pin": dropForkWithoutCreationAndPin,
+		"the same, whose name is used again": func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) *maintenancetest.Instance {
+			server = dropForkWithoutCreationAndPin(t, store, server)
+			pushBranch(server, forkName, "unrelated")
+			return server
+		},
 		"pinned fork without its creation": func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) *maintenancetest.Instance {
 			server.Fork(erasedName, forkName)
 			server.Push(forkName, personalText+"0", maintenancetest.NewCommit(personalText+"0"), maintenancetest.Commit{})
@@ -185,6 +191,14 @@ func TestErasureReportsTheLostSlotsOfAForkInAnotherNamespace(t *testing.T) {
 			})
 		})
 	}
+}
+
+func dropForkWithoutCreationAndPin(t *testing.T, store objstore.Store, server *maintenancetest.Instance) *maintenancetest.Instance {
+	const forkName = "initech/app"
+	server.Fork(erasedName, forkName)
+	pinSlot := server.Sync(erasedName).Slot
+	server.Push(forkName, personalText+"0", maintenancetest.NewCommit(personalText+"0"), maintenancetest.Commit{})
+	return recoverWithoutKeys(t, store, server, keys.GetSlotKey(forkName, 1), keys.GetSlotKey(erasedName, pinSlot))
 }
 
 // dropForks returns a function that forks each of names from the previous one, the first from erasedName, and lets a recovery drop the forks and their pins.
@@ -218,6 +232,16 @@ func TestErasureIgnoresTheLostSlotsOfAnUnrelatedFork(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		missingKey := server.Push("initech/app", "main", maintenancetest.Commit{}, secretCommit).Pack.Key
 		server.Fork("initech/app", "trial/app")
+
+		require.Empty(t, purgeNamespace(t, recoverWithoutKeys(t, store, server, missingKey), true))
+	})
+}
+
+func TestErasureIgnoresTheLostSlotsThatContinueAnUnrelatedLog(t *testing.T) {
+	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
+		pushBranch(server, "initech/app", "main")
+		missingKey := server.Push("initech/app", "secret", maintenancetest.Commit{}, secretCommit).Pack.Key
+		pushBranch(server, "initech/app", "later")
 
 		require.Empty(t, purgeNamespace(t, recoverWithoutKeys(t, store, server, missingKey), true))
 	})
