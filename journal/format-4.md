@@ -23,6 +23,8 @@ promotions and the removal of Git LFS objects each need a fact that no such form
 
 - The manual's rollback failed: a restore wrote checkpoints of version 4, so 0.4.0 and 0.5.0 refused every restored repository. The restore recognized an earlier log by its
   lack of a slot hash, and only a fixture of version 2 was tested. The backup of the upgrade's first step had such checkpoints too, which the old fleet's scheduled backups must read.
+- A restore also appended fences of version 4 to a damaged source whose fork it had linked, so the rollback lacked that repository. They have version 3 while that log and its holders do.
+  Version 2 has no writer any more, so the manual states that exception for 0.3.0.
 - An unknown request flag, decision form, verdict or status still counted as damage. A longer CBOR array still does, so that needs a new version.
 - No release stored a rule with an expiry below 60 s, accepted or rejected: each refused it before the upload. So moving that minimum out of the log changes no stored verdict.
 - 0.5.0 wrote three repositories with over 22,000 refs, deletions, expiry rules, merges, forks and a backup. This release then pushed, repaired two lost slots of version 3, expired refs,

@@ -28,3 +28,9 @@ func (r *SlotRecord) getVerifiableOperation(decision Decision) *Operation {
 	}
 	return operation
 }
+
+// IsReadableByVersion3 reports whether the log of s is empty or ends in a format version before FormatVersion.
+func (s *State) IsReadableByVersion3() bool { return s.Slot == 0 || s.hasEarlierVersion }
+
+// KeepVersion3 makes r, a new record whose operations all exist in version 3, a record of that version. It must precede Seal.
+func (r *SlotRecord) KeepVersion3() { r.EarlierVersion = firstChainedVersion }

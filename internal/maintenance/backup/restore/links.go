@@ -65,16 +65,26 @@ func (w *worker) fenceLinkedOwners(ctx context.Context, snapshot archive.Snapsho
 		if conflicting, err := w.findConflictingManifest(ctx, owner.Entry); conflicting != nil || err != nil && !transfer.IsLost(err) {
 			return err // The fences would not continue that log.
 		}
-		lastBase, isLinked, err := w.findLastLinkedBase(ctx, name, links[name])
-		if err != nil || !isLinked {
+		plan, err := w.planFences(ctx, name, owner.State, links[name])
+		if err != nil || !plan.isLinked {
 			return err
 		}
-		return w.appendFences(ctx, name, owner.State, lastBase, snapshot)
+		return w.appendFences(ctx, name, owner.State, plan, snapshot)
 	})
 }
 
-// findLastLinkedBase returns the highest slot in a key of owner that the holder of one of links protects.
-func (w *worker) findLastLinkedBase(ctx context.Context, owner reponame.Name, links []keys.Link) (lastBase uint64, isLinked bool, _ error) {
+// fencePlan describes the slots that a restore appends to one log.
+type fencePlan struct {
+	// lastBase is the highest slot in a key of that log's name that the holder of a link protects, if isLinked.
+	lastBase uint64
+	isLinked bool
+	// keepsVersion3 means that neither that log nor a holder has a later format version, so the release that wrote them can serve the restore.
+	keepsVersion3 bool
+}
+
+// planFences returns the plan for the log of owner, which ends in state.
+func (w *worker) planFences(ctx context.Context, owner reponame.Name, state *repostate.State, links []keys.Link) (fencePlan, error) {
+	plan := fencePlan{keepsVersion3: state.IsReadableByVersion3()}
 	for _, link := range links {
 		if link.Owner != owner {
 			continue
@@ -83,29 +93,34 @@ func (w *worker) findLastLinkedBase(ctx context.Context, owner reponame.Name, li
 		if transfer.IsLost(err) {
 			continue
 		} else if err != nil {
-			return 0, false, err
+			return fencePlan{}, err
 		}
+		plan.keepsVersion3 = plan.keepsVersion3 && holder.State.IsReadableByVersion3()
 		for _, protected := range holder.State.ListLiveAndPinnedPacks() {
 			if name, _ := keys.ParseRepository(protected.Key); name == owner {
 				createdSlot, _ := keys.ParseLFSKey(protected.Key)
-				if lastBase, isLinked = max(lastBase, protected.Base), true; protected.IsLFSPrefix() {
-					lastBase = max(lastBase, createdSlot)
+				if plan.lastBase, plan.isLinked = max(plan.lastBase, protected.Base), true; protected.IsLFSPrefix() {
+					plan.lastBase = max(plan.lastBase, createdSlot)
 				}
 			}
 		}
 	}
-	return lastBase, isLinked, nil
+	return plan, nil
 }
 
-// appendFences raises both floors of state above lastBase. The slots depend only on the snapshot, so all workers write the same.
-func (w *worker) appendFences(ctx context.Context, name reponame.Name, state *repostate.State, lastBase uint64, snapshot archive.Snapshot) error {
+// appendFences raises both floors of state above plan.lastBase. The slots depend only on the snapshot, so all workers write the same.
+func (w *worker) appendFences(ctx context.Context, name reponame.Name, state *repostate.State, plan fencePlan, snapshot archive.Snapshot) error {
+	floor := plan.lastBase + 1
 	var records []*repostate.SlotRecord
-	for min(state.Floor, state.ValidationFloor) <= lastBase { // A fence cannot pass its own slot.
+	for min(state.Floor, state.ValidationFloor) < floor { // A fence cannot pass its own slot.
 		seed := sha256.Sum256(fmt.Appendf(nil, "%x %s %d", snapshot.Index.Hash, name, state.Slot))
 		window := repostate.UploadWindow{ID: repostate.UploadID(seed[:]), Base: state.Slot, Expiry: state.Slot + 1}
-		operation := &repostate.Operation{Actor: fenceActor, ValidatedAt: state.Slot, Fence: &repostate.Fence{Floor: lastBase + 1, ValidationFloor: lastBase + 1}}
+		operation := &repostate.Operation{Actor: fenceActor, ValidatedAt: state.Slot, Fence: &repostate.Fence{Floor: floor, ValidationFloor: floor}}
 		stamp := repostate.Stamp{Time: max(state.Time, repostate.NewTimestamp(snapshot.StartedAt)), WriterID: binary.BigEndian.Uint64(seed[:])}
 		record := state.Decide([]repostate.Proposal{{UploadWindow: window, Operation: operation}}, stamp)
+		if plan.keepsVersion3 {
+			record.KeepVersion3()
+		}
 		record.Seal()
 		records, state = append(records, record), state.Apply(record)
 	}
