@@ -384,4 +384,15 @@ Format 4 outdates none of the reproduction scripts, and one check of [that recor
 ## The test of deletions in the mixed workload
 
 `TestMixedWorkloadDeletesBranchesAndFetchesOldOnes` runs for 15 s instead of 5, with the same assertions. With the race detector and a load average of 370, it
-reported no deletion by a push; by reading, no temporary branch had finished a lifetime before the end. This change had no second reading.
+reported no deletion by a push; by reading, no temporary branch had finished a lifetime before the end.
+A second, model-labelled reading found it as strict: the rates and the lifetime are unchanged, the assertions need only one event of each kind, and the workload's own checks cover three times the events.
+
+## Other second readings
+
+| Change | Finding | Now |
+|---|---|---|
+| `!race` on `TestPruningEndsIfTheLogScanOutlastsTheGracePeriod` | **Loosened:** the race detector never saw its concurrent scan, collection and pushes | It runs there with a twentieth of the pushes and of the grace period, and the same assertions |
+| The credential helper in `TestNegotiationFindsTheUnadvertisedBaseOfAShallowClone` | Needed by the newest git. But it ignored the exit code, had no control, and no longer covered a token in the URL. The guide still used such a URL. | It has all three. The guide has a helper, and its test requires an `ACK`. |
+| `Create.RemovedLFSObjects` | Right for a rename, a restore and a backup. The list had a bound, and `release` did not add to it. | See [the removal of Git LFS objects](lfs-removal.md#the-list-of-removed-objects-has-no-bound) |
+| `commitload`, "300 at once" on `generic` | **The test was wrong.** One seed costs 22.0 ± 0.9 over 40 seeds, and 22.0 ± 0.7 in 0.5.0, so nothing regressed. The limit of 23 was only 1.5 standard deviations above a pool of 2, where the rule is 4. The costly seeds are the slow ones, whose pushers poll longer. | The same limit on a pool of 14, which includes the former seeds. This change has had no second reading. |
+| Simulation: the age of a change that refuses a late write | See [the delayed sample](bugs/delayed-first-clock-sample.md) | Stricter for pushes; wider for other writes only at an instance without a prompt reply. This change has had no second reading. |

@@ -22,7 +22,7 @@ func TestLatencyAndCostAtEachRate(t *testing.T) {
 	checkCases(t, []testCase{
 		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 5.4, reads: 42, uploadReads: 0.75, listedKeys: 50, cost: 33.6, seedCount: 8}},
 		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 7.1, cost: 28, seedCount: 2}},
-		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 8.4, slotCount: 20, cost: 23, seedCount: 2}},
+		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 8.4, slotCount: 20, cost: 23, seedCount: 14}},
 		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 96, seedCount: 6}},
 		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 5.8, uploadListings: 0.3, seedCount: 14}},
 		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.7, cost: 45.5, seedCount: 12}},

@@ -31,11 +31,13 @@ func TestCommandsOfTheGuideWork(t *testing.T) {
 	variables := []string{"PACKLOG_WEBHOOK_URL=http://" + address, "PACKLOG_WEBHOOK_SECRET_FILE=" + filepath.Join(user.Directory, "webhook.secret")}
 	description, err := json.Marshal(StartCluster(t, devcluster.Options{InstanceCount: 2, Env: variables}).Describe())
 	require.NoError(t, err)
-	user = user.WithEnv(variables...)
+	user = user.WithEnv(variables...).WithEnv("GIT_TRACE_PACKET=" + filepath.Join(user.Directory, "packets.log"))
 	user.WriteFile("cluster.json", string(description))
 
 	output := user.Run("", "bash", "-o", "pipefail", "-ec", script.String(), "guide", filepath.Dir(GetBinary(t)))
 	require.Contains(t, output, "\n+notes of agent-1\n")
 	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: merged\nagent-3/work: blocked")
 	require.Contains(t, output, `"text":"notes of agent-2"`)
+	// A push continues after a failed negotiation, and no other command of the guide sends a have line.
+	require.Regexp(t, `< ACK [0-9a-f]{40}`, user.ReadFile("packets.log"), "no push has negotiated")
 }

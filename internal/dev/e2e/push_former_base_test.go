@@ -55,12 +55,23 @@ func TestNegotiationFindsTheUnadvertisedBaseOfAShallowClone(t *testing.T) {
 	agent := newLimitedAgent(t, "--ref", "agent/*")
 	agent.CommitFile("base", "base")
 	agent.RunGit("push", agent.ownerRemote, "HEAD:refs/heads/topic")
-	clone := CloneRepository(t, agent.remote, "--depth=1", "--branch=topic", "--config=push.negotiate=true")
+	cloneTopic := func(options ...string) *Workspace {
+		return CloneRepository(t, agent.remote, append(options, "--depth=1", "--branch=topic")...)
+	}
+	withHelper, withURLToken, withoutNegotiation := cloneTopic("--config=push.negotiate=true"), cloneTopic("--config=push.negotiate=true"), cloneTopic()
 	// The newest git negotiates in a subprocess that does not get the credentials of the URL, so a helper must supply them.
-	clone.RunGit("config", "credential.helper", "store --file="+filepath.Join(clone.Directory, ".git", "credentials"))
-	clone.WriteFile(".git/credentials", agent.remote+"\n")
+	withHelper.RunGit("config", "credential.helper", "store --file="+filepath.Join(withHelper.Directory, ".git", "credentials"))
+	withHelper.WriteFile(".git/credentials", agent.remote+"\n")
 	agent.CommitFile("later", "later")
 	agent.RunGit("push", agent.ownerRemote, "HEAD:refs/heads/topic")
-	clone.CommitFile("fix", "fix")
-	assert.Contains(t, clone.TryGit("push", "--progress", "origin", "HEAD:refs/heads/agent/fix").Stderr, "Total 3 ")
+	pushFromClone := func(clone *Workspace, branch string) string {
+		clone.CommitFile(branch, branch)
+		result := clone.TryGit("push", "--progress", "origin", "HEAD:refs/heads/agent/"+branch)
+		require.Zero(t, result.ExitCode, result.Stderr)
+		return result.Stderr
+	}
+
+	assert.Contains(t, pushFromClone(withHelper, "helper"), "Total 3 ")
+	assert.NotContains(t, pushFromClone(withoutNegotiation, "control"), "Total 3 ", "the advertisement must lack the base")
+	assert.Regexp(t, "Total 3 |push negotiation failed", pushFromClone(withURLToken, "url"))
 }
