@@ -93,7 +93,7 @@ func (m *Manager) newRepository(name reponame.Name) *Repository {
 		Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
 		Account:     StateAccount{name: name, log: log, evictExcessStates: m.evictExcessStates},
 		NameHistory: NameHistory{name: name, log: log},
-		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges},
+		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges, pushes: pushQueue{semaphore: make(chan struct{}, 1)}},
 		Tip:         TipLoader{name: name, log: log, objects: m.objects},
 		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, FeedSemaphore: make(chan struct{}, 1), renameSemaphore: make(chan struct{}, 1),
 	}

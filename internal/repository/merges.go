@@ -28,13 +28,14 @@ const (
 	maxCountedPacks     = 1300
 )
 
-// PackMergeWaiter delays the fetches of a repository that an imminent pack merge would make cheaper.
+// PackMergeWaiter delays the fetches of a repository that an imminent pack merge would make cheaper, and its pushes while merges are behind.
 type PackMergeWaiter struct {
 	log *repolog.Log
 	// expectsMerges is Options.ExpectsMerges.
 	expectsMerges func() bool
 	// overdueSlot is the last slot for whose packs no merge is awaited any longer.
 	overdueSlot atomic.Uint64
+	pushes      pushQueue
 }
 
 // ShouldAwaitMerges reports whether a fetch of wants may read fewer packs on a later state. It does no I/O.

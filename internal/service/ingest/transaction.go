@@ -46,6 +46,11 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	defer t.reservation.Release()
 	defer t.closePacks()
 	defer t.phases.startPhase(ctx, trace.PhaseOther)
+	if t.request.Pack != nil && t.request.Merges == nil { // A merge holds a lease on its ref.
+		if err := t.repo.PackMerges.DelayPush(ctx); err != nil {
+			return repolog.Result{}, err
+		}
+	}
 	ctx, err := t.indexer.admitAndIndex(ctx)
 	if err != nil {
 		return repolog.Result{}, t.preferDeletion(err)
