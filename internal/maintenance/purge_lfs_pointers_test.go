@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -163,13 +166,68 @@ func TestPurgeOfAPointerWithAnExtensionRemovesItsLFSObject(t *testing.T) {
 
 func TestPurgeOfAPrunedPointerWithAnExtensionRemovesItsLFSObject(t *testing.T) {
 	t.Parallel()
+	commit := secretFile.newCommitWithPointerExtension()
+	request := purge.Request{ObjectIDs: []object.ID{commit.BlobID}, KeepsOtherObjects: true}
+	discardPointer := func(c *cluster) {
+		c.uploadLFSFile(assetFile)
+		c.uploadLFSFile(secretFile)
+		c.Push(project, "leak", noCommit, commit)
+		c.Push(project, "leak", commit, noCommit)
+	}
+	checkPurge := func(c *cluster, name reponame.Name) {
+		assert.Empty(c.t, c.requirePurge(name, request).Holders)
+		assert.Empty(c.t, c.listKeysOfLFSFile(secretFile))
+		assert.True(c.t, c.servesLFSFile(name, assetFile))
+		records, err := inventory.LoadPurgeRecords(c.t.Context(), c.Environment, project)
+		require.NoError(c.t, err)
+		for _, record := range records {
+			assert.Empty(c.t, record.LFSPointers, "the record must end with its object")
+		}
+	}
+	t.Run("after gc with zero periods", func(t *testing.T) {
+		runOnCluster(t, func(_ *testing.T, c *cluster) {
+			discardPointer(c)
+			c.requirePurge(project, purge.Request{KeepsLFSObjects: true})
+			checkPurge(c, project)
+		})
+	})
+	t.Run("after a collection and a rename", func(t *testing.T) {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			discardPointer(c)
+			for range 3 {
+				time.Sleep(2 * maintenance.DefaultRetention)
+				c.RequireCollect(project, namedCollectionPolicy)
+			}
+			require.False(t, c.HasObject(project, commit.BlobID))
+			renameRepository(c, project, renamed)
+			checkPurge(c, renamed)
+		})
+	})
+	t.Run("beside a paused purge", func(t *testing.T) {
+		interleaving{
+			prepare: discardPointer,
+			runPaused: func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
+				_, _ = paused.PurgeStore(ctx, project, request, maintenance.Observer{})
+			},
+			runMeanwhile: func(c *cluster) {
+				c.requirePurge(project, request)
+				assert.False(c.t, c.servesLFSFile(project, secretFile))
+			},
+			check: func(_ *testing.T, c *cluster) { checkPurge(c, project) },
+		}.runAtEveryPause(t)
+	})
+}
+
+func TestPurgeOfAPointerWithAnExtensionThatAnEarlierReleaseHasPruned(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		commit := secretFile.newCommitWithPointerExtension()
 		c.uploadLFSFile(secretFile)
 		c.Push(project, "leak", noCommit, commit)
 		c.Push(project, "leak", commit, noCommit)
-		c.requirePurge(project, purge.Request{KeepsLFSObjects: true}) // Prunes the pointer, as gc with zero periods does.
+		c.requirePurge(project, purge.Request{KeepsLFSObjects: true})
+		require.NoError(t, c.store.Delete(t.Context(), c.listKeys(keys.PurgesRoot)...)) // Those releases recorded no pointer.
 
 		result := c.requirePurge(project, purge.Request{ObjectIDs: []object.ID{commit.BlobID}, KeepsOtherObjects: true})
 

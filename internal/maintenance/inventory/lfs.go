@@ -178,21 +178,36 @@ func ListStoredPointers(ctx context.Context, repo lineage.SyncedRepository, ids 
 
 // ListPointedLFSObjects returns the Git LFS objects of repo to which those of ids point that are blobs in its live packs.
 func ListPointedLFSObjects(ctx context.Context, repo lineage.SyncedRepository, ids ObjectIDs) (ObjectIDs, error) {
+	pointers, err := findLFSPointers(ctx, repo, ids)
+	var lfsIDs []object.ID
+	for _, pointer := range pointers {
+		lfsIDs = append(lfsIDs, pointer.LFSObjectID)
+	}
+	return NewObjectIDs(lfsIDs), err
+}
+
+// findLFSPointers returns, sorted by BlobID, those of ids that are blobs in the live packs of repo and point to one of its Git LFS objects.
+func findLFSPointers(ctx context.Context, repo lineage.SyncedRepository, ids []object.ID) (pointers []repostate.LFSPointer, _ error) {
 	if len(ids) == 0 || repo.Repository == nil || repo.State.LFSObjects.Len() == 0 {
 		return nil, nil
 	}
-	return searchLiveObjects(ctx, repo, func(objects *odb.View) (lfsIDs []object.ID, _ error) {
-		stated := reach.NewSet(objects)
-		if err := stated.AddPresent(ctx, ids); err != nil {
+	lfsIDsByBlob := make(map[object.ID]object.ID)
+	blobIDs, err := searchLiveObjects(ctx, repo, func(objects *odb.View) ([]object.ID, error) {
+		selected := reach.NewSet(objects)
+		if err := selected.AddPresent(ctx, ids); err != nil {
 			return nil, err
 		}
-		err := visitPointers(ctx, objects, stated, func(_ object.ID, oid string) {
+		err := visitPointers(ctx, objects, selected, func(blobID object.ID, oid string) {
 			if _, isRegistered := repo.State.LFSObjects.Get(oid); isRegistered {
-				lfsIDs = append(lfsIDs, ParseLFSObjectID(oid))
+				lfsIDsByBlob[blobID] = ParseLFSObjectID(oid)
 			}
 		})
-		return lfsIDs, err
+		return slices.Collect(maps.Keys(lfsIDsByBlob)), err
 	})
+	for _, blobID := range blobIDs {
+		pointers = append(pointers, repostate.LFSPointer{BlobID: blobID, LFSObjectID: lfsIDsByBlob[blobID]})
+	}
+	return pointers, err
 }
 
 // searchStoredObjects calls search, possibly again, with the objects of packs, which are live in repo.

@@ -23,11 +23,11 @@ func EraseFromRecords(ctx context.Context, env *job.Environment, member lineage.
 	}
 	var obsoleteKeys []string
 	for key, record := range records {
-		if record.Slot == 0 || !slices.ContainsFunc(record.ObjectIDs, ids.Contains) {
+		if record.Slot == 0 || !slices.ContainsFunc(record.ObjectIDs, ids.Contains) && !slices.ContainsFunc(record.LFSPointers, ids.containsTarget) {
 			continue
 		}
 		obsoleteKeys = append(obsoleteKeys, key)
-		record.ObjectIDs = slices.DeleteFunc(record.ObjectIDs, ids.Contains)
+		record.ObjectIDs, record.LFSPointers = slices.DeleteFunc(record.ObjectIDs, ids.Contains), slices.DeleteFunc(record.LFSPointers, ids.containsTarget)
 		if standsForUnknownObjects(record) {
 			continue
 		}
@@ -48,7 +48,7 @@ type Record = repostate.ObjectList
 
 // standsForUnknownObjects reports whether record is that of a lost or damaged pack, or of a damaged record.
 func standsForUnknownObjects(record Record) bool {
-	return record.Slot != 0 && len(record.ObjectIDs) == 0 && record.Transfer == repostate.Transfer{}
+	return record.Slot != 0 && len(record.ObjectIDs)+len(record.LFSPointers) == 0 && record.Transfer == repostate.Transfer{}
 }
 
 // ListDroppedObjects returns the objects that collections have dropped from the repository of segment under its name.

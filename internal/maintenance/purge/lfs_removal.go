@@ -65,24 +65,35 @@ func (p *purgeRun) completeStatedObjects(ctx context.Context, name reponame.Name
 	if err != nil {
 		return err
 	}
-	for _, candidate := range candidates {
-		// An unfinished purge lists a pointer without its object if another pointer to that is reachable.
-		if statedIDs.Contains(candidate.ID) || p.request.ObjectsOf == "" && slices.ContainsFunc(candidate.ListPointerIDs(), statedIDs.Contains) {
-			lfsIDs = append(lfsIDs, candidate.ID)
-		}
-	}
-	if p.request.ObjectsOf == "" { // The usual spellings omit a pointer with extensions.
-		pointedIDs, err := inventory.ListPointedLFSObjects(ctx, current, statedIDs)
-		if err != nil {
+	var pointedIDs inventory.ObjectIDs
+	if p.request.ObjectsOf == "" && len(candidates) > 0 {
+		if pointedIDs, err = p.listPointedLFSObjects(ctx, current, network, statedIDs); err != nil {
 			return err
 		}
-		lfsIDs = append(lfsIDs, pointedIDs...)
+	}
+	for _, candidate := range candidates {
+		// An unfinished purge lists a pointer without its object if another pointer to that is reachable.
+		if statedIDs.Contains(candidate.ID) || pointedIDs.Contains(candidate.ID) ||
+			p.request.ObjectsOf == "" && slices.ContainsFunc(candidate.ListPointerIDs(), statedIDs.Contains) {
+			lfsIDs = append(lfsIDs, candidate.ID)
+		}
 	}
 	pointerIDs, err := inventory.ListStoredPointers(ctx, current, inventory.NewObjectIDs(lfsIDs))
 	if err == nil {
 		p.request.ObjectIDs = inventory.NewObjectIDs(slices.Concat([]object.ID(statedIDs), lfsIDs, pointerIDs))
 	}
 	return err
+}
+
+// listPointedLFSObjects returns the Git LFS objects of the stored or dropped pointers among blobIDs, which may have extensions.
+// It reads the packs of current before the records of network, because a pruning writes its record first.
+func (p *purgeRun) listPointedLFSObjects(ctx context.Context, current lineage.SyncedRepository, network []reponame.Name, blobIDs inventory.ObjectIDs) (inventory.ObjectIDs, error) {
+	lfsIDs, err := inventory.ListPointedLFSObjects(ctx, current, blobIDs)
+	if err != nil {
+		return nil, err
+	}
+	recordedIDs, err := inventory.ListTargetsOfDroppedPointers(ctx, p.Environment, network, blobIDs)
+	return inventory.NewObjectIDs(slices.Concat(lfsIDs, recordedIDs)), err
 }
 
 // listNameableLFSObjects returns the objects that current registers and, unless the request has its IDs from a record, those in the bucket for network.

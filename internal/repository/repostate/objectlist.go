@@ -20,6 +20,14 @@ type ObjectList struct {
 	Transfer Transfer `cbor:"80,keyasint,omitzero"`
 	// Attribution is set by the unfinished purge of a namespace from which a repository was transferred.
 	Attribution Attribution `cbor:"81,keyasint,omitempty"`
+	// LFSPointers, in a list without ObjectIDs, holds dropped pointers whose IDs do not follow from their Git LFS objects.
+	LFSPointers []LFSPointer `cbor:"190,keyasint,omitempty"`
+}
+
+// LFSPointer maps the blob of a pointer to the SHA-256 of its Git LFS object.
+type LFSPointer struct {
+	_                   struct{} `cbor:",toarray"`
+	BlobID, LFSObjectID object.ID
 }
 
 // Attribution tells whether the objects of a list are known to be those of the purged tenant.
