@@ -53,19 +53,11 @@ func (r *Repository) getBusyUploads(state *repostate.State) *uploadindex.View {
 }
 
 // HasTreeCache reports whether OpenHeadObjects differs from OpenObjects for state.
-func HasTreeCache(state *repostate.State) bool { return len(listUsableLayerPacks(state)) > 0 }
-
-// listUsableLayerPacks returns nothing during a pruning, when only condemned packs may hold an object of a layer.
-func listUsableLayerPacks(state *repostate.State) []*repostate.Pack {
-	if len(state.HeadHistory.Layers) == 0 || state.HasCondemnedPacks() {
-		return nil
-	}
-	return state.HeadHistory.ListLayerPacks()
-}
+func HasTreeCache(state *repostate.State) bool { return len(state.ListUsableLayerPacks()) > 0 }
 
 // listHeadPacks returns the packs that hold the default branch's tree: its last uploads, and its tree cache or else the optimized pack.
 func (r *Repository) listHeadPacks(state *repostate.State) []*repostate.Pack {
-	if layers := listUsableLayerPacks(state); len(layers) > 0 {
+	if layers := state.ListUsableLayerPacks(); len(layers) > 0 {
 		return append(state.ListHeadUploads(), layers...)
 	}
 	if base := r.findBase(state); base != nil {

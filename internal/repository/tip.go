@@ -66,7 +66,7 @@ func sumPackSizes(packs []*repostate.Pack) (size int64) {
 // splitTreeCachePacks returns the packs of the lowest layer, and the later layers and uploads with the newest first.
 // Until the default branch has moved enough for layers, the base is the output of the last repack or the first push.
 func splitTreeCachePacks(state *repostate.State) (base, upper []*repostate.Pack) {
-	if packs := listUsableLayerPacks(state); len(packs) > 0 {
+	if packs := state.ListUsableLayerPacks(); len(packs) > 0 {
 		base = state.HeadHistory.Layers[0].Packs
 		return base, append(state.ListHeadUploads(), packs[:len(packs)-len(base)]...)
 	}

@@ -53,6 +53,14 @@ const RepackClaim DerivedKind = "repack"
 // UnpinnedPacks lists the packs whose grace period began with the release of a pin.
 const UnpinnedPacks DerivedKind = "unpinned"
 
+// These kinds spare prunings reads, and stay for longer than the retention period.
+const (
+	// ReferenceList lists the objects that one pack refers to and lacks.
+	ReferenceList DerivedKind = "references"
+	// DiscardList lists the values that refs lost in a range of slots.
+	DiscardList DerivedKind = "discards"
+)
+
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|check|pack|tips)$`),
@@ -64,7 +72,9 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	MergeSourceNotice:    regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{40,64}-[0-9a-f]{16}$`),
 	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
-	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}(-promotion|-[0-9a-f]{16})?$`),
+	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}(-promotion|-pruning|-[0-9a-f]{16})?$`),
+	ReferenceList:        regexp.MustCompile(`^[0-9a-f]{64}$`),
+	DiscardList:          regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{1,16}$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 

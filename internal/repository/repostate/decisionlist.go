@@ -87,7 +87,8 @@ func (o *Operation) fitsPushForm() bool {
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
 		} &&
-		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil
+		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 &&
+		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil
 }
 
 func (w *fieldWriter) writeAcceptedPush(decision *Decision) {

@@ -37,7 +37,9 @@ func (s draftState) applyDecision(decision Decision) {
 	if !s.isPushToOtherRefs(decision.Operation) {
 		defer s.recordHeadChange(decision.Operation, s.GetHeadID())
 	}
+	spared := s.getSparedCopies(decision.Operation, inputs)
 	change.apply(s, decision.Operation)
+	s.Spared = spared
 	if pack := decision.Operation.Pack; pack != nil {
 		// Two instances may build the same bytes on the same base, and so under one key.
 		isSame := func(live *Pack) bool { return live.Key == pack.Key }
@@ -46,6 +48,7 @@ func (s draftState) applyDecision(decision Decision) {
 		}
 		added := s.addPack(pack, s.Sequence)
 		added.Contents, added.IsPromoted = s.getContentRange(inputs), addsPromotedPack(decision.Operation, inputs)
+		added.FirstSlot = s.findFirstSlot(inputs)
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *State) WasHead(id object.ID) bool {
 func (s *State) ListHeadUploads() (uploads []*Pack) {
 	for _, upload := range slices.Backward(s.HeadHistory.Uploads) {
 		isSame := func(live *Pack) bool { return live.AddedAt == upload.AddedAt }
-		if upload.Slot > s.ValidationFloor && (upload.Base >= s.Floor || slices.ContainsFunc(s.Packs, isSame)) {
+		if upload.Slot > s.GetUploadFloor() && (upload.Base >= s.Floor || slices.ContainsFunc(s.Packs, isSame)) {
 			uploads = append(uploads, upload)
 		}
 	}

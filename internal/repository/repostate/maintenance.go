@@ -116,6 +116,8 @@ type Condemn struct {
 	SurveyedSegmentCount uint64 `cbor:"5,keyasint,omitempty"`
 	// KeepsObjects means that the repository loses no object, as in a split. It affects no verdict.
 	KeepsObjects bool `cbor:"6,keyasint,omitempty"`
+	// IsPartial means that the pruning has not surveyed every pack, so another stays due. See journal/partial-pruning.md.
+	IsPartial bool `cbor:"110,keyasint,omitempty"`
 }
 
 // MayDropObjects reports whether the repository may lack an object after o that it had before. A restore and `recover` end with a Fence of both floors.
@@ -141,10 +143,10 @@ func (c *Condemn) apply(state draftState, _ *Operation) {
 		state.ValidationFloor = state.Slot
 	}
 	// If compaction replaced or copied an input meanwhile, its unreachable objects survive in that pack.
-	if liveInputCount == len(c.Inputs) && c.SurveyedSegmentCount >= state.StagedSegmentCount {
+	if c.IsPartial || liveInputCount == len(c.Inputs) && c.SurveyedSegmentCount >= state.StagedSegmentCount {
 		state.PrunedThroughSlot = max(state.PrunedThroughSlot, c.PrunedThroughSlot)
 	}
-	if len(c.RetainedIDs) > 0 {
+	if c.IsPartial || len(c.RetainedIDs) > 0 {
 		state.recordDiscard()
 	}
 }

@@ -30,6 +30,8 @@ type Pack struct {
 	Contents SequenceRange `cbor:"10,keyasint,omitzero"`
 	// IsPromoted means that the default branch reached every object of the pack: a Promote added it, or it replaced only such packs.
 	IsPromoted bool `cbor:"70,keyasint,omitempty"`
+	// FirstSlot is set if the pack replaced others whose GetFirstSlot was known. It is the lowest of those.
+	FirstSlot uint64 `cbor:"110,keyasint,omitempty"`
 	// Sections is set only in the packs of a Layer.
 	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }
@@ -70,7 +72,7 @@ func (s draftState) addPack(pack *Pack, addedAt uint64) *Pack {
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
 	} else {
-		added.Contents, added.IsPromoted = SequenceRange{}, false // Those of an inherited pack refer to another log.
+		added.Contents, added.FirstSlot, added.IsPromoted = SequenceRange{}, 0, false // Those of an inherited pack refer to another log.
 	}
 	if added.IsLFSPrefix() {
 		s.LFSPrefixes = append(s.LFSPrefixes, &added)

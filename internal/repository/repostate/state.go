@@ -106,6 +106,8 @@ type Metadata struct {
 	LastPromotion Promotion `cbor:"70,keyasint,omitzero"`
 	// DeduplicatedSlot is the slot of the last Replace with Holders.
 	DeduplicatedSlot uint64 `cbor:"71,keyasint,omitempty"`
+	// Spared is zero after any operation but a Condemn that may drop objects.
+	Spared SparedCopies `cbor:"110,keyasint,omitzero"`
 
 	// Tombstones lists every ref deletion after slot TombstoneHorizon, oldest first.
 	Tombstones       []Tombstone `cbor:"19,keyasint,omitempty"`

@@ -14,15 +14,15 @@ const (
 // View is the uploads of an Index at one moment, for requests on one state. It is immutable.
 //
 // A view returns only uploads whose objects are all in uncondemned live packs of that state: a replacement keeps every
-// object, and whatever drops objects raises the validation floor. Such an upload may have been deleted after that state.
+// object, and whatever drops one raises repostate.State.GetUploadFloor. Such an upload may have been deleted after that state.
 type View struct {
-	index                        Index
-	slot, validationFloor, floor uint64
+	index                    Index
+	slot, uploadFloor, floor uint64
 }
 
 // NewView returns the current uploads of x. state must be of the history whose slots x holds.
 func (x *Index) NewView(state *repostate.State) *View {
-	return &View{index: *x, slot: state.Slot, validationFloor: state.ValidationFloor, floor: state.Floor}
+	return &View{index: *x, slot: state.Slot, uploadFloor: state.GetUploadFloor(), floor: state.Floor}
 }
 
 // ListUploads returns what the indexes of matches refer to, which includes uploads that no key matches. starts has the
@@ -57,7 +57,7 @@ func (v *View) FindMatches(key uint32) (matches Matches) {
 // isUsable is also false for an upload that collection may have deleted. If it is live, the live packs have it.
 func (v *View) isUsable(index int) bool {
 	slot := v.index.pushes[index].Slot
-	return slot > v.validationFloor && slot <= v.slot && v.index.uploads[index].Base >= v.floor
+	return slot > v.uploadFloor && slot <= v.slot && v.index.uploads[index].Base >= v.floor
 }
 
 // FindPush returns the first upload whose filter has key, or nil, and the Push.OldKey of its push.
