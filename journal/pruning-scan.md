@@ -12,12 +12,12 @@ the default periods that begins at about one slot a second.
 | Option | Result |
 |---|---|
 | Scan first, and keep the result for all attempts and for `retire` | **Chosen.** 8,900 slots beside pushes, 2 s of grace, in virtual time: 1 attempt and about 9,000 reads, against 8 attempts, 73,000 reads and a failure. |
-| Stored lists of discarded values for each range of slots | Not built yet. It also spares the scan after a crash, and needs a new kind of key. |
+| Stored lists of discarded values for each range of slots | [Added later](partial-pruning.md). They also spare the scan after a crash. |
 
 The scan repeats until at most 32 slots are left, or until it stops gaining on the log. The prototype kept its result across a `repair`
 and a reuse of the name, after which slot numbers can mean other slots. The scan now starts again then.
 
 ## What remains
 
-A walk of the objects that outlasts the grace period can still restart, a crash repeats the scan, and the values stay in memory:
+In `gc NAME`, a walk of the objects that outlasts the grace period can still restart. The values stay in memory:
 48 bytes each, or 15 GB for 14 days of 250 deletions a second (computed).

@@ -161,7 +161,7 @@ var mutations = []struct {
 	{"revalidate", []patch{{"repository/repostate/push.go", "state.checkValidation(operation)", "Verdict{}"}}},
 	{"revalidate without copying", []patch{{"service/ingest/upload.go", "len(condemned) > 0", "false"}}},
 	{"rescue from packs", []patch{{"maintenance/pruning/retire.go", "AddClosures(ctx, rootPacks)", "AddClosures(ctx, rootPacks[:0])"}}},
-	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "reachable.AddHistory(ctx, roots)", "reachable.AddHistory(ctx, nil)"}}},
+	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "survey.AddRoots(ctx, roots)", "survey.AddRoots(ctx, roots[:0])"}}},
 	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "slices.DeleteFunc(state.findInputs(operation), isCondemned)", "slices.Clone(state.findInputs(operation))"}}},
 	{"retention", []patch{{"maintenance/pruning/discard_scan.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/view.go", "s.refresh == nil ||", "true ||"}}},

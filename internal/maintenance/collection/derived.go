@@ -61,6 +61,9 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = job.DefaultGrace
 	}
+	if (kind == keys.ReferenceList || kind == keys.DiscardList) && !policy.IsPurge() && !policy.IsPartOfPurge() && policy.Retention > 0 {
+		return isDerived && job.HasElapsed(policy.Retention, info.ModifiedAt.Add(policy.Retention/2), now) // A pruning is due after 1.25 periods.
+	}
 	if kind == keys.LFSWrite { // A purge waits for it, and for its renewal if the store's clock may have stepped forward.
 		return job.HasElapsed(repository.MaxLFSObjectDelay, info.ModifiedAt, now) &&
 			(policy.IsPurge() || job.HasElapsed(repository.MaxLFSObjectDelay, info.ModifiedAt, time.Now()))

@@ -27,13 +27,15 @@ var rewritePolicy = job.Policy{Retention: math.MaxInt64}
 type Settlement struct {
 	*job.Run
 	// Pruner rewrites the packs that exceed a segment.
-	Pruner    *pruning.Pruner
-	compactor *Compactor
+	Pruner       *pruning.Pruner
+	compactor    *Compactor
+	pruningClaim *pruningClaim
 }
 
 // NewSettlement does no I/O.
 func (c *Compactor) NewSettlement(run *job.Run) *Settlement {
-	return &Settlement{Run: run, Pruner: pruning.NewPruner(run, c.queues), compactor: c}
+	claim := c.newPruningClaim(run)
+	return &Settlement{Run: run, Pruner: pruning.NewPruner(run, c.queues, claim), compactor: c, pruningClaim: claim}
 }
 
 // IsSettled reports whether a Settlement would leave the packs of state as they are.
@@ -80,11 +82,12 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 }
 
 func (s *Settlement) executeRegrouping(ctx context.Context, plan regroup.Plan, state *repostate.State) error {
-	if err := s.yieldToBacklog(); err != nil {
+	yield := func() error { return cmp.Or(s.yieldToBacklog(), s.yieldToPruning(ctx)) }
+	if err := yield(); err != nil {
 		return err
 	}
 	defer s.compactor.getRepackClaim(s.Repository.Name).startRenewal(ctx)()
-	return plan.Execute(ctx, s.Pruner, s.compactor.queues, state, s.yieldToBacklog)
+	return plan.Execute(ctx, s.Pruner, s.compactor.queues, state, yield)
 }
 
 // yieldToBacklog returns ErrSuperseded if the repository has a backlog. Each step of a regrouping would reject the promotion in progress.

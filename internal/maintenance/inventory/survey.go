@@ -60,15 +60,39 @@ func (s Survey) addStoredHistory(ctx context.Context, values []object.ID) error 
 	return s.Reachable.AddHistory(ctx, ids)
 }
 
+// AddRoots adds to s.Reachable all that roots reach. Bitmaps and change lists cover most trees, so it walks only those that no commit or tag of roots reaches.
+func (s Survey) AddRoots(ctx context.Context, roots []object.ID) error {
+	remaining := reach.NewSet(s.Objects)
+	if err := remaining.Add(ctx, roots...); err != nil {
+		return err
+	}
+	return s.addClosure(ctx, remaining)
+}
+
+// addClosure modifies roots.
+func (s Survey) addClosure(ctx context.Context, roots *reach.Set) error {
+	tips := roots.Clone()
+	if err := tips.Filter(ctx, func(info odb.Info) bool { return info.Type == object.TypeCommit || info.Type == object.TypeTag }); err != nil {
+		return err
+	}
+	for _, added := range []*reach.Set{tips, roots} {
+		added.Subtract(s.Reachable)
+		ids, err := added.ListIDs(ctx)
+		if err == nil {
+			err = s.Reachable.AddHistory(ctx, ids)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // AddClosures adds to s.Reachable the objects of packs, and all that those refer to.
 func (s Survey) AddClosures(ctx context.Context, packs []*repostate.Pack) error {
 	_, unreachable, err := s.ReadObjects(ctx, packs...)
 	if err != nil {
 		return err
 	}
-	ids, err := unreachable.ListIDs(ctx)
-	if err != nil {
-		return err
-	}
-	return s.Reachable.AddHistory(ctx, ids)
+	return s.addClosure(ctx, unreachable)
 }

@@ -16,8 +16,8 @@ import (
 type uncheckedObjects struct {
 	ids   []object.ID
 	packs []*repostate.Pack
-	// surveyedPacks holds the packs on which this run has planned to drop ids.
-	surveyedPacks []*repostate.Pack
+	// isPlanned means that this run has planned the Condemn, so ids holds all objects of readable packs that it has left without a copy.
+	isPlanned bool
 }
 
 // selectReachable returns the reachable ones among the objects. A pack with an unreadable index contributes none.

@@ -1,6 +1,7 @@
 package pruning
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -17,7 +18,7 @@ import (
 const maxUnscannedSlotCount = 32
 
 // discardScan reads from the log the values that refs have lost within the retention period. It reads each slot
-// once, for all attempts of a run and for both phases of each.
+// once, for all attempts of a run and for both phases of each, and stores long ranges as discard lists for later runs.
 type discardScan struct {
 	run *job.Run
 	// history identifies the log that was read. A repair or a new repository of the name starts the scan again.
@@ -27,6 +28,8 @@ type discardScan struct {
 	// recentSlot is the last slot whose time was within the period, or 0. No later slot counts as older.
 	recentSlot uint64
 	values     []discardedValue
+	// unstored holds the last slots that were read from the log.
+	unstored discardList
 }
 
 type scannedHistory struct {
@@ -94,8 +97,51 @@ func (s *discardScan) readSlots(ctx context.Context, state *repostate.State) err
 	if history := (scannedHistory{state.CreatedSlot, state.LastReset.Slot, state.Format}); history != s.history {
 		*s = discardScan{run: s.run, history: history}
 	}
-	for s.getPeriod() > 0 && s.getNextSlot(state) <= state.LastDiscardSlot {
-		for record, err := range s.run.Repository.Log.History.ReadRecords(ctx, s.getNextSlot(state), state.LastDiscardSlot) {
+	if s.getPeriod() == 0 {
+		return nil
+	}
+	if s.getNextSlot(state)+minListedSlotCount > state.LastDiscardSlot {
+		return s.readRecords(ctx, state, state.LastDiscardSlot)
+	}
+	if err := s.readStoredLists(ctx, state); err != nil {
+		return err
+	}
+	if err := s.readRecords(ctx, state, state.LastDiscardSlot); err != nil {
+		return err
+	}
+	return s.storeUnstoredSlots(ctx)
+}
+
+// readStoredLists continues the scan through the last usable list. It reads from the log the slots that no such list has.
+func (s *discardScan) readStoredLists(ctx context.Context, state *repostate.State) error {
+	ranges, err := s.listStoredRanges(ctx, state.Slot)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(ranges, func(left, right slotRange) int {
+		return cmp.Or(cmp.Compare(left.first, right.first), cmp.Compare(right.last, left.last))
+	})
+	for _, stored := range ranges {
+		if stored.last < s.getNextSlot(state) {
+			continue
+		}
+		list, err := s.loadStoredList(ctx, stored)
+		if err == nil && list != nil {
+			err = s.readRecords(ctx, state, stored.first-1)
+		}
+		if err != nil {
+			return err
+		}
+		for slot := s.getNextSlot(state); list != nil && slot <= stored.last; slot++ {
+			s.addSlot(slot, list.Slots[slot-stored.first])
+		}
+	}
+	return nil
+}
+
+func (s *discardScan) readRecords(ctx context.Context, state *repostate.State, lastSlot uint64) error {
+	for s.getNextSlot(state) <= lastSlot {
+		for record, err := range s.run.Repository.Log.History.ReadRecords(ctx, s.getNextSlot(state), lastSlot) {
 			slot := s.getNextSlot(state)
 			if errors.Is(err, repostate.ErrDamaged) && s.recentSlot == 0 && s.run.AreSuccessorsExpired(ctx, slot, s.getPeriod()) {
 				s.lastSlot = slot
@@ -103,26 +149,32 @@ func (s *discardScan) readSlots(ctx context.Context, state *repostate.State) err
 			} else if err != nil {
 				return err
 			}
-			s.addRecord(record)
+			discards := slotDiscards{Time: record.Time, LatestTime: record.LatestTime}
+			for _, decision := range record.Decisions {
+				if decision.Verdict.IsAccepted() {
+					discards.IDs = append(discards.IDs, listDiscardedIDs(decision.Operation, s.history.format)...)
+				}
+			}
+			s.addSlot(record.Slot, discards)
+			if err := s.appendToList(ctx, record, discards); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (s *discardScan) addRecord(record *repostate.SlotRecord) {
-	s.lastSlot = record.Slot
+func (s *discardScan) addSlot(slot uint64, discards slotDiscards) {
+	s.lastSlot = slot
 	retainedSlot, now := s.recentSlot, s.run.Clock.ReadTime()
-	if start := s.run.GetRetentionStart(record); !job.HasElapsed(s.getPeriod(), start, now) {
-		if retainedSlot = record.Slot; start.Before(now.Add(job.DefaultGrace)) { // A time in the future applies only to its own slot.
-			s.recentSlot = record.Slot
+	times := repostate.SlotRecord{Stamp: repostate.Stamp{Time: discards.Time}, LatestTime: discards.LatestTime}
+	if start := s.run.GetRetentionStart(&times); !job.HasElapsed(s.getPeriod(), start, now) {
+		if retainedSlot = slot; start.Before(now.Add(job.DefaultGrace)) { // A time in the future applies only to its own slot.
+			s.recentSlot = slot
 		}
 	}
-	for _, decision := range record.Decisions {
-		if retainedSlot > 0 && decision.Verdict.IsAccepted() {
-			for _, id := range listDiscardedIDs(decision.Operation, s.history.format) {
-				s.values = append(s.values, discardedValue{id, retainedSlot})
-			}
-		}
+	for index := 0; retainedSlot > 0 && index < len(discards.IDs); index++ {
+		s.values = append(s.values, discardedValue{discards.IDs[index], retainedSlot})
 	}
 }
 

@@ -18,8 +18,11 @@ import (
 type prunePlan struct {
 	inputs []*repostate.Pack
 	// keptObjects is a set of objects.
-	keptObjects       *reach.Set
-	objects           *odb.View
+	keptObjects *reach.Set
+	objects     *odb.View
+	// isPartial is that of the Condemn. searchedPacks then holds the packs of objects.
+	isPartial         bool
+	searchedPacks     []*repostate.Pack
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
 	// retainedIDs is that of the Condemn.
@@ -33,6 +36,11 @@ type prunePlan struct {
 }
 
 func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePlan, error) {
+	if s, err := p.chooseScope(ctx, state); err != nil {
+		return prunePlan{}, err
+	} else if s.isPartial() {
+		return p.planPartialPrune(ctx, s)
+	}
 	lease, err := reserveSurveyMemory(ctx, state)
 	if err != nil {
 		return prunePlan{}, err
@@ -40,7 +48,7 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	defer lease.Release()
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	objects := p.Repository.OpenObjects(state)
-	roots, err := p.loadRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	roots, err := p.loadRoots(ctx, scope{state: state, surveyed: state.Packs}, len(unreadablePacks) > 0)
 	if err != nil {
 		return prunePlan{}, err
 	}
@@ -70,16 +78,21 @@ func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, 
 	} else if isDropped || mustDropInherited {
 		inputs = inherited
 	}
-	for _, pack := range own {
+	withGarbage, err := listPacksWithGarbage(ctx, survey, own)
+	return append(inputs, withGarbage...), err
+}
+
+func listPacksWithGarbage(ctx context.Context, survey inventory.Survey, packs []*repostate.Pack) (found []*repostate.Pack, _ error) {
+	for _, pack := range packs {
 		_, unreachable, err := survey.ReadObjects(ctx, pack)
 		if err != nil {
 			return nil, err
 		}
 		if unreachable.Len() > 0 {
-			inputs = append(inputs, pack)
+			found = append(found, pack)
 		}
 	}
-	return inputs, nil
+	return found, nil
 }
 
 // A large pack is read whole, to spare a copy of the objects that it shares with the inputs, only if those are 1/minSharedDivisor of its own.

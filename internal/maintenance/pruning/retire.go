@@ -3,9 +3,11 @@ package pruning
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
@@ -45,32 +47,40 @@ func (p *Pruner) cancelPruning(ctx context.Context, state *repostate.State) erro
 // that a ref, a retained ref value or any object in rootPacks reaches. It adds those of unchecked that
 // a ref or a retained value reaches, if every other pack that holds them is damaged.
 func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack, unchecked uncheckedObjects) ([]object.ID, error) {
-	lease, err := reserveSurveyMemory(ctx, state)
-	if err != nil {
-		return nil, err
-	}
-	defer lease.Release()
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
-	objects := p.Repository.OpenObjects(state)
-	if p.hasCopiesOfAllCondemnedObjects(ctx, state, unchecked) {
-		return nil, nil
+	s, err := p.chooseScope(ctx, state)
+	if err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
+		return nil, err
 	}
-	values, err := p.loadRoots(ctx, state, objects, len(unreadablePacks) > 0)
+	values, err := p.loadRoots(ctx, s, len(unreadablePacks) > 0)
 	if err != nil {
 		return nil, err
 	}
+	droppedIDs := inventory.ObjectIDs(object.SortIDs(unchecked.ids))
 	if len(p.Policy.PurgedIDs) > 0 {
-		values.retained = slices.DeleteFunc(values.retained, inventory.NewObjectIDs(slices.Clone(unchecked.ids)).Contains)
+		values.retained = slices.DeleteFunc(values.retained, droppedIDs.Contains)
 	}
 	roots := slices.Concat(values.retained, values.tips)
-	if len(unreadablePacks)+len(unchecked.packs) == 0 && p.areStillUnreachable(ctx, state, roots, rootPacks, unchecked) {
+	// A walk of one segment costs less than the reference lists.
+	isLarge := !buildqueue.MeasurePacks(state.Packs).IsWithin(p.queues.MaxSize)
+	if isLarge && unchecked.isPlanned && len(unreadablePacks)+len(unchecked.packs) == 0 && p.areUnreferenced(ctx, state, droppedIDs, roots, rootPacks) {
 		return nil, nil
 	}
+	if s.isPartial() {
+		var referrers []*repostate.Pack
+		referrers, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(s.recent))
+		if roots, err = p.selectRoots(ctx, s, roots, referrers); err != nil {
+			return nil, err
+		}
+	}
 	var rescued []object.ID
-	err = objects.Retry(ctx, func() error {
-		survey, err := surveyRoots(ctx, objects, roots, rootPacks)
-		if err != nil {
+	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) error {
+		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
+		if err := survey.AddRoots(ctx, roots); err != nil {
+			return err
+		}
+		if err := survey.AddClosures(ctx, rootPacks); err != nil {
 			return err
 		}
 		withoutIntactCopy, err := p.findObjectsWithoutIntactCopy(ctx, state, survey, unchecked, roots)
@@ -84,32 +94,20 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	return rescued, err
 }
 
-func surveyRoots(ctx context.Context, objects *odb.View, roots []object.ID, rootPacks []*repostate.Pack) (inventory.Survey, error) {
-	reachable := reach.NewSet(objects)
-	survey := inventory.Survey{Objects: objects, Reachable: reachable}
-	if err := reachable.AddHistory(ctx, roots); err != nil {
-		return survey, err
-	}
-	return survey, survey.AddClosures(ctx, rootPacks)
-}
+// errReferenced ends the search of areUnreferenced.
+var errReferenced = errors.New("a pack holds or refers to a dropped object")
 
-// areStillUnreachable reports whether nothing reaches unchecked.ids, the only objects that the Condemn has left without a copy.
-// It walks the surveyed packs, whose duplicates and external objects the plan has cached.
-// It returns false after a read error, and if those packs fit one segment, which leaves nothing to gain.
-func (p *Pruner) areStillUnreachable(ctx context.Context, state *repostate.State, roots []object.ID, rootPacks []*repostate.Pack, unchecked uncheckedObjects) bool {
-	if buildqueue.MeasurePacks(unchecked.surveyedPacks).IsWithin(p.queues.MaxSize) {
+// areUnreferenced reports whether none of droppedIDs is among roots, or among the objects and references of rootPacks.
+// The other uncondemned packs refer to none, so nothing reaches one then. After a read error it returns false, so that the walk decides.
+func (p *Pruner) areUnreferenced(ctx context.Context, state *repostate.State, droppedIDs inventory.ObjectIDs, roots []object.ID, rootPacks []*repostate.Pack) bool {
+	if slices.ContainsFunc(roots, droppedIDs.Contains) {
 		return false
 	}
-	view := *state
-	view.Packs = slices.Concat(unchecked.surveyedPacks, rootPacks)
-	survey, err := surveyRoots(ctx, p.Repository.OpenObjects(&view), roots, rootPacks)
-	if err != nil {
-		return false
-	}
-	needed, err := unchecked.selectReachable(ctx, survey)
-	if err != nil {
-		return false
-	}
-	_, err = survey.Reachable.GetSelection(needed) // It fails if the live packs were replaced between the two sets.
-	return err == nil && needed.Len() == 0
+	return p.visitReferences(ctx, state, rootPacks, func(rootPack *repostate.Pack, references []object.ID) error {
+		entries, err := p.openPacks(state, rootPack).ReadEntries(ctx, rootPack)
+		if slices.ContainsFunc(references, droppedIDs.Contains) || slices.ContainsFunc(entries, func(entry pack.Entry) bool { return droppedIDs.Contains(entry.ID) }) {
+			return errReferenced
+		}
+		return err
+	}) == nil
 }

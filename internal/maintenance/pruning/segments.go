@@ -114,7 +114,5 @@ func (p *Pruner) listSources(plan prunePlan) []*repostate.Pack {
 // addPacksToView returns a copy of state that also lists packs, whose objects state already has.
 // A segment takes the generation numbers of its parents from the segments before it.
 func addPacksToView(state *repostate.State, packs ...*repostate.Pack) *repostate.State {
-	view := *state
-	view.Packs = append(slices.Clip(view.Packs), packs...)
-	return &view
+	return withPacks(state, slices.Concat(state.Packs, packs))
 }

@@ -1,0 +1,324 @@
+package maintenance_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/pruning"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// pruningDelay is the time after the deletion of a ref at which its pruning is due.
+const pruningDelay = maintenance.DefaultRetention*5/4 + time.Hour
+
+// referencedCommit has no ref, and only an unreachable tree in a recent pack refers to its blob.
+var referencedCommit = maintenancetest.NewCommit("referenced", baseCommit)
+
+// uncontendedClaim lets prunings overlap, as they do if an instance pauses for longer than its claim.
+type uncontendedClaim struct{}
+
+func (uncontendedClaim) TryHold(context.Context) (func(), error) { return func() {}, nil }
+
+// pruneLikeSweep runs only the pruning of a sweep, with segments of segmentLimit objects.
+func pruneLikeSweep(ctx context.Context, instance *maintenancetest.Instance, name reponame.Name, segmentLimit int64) error {
+	env := job.NewEnvironment(job.Options{Store: instance.Recorder, OpenRepository: instance.Open, ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(segmentLimit)})
+	defer env.Close()
+	state, err := instance.Open(name).Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	}
+	run := &job.Run{Environment: env, Repository: instance.Open(name), Policy: defaultPolicy, InitialState: state}
+	return pruning.NewPruner(run, buildqueue.New(env), uncontendedClaim{}).PruneObjects(ctx)
+}
+
+// prunePartially prunes on a cold instance.
+func (c *cluster) prunePartially(name reponame.Name) {
+	c.t.Helper()
+	require.NoError(c.t, pruneLikeSweep(c.t.Context(), c.startInstance(), name, backlogSegmentLimit))
+}
+
+// pushRecentBranches exceeds one segment of backlogSegmentLimit objects.
+func pushRecentBranches(c *cluster, name reponame.Name, prefix string) {
+	for index := range backlogSegmentLimit/objectsPerCommit + 1 {
+		branch := fmt.Sprint(prefix, "-", index)
+		c.Push(name, branch, noCommit, maintenancetest.NewCommit(branch, baseCommit))
+	}
+}
+
+// pushUnreachableTree adds a pack whose only object is a tree with blobID, like a thin base that no commit of its pack reaches.
+func pushUnreachableTree(c *cluster, branch string, blobID object.ID) {
+	var builder packtest.Builder
+	builder.AddObject(object.TypeTree, object.EncodeTree([]object.TreeEntry{{Name: []byte(branch), Mode: object.ModeFile, ID: blobID}}))
+	c.Push(project, branch, noCommit, maintenancetest.Commit{ID: baseCommit.ID, Pack: builder.BuildPack()})
+}
+
+func pushAndDeleteBranch(c *cluster, commit maintenancetest.Commit) {
+	c.Push(project, "deleted", noCommit, commit)
+	c.Push(project, "deleted", commit, noCommit)
+}
+
+// preparePartialPruning lets topicCommit and referencedCommit expire, and then adds recent packs.
+func preparePartialPruning(c *cluster) {
+	pushAndDeleteBranch(c, topicCommit)
+	pushAndDeleteBranch(c, referencedCommit)
+	time.Sleep(pruningDelay + maintenance.DefaultRetention)
+	pushUnreachableTree(c, "tree", referencedCommit.BlobID)
+	pushRecentBranches(c, project, "recent")
+}
+
+func (c *cluster) listReferenceLists() []string {
+	return c.listKeys(keys.GetDerivedKey(project, keys.ReferenceList, ""))
+}
+
+func TestPartialPruningKeepsRecentPacksAndAllThatTheyReferTo(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		preparePartialPruning(c)
+		recent := c.Sync(project).Packs[3:]
+
+		c.prunePartially(project)
+
+		state := c.Sync(project)
+		assert.True(t, job.AreLive(recent, state.Packs))
+		assert.False(t, c.HasObject(project, topicCommit.BlobID))
+		assert.False(t, c.HasObject(project, referencedCommit.ID))
+		assert.True(t, c.HasObject(project, referencedCommit.BlobID))
+		assert.Less(t, state.GetUploadFloor(), recent[0].Slot, "the recent uploads stay in the index")
+		c.requireIntact(project)
+
+		time.Sleep(pruningDelay)
+		c.prunePartially(project)
+
+		assert.False(t, c.HasObject(project, referencedCommit.BlobID), "a pruning is due without a further deletion")
+		state = c.Sync(project)
+		assert.LessOrEqual(t, state.LastDiscardSlot, state.PrunedThroughSlot, "none is due after one that surveyed every pack")
+		c.assertNoDuplicates(project)
+	})
+}
+
+func TestPartialPruningRebuildsAnUnusableReferenceList(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(data, other []byte) []byte{
+		"deleted":         func(_, _ []byte) []byte { return nil },
+		"empty":           func(_, _ []byte) []byte { return []byte{} },
+		"truncated":       func(data, _ []byte) []byte { return data[:len(data)-21] },
+		"of another pack": func(_, other []byte) []byte { return other },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				preparePartialPruning(c)
+				c.crashBeforeCondemn()
+				listKeys := c.listReferenceLists()
+				require.Len(t, listKeys, 6)
+				var lists [][]byte
+				for _, key := range listKeys {
+					data, err := c.store.Get(t.Context(), key, objstore.Range{})
+					require.NoError(t, err)
+					lists = append(lists, data)
+				}
+				otherIndex := slices.IndexFunc(lists, func(data []byte) bool {
+					return !strings.Contains(string(data), string(referencedCommit.BlobID.Bytes()))
+				})
+				for index, key := range listKeys {
+					require.NoError(t, c.store.Delete(t.Context(), key))
+					if data := damage(lists[index], lists[otherIndex]); data != nil {
+						require.NoError(t, c.store.Put(t.Context(), key, objstore.NewBody(data)))
+					}
+				}
+
+				c.prunePartially(project)
+
+				assert.False(t, c.HasObject(project, topicCommit.BlobID))
+				assert.Len(t, c.listReferenceLists(), len(listKeys))
+				c.requireIntact(project)
+			})
+		})
+	}
+}
+
+// crashBeforeCondemn ends a pruning when it has stored its lists.
+func (c *cluster) crashBeforeCondemn() {
+	crashed := c.startInstance()
+	pause := crashed.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.PurgesRoot) })
+	var err error
+	running := startTask(c.t, func(ctx context.Context) { err = pruneLikeSweep(ctx, crashed, project, backlogSegmentLimit) })
+	select {
+	case <-pause.Reached:
+	case <-running.done:
+		require.Fail(c.t, "the pruning has recorded no dropped object", "error: %v", err)
+	}
+	running.cancel()
+	<-running.done
+	crashed.Stop()
+}
+
+func TestListsOutlastTheRetentionPeriodButNoPurge(t *testing.T) {
+	t.Parallel()
+	for name, deleteLists := range map[string]func(c *cluster){
+		"expiry": func(c *cluster) { time.Sleep(pruningDelay); c.RequireCollect(project, defaultPolicy) },
+		"purge":  func(c *cluster) { assert.Empty(c.t, c.purge(project)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				preparePartialPruning(c)
+				c.prunePartially(project)
+				time.Sleep(pruningDelay)
+				c.RequireCollect(project, defaultPolicy)
+				require.NotEmpty(t, c.listReferenceLists())
+
+				deleteLists(c)
+
+				assert.Empty(t, c.listReferenceLists())
+			})
+		})
+	}
+}
+
+func TestPartialPruningDefersAPackThatIsMostlyReachable(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(project, "kept", noCommit, maintenancetest.NewCommit("kept", baseCommit))
+		c.RequireCollect(project, zeroGrace)
+		c.Push(project, "topic", topicCommit, noCommit)
+		for _, isOverdue := range []bool{false, true} {
+			time.Sleep(pruningDelay)
+			pushRecentBranches(c, project, fmt.Sprint("overdue-", isOverdue))
+
+			c.prunePartially(project)
+
+			assert.Equal(t, isOverdue, !c.HasObject(project, topicCommit.BlobID))
+			c.requireIntact(project)
+		}
+	})
+}
+
+func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing.T) {
+	t.Parallel()
+	for _, isDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged ", isDamaged), func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				large := make([]byte, 100<<10) // Its first block holds no index.
+				_, _ = rand.NewChaCha8([32]byte{}).Read(large)
+				head := maintenancetest.NewCommit(string(large), baseCommit)
+				c.Push(project, "main", baseCommit, head)
+				c.RequireCollect(project, zeroGrace)
+				segment := c.Sync(project).Packs[0]
+				copying := maintenancetest.NewCommitWithFiles(map[string]string{"a": "garbage", "b": string(large)}, head)
+				pushAndDeleteBranch(c, copying)
+				time.Sleep(pruningDelay)
+				pushRecentBranches(c, project, "recent")
+				if isDamaged {
+					data, err := c.store.Get(t.Context(), segment.Key, objstore.Range{})
+					require.NoError(t, err)
+					data = slices.Clone(data)
+					data[len(large)/2] ^= 1
+					require.NoError(t, c.store.Put(t.Context(), segment.Key, objstore.NewBody(data)))
+				}
+
+				c.prunePartially(project)
+
+				assert.False(t, c.HasObject(project, copying.BlobID))
+				assert.Equal(t, isDamaged, job.SumSizes(c.Sync(project).Packs) > 2*int64(len(large)))
+				_, _, err := c.startInstance().Open(project).OpenObjects(c.Sync(project)).ReadObject(t.Context(), head.BlobID)
+				assert.NoError(t, err)
+			})
+		})
+	}
+}
+
+// mergeAndDeleteRecentPacks replaces the recent packs, and deletes them at once.
+func mergeAndDeleteRecentPacks(c *cluster) {
+	pushBranches(c, 3)
+	time.Sleep(idlePeriod)
+	c.compactBacklog(project)
+	c.RequireCollect(project, maintenance.Policy{Retention: 100 * maintenance.DefaultRetention, Exhaustive: true})
+}
+
+func TestPartialPruningIsSafeAtEveryPause(t *testing.T) {
+	// A push on topicCommit is rejected once that is gone.
+	tryPush := func(c *cluster, commit maintenancetest.Commit) bool {
+		result, err := c.TryPush(c.t.Context(), project, "revived", noCommit, commit)
+		return err == nil && result.Verdict.IsAccepted()
+	}
+	for name, change := range map[string]struct {
+		run     func(c *cluster)
+		crashes bool
+		// isComplete means that topicCommit must be gone.
+		isComplete bool
+	}{
+		"crash":           {run: func(c *cluster) { c.prunePartially(project) }, crashes: true, isComplete: true},
+		"another pruning": {run: func(c *cluster) { c.prunePartially(project) }, isComplete: true},
+		"purge":           {run: func(c *cluster) { assert.Empty(c.t, c.purge(project)) }, isComplete: true},
+		"fork":            {run: func(c *cluster) { c.forkRepository(project, fork) }, isComplete: true},
+		"restored ref":    {run: func(c *cluster) { tryPush(c, maintenancetest.Commit{ID: topicCommit.ID}) }},
+		"restored and deleted ref": {run: func(c *cluster) {
+			if tryPush(c, maintenancetest.Commit{ID: topicCommit.ID}) {
+				c.Push(project, "revived", topicCommit, noCommit)
+			}
+		}},
+		"child commit and crash": {run: func(c *cluster) { tryPush(c, secondCommit); c.prunePartially(project) }, crashes: true},
+		"child commit and merge": {run: func(c *cluster) { tryPush(c, secondCommit); mergeAndDeleteRecentPacks(c) }},
+		"unreachable referrer": {run: func(c *cluster) {
+			if c.HasObject(project, topicCommit.BlobID) {
+				pushUnreachableTree(c, "late-tree", topicCommit.BlobID)
+			}
+		}},
+		"deletion and restore": {run: func(c *cluster) { deleteRepository(c, project); restoreRepository(c, project) }},
+	} {
+		t.Run(name, interleaving{
+			prepare: preparePartialPruning,
+			runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+				if err := pruneLikeSweep(ctx, paused, project, backlogSegmentLimit); ctx.Err() == nil {
+					assert.NoError(c.t, err)
+				}
+			},
+			runMeanwhile: change.run,
+			crashes:      change.crashes,
+			check: func(t *testing.T, c *cluster) {
+				c.requireIntact(project)
+				if c.Sync(fork).Exists() {
+					c.RequireCollect(project, zeroGrace)
+					c.requireIntact(fork)
+				}
+				assert.False(t, change.isComplete && c.HasObject(project, topicCommit.BlobID))
+				assert.False(t, change.isComplete && c.Sync(project).HasCondemnedPacks())
+				wasRevived := c.hasOperation(func(operation *repostate.Operation) bool {
+					return operation.Push != nil && operation.Push.Updates[0].Name == "refs/heads/revived"
+				})
+				assert.True(t, !wasRevived || c.HasObject(project, topicCommit.BlobID))
+			},
+		}.runAtEveryPause)
+	}
+}
+
+// hasOperation reports whether the log of project has accepted an operation that matches.
+func (c *cluster) hasOperation(matches func(*repostate.Operation) bool) bool {
+	for record, err := range c.Open(project).Log.History.ReadRecords(c.t.Context(), 1, c.Sync(project).Slot) {
+		require.NoError(c.t, err)
+		if slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
+			return decision.Verdict.IsAccepted() && matches(decision.Operation)
+		}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,147 @@
+package pruning
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// minDroppedRatio is the least number of objects that a partial pruning drops from a pack for each that it copies,
+// until the pack has been live for two retention periods. See journal/partial-pruning.md.
+const minDroppedRatio = 3
+
+// planPartialPrune drops the objects of surveyed packs that no ref, no retained value and no object of a remaining pack reaches.
+func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, error) {
+	values, err := p.loadRoots(ctx, s, false)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	roots, err := p.selectRoots(ctx, s, append(values.retained, values.tips...), s.recent)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	overdueAt := p.Clock.ReadTime().Add(-p.Policy.Retention).Add(-p.Policy.Retention) // Their sum may overflow a Duration.
+	deferrableSlot, err := p.findFirstSlotAfter(ctx, overdueAt, s.surveyed, func(pack *repostate.Pack) uint64 { return pack.Slot })
+	if err != nil {
+		return prunePlan{}, err
+	}
+	plan := prunePlan{isPartial: true, prunedThroughSlot: values.prunedThroughSlot}
+	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) (err error) {
+		plan.objects, plan.searchedPacks = objects, state.Packs
+		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
+		if err := survey.AddRoots(ctx, roots); err != nil {
+			return err
+		}
+		if plan.inputs, err = p.choosePartialInputs(ctx, s, survey, deferrableSlot); err != nil {
+			return err
+		}
+		return p.dividePartialInputs(ctx, state, survey, &plan)
+	})
+	return plan, err
+}
+
+// choosePartialInputs also adds to survey.Reachable all that the remaining packs refer to.
+func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey inventory.Survey, deferrableSlot uint64) ([]*repostate.Pack, error) {
+	inherited, own := job.SplitPacks(s.surveyed, s.state.IsInherited)
+	dropsInherited, err := p.shouldDropInherited(ctx, s.state, survey, inherited)
+	if err != nil {
+		return nil, err
+	}
+	candidates, deferred, err := splitByGarbageShare(ctx, survey, own, deferrableSlot)
+	if err == nil {
+		err = survey.AddClosures(ctx, deferred)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The share is not tested again: each pack refers to its predecessor, so none would ever be an input.
+	inputs, err := listPacksWithGarbage(ctx, survey, candidates)
+	if dropsInherited {
+		inputs = append(inputs, inherited...)
+	}
+	return inputs, err
+}
+
+// splitByGarbageShare omits the packs without unreachable objects. A reachable object that a larger segment holds too, such as a thin base, counts as neither dropped nor copied.
+func splitByGarbageShare(ctx context.Context, survey inventory.Survey, packs []*repostate.Pack, deferrableSlot uint64) (candidates, deferred []*repostate.Pack, _ error) {
+	segments, others := job.SplitPacks(packs, odb.IsOptimized)
+	slices.SortStableFunc(segments, func(left, right *repostate.Pack) int { return cmp.Compare(right.ObjectCount, left.ObjectCount) })
+	inSegments := reach.NewSet(survey.Objects)
+	for _, pack := range append(segments, others...) {
+		members, unreachable, err := survey.ReadObjects(ctx, pack)
+		if err != nil {
+			return nil, nil, err
+		}
+		members.Subtract(unreachable)
+		if members.Subtract(inSegments); odb.IsOptimized(pack) {
+			inSegments.AddSet(members)
+		}
+		switch {
+		case unreachable.Len() == 0:
+		case pack.Slot < deferrableSlot || unreachable.Len() >= minDroppedRatio*members.Len():
+			candidates = append(candidates, pack)
+		default:
+			deferred = append(deferred, pack)
+		}
+	}
+	return candidates, deferred, nil
+}
+
+// dividePartialInputs keeps each reachable object of the inputs of plan, unless a segment that stays has an intact copy.
+func (p *Pruner) dividePartialInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, plan *prunePlan) error {
+	kept, pruned, err := survey.ReadObjects(ctx, plan.inputs...)
+	if err != nil {
+		return err
+	}
+	kept.Subtract(pruned)
+	isInput := job.NewPackMatcher(plan.inputs)
+	holders, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
+		return !isInput(pack) && (odb.IsOptimized(pack) || state.IsInherited(pack))
+	})
+	copiedIDs, err := p.listIntactCopies(ctx, withPacks(state, holders), kept)
+	if err != nil {
+		return err
+	}
+	copied := reach.NewSet(survey.Objects)
+	err = copied.Add(ctx, copiedIDs...)
+	kept.Subtract(copied)
+	var listErr error
+	plan.keptObjects = kept
+	plan.prunedObjects, listErr = pruned.ListIDs(ctx)
+	return cmp.Or(err, listErr)
+}
+
+// listIntactCopies returns the members of objects whose entries it has read from the packs of holders. It omits a holder that is deleted or damaged.
+func (p *Pruner) listIntactCopies(ctx context.Context, holders *repostate.State, objects *reach.Set) ([]object.ID, error) {
+	ids, err := objects.ListIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: repository.MaxReadMemory / 2}) // The shared one may hold an intact copy of a damaged pack.
+	if err != nil {
+		return nil, err
+	}
+	defer cache.Close()
+	for {
+		_, copiedIDs, err := packgen.VerifyCopies(ctx, cache.OpenView(holders, nil), ids)
+		key, _ := odb.FindUnreadablePack(err)
+		unreadable, others := job.SplitPacks(holders.Packs, func(pack *repostate.Pack) bool { return pack.Key == key })
+		if len(unreadable) == 0 {
+			return copiedIDs, err
+		}
+		if !errors.Is(err, odb.ErrPackMissing) {
+			p.Logger.WarnContext(ctx, "a pruning keeps the objects of a damaged segment", "repository", p.Repository.Name, "error", err)
+		}
+		holders = withPacks(holders, others)
+	}
+}

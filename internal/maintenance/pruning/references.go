@@ -1,0 +1,138 @@
+package pruning
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	referenceListMagic = "PLRL"
+	// storedListDivisor divides the limits of a segment to give the size above which the reference list of a pack is stored.
+	// A merge soon replaces a smaller pack.
+	storedListDivisor = 16
+	// parsedObjectsPerRead bounds the objects whose entries are in memory at once.
+	parsedObjectsPerRead = 1 << 13
+)
+
+// referenceList holds every ID that an object of a pack refers to and that the pack lacks. It depends only on that immutable pack.
+type referenceList struct {
+	PackKey string      `cbor:"1,keyasint"`
+	IDs     []object.ID `cbor:"2,keyasint"`
+}
+
+// visitReferences calls visit, never concurrently, with the reference list of each of packs, which are live in state. If one of them has
+// been replaced and deleted, it also visits each pack that has become live since. So the lists always cover every object of packs.
+func (p *Pruner) visitReferences(ctx context.Context, state *repostate.State, packs []*repostate.Pack, visit func(*repostate.Pack, []object.ID) error) error {
+	var mutex sync.Mutex
+	for range job.MaxStepAttempts {
+		deletionErrors, err := job.MapConcurrently(ctx, inventory.IndexReadConcurrency, packs, func(ctx context.Context, pack *repostate.Pack) (error, error) {
+			ids, err := p.loadReferences(ctx, state, pack)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				err = visit(pack, ids)
+			}
+			if key, _ := odb.FindUnreadablePack(err); errors.Is(err, odb.ErrPackMissing) && key == pack.Key {
+				return err, nil
+			}
+			return nil, err
+		})
+		if err != nil || errors.Join(deletionErrors...) == nil {
+			return err
+		}
+		current, err := p.Repository.Log.ReadState(ctx, repolog.Fresh)
+		if err != nil {
+			return err
+		}
+		isLive := job.NewPackMatcher(current.Packs)
+		for index, deletionErr := range deletionErrors {
+			if deletionErr != nil && isLive(packs[index]) {
+				return deletionErr
+			}
+		}
+		if current.ValidationFloor > state.Slot {
+			break
+		}
+		_, packs = job.SplitPacks(current.Packs, job.NewPackMatcher(state.Packs))
+		state = current
+	}
+	return job.ErrSuperseded
+}
+
+// loadReferences returns the sorted IDs of the reference list of pack. It never takes a missing list for an empty one.
+func (p *Pruner) loadReferences(ctx context.Context, state *repostate.State, pack *repostate.Pack) ([]object.ID, error) {
+	maxSize := p.queues.MaxSize
+	if (buildqueue.Size{}).AddPack(pack).IsWithin(buildqueue.Size{ObjectCount: maxSize.ObjectCount / storedListDivisor, ByteCount: maxSize.ByteCount / storedListDivisor}) {
+		return parseReferences(ctx, p.openPacks(state, pack), pack)
+	}
+	key := keys.GetDerivedKey(p.Repository.Name, keys.ReferenceList, fmt.Sprintf("%x", sha256.Sum256([]byte(pack.Key))))
+	if list, err := loadList[referenceList](ctx, p.Run, referenceListMagic, key); err != nil {
+		return nil, err
+	} else if list != nil && list.PackKey == pack.Key {
+		return list.IDs, nil
+	}
+	ids, err := parseReferences(ctx, p.openPacks(state, pack), pack)
+	if err != nil {
+		return nil, err
+	}
+	return ids, storeList(ctx, p.Run, referenceListMagic, key, referenceList{PackKey: pack.Key, IDs: ids})
+}
+
+// parseReferences reads every commit, tree and tag of pack. Change lists would omit the references of thin bases and of unreachable objects.
+func parseReferences(ctx context.Context, objects *odb.View, pack *repostate.Pack) ([]object.ID, error) {
+	entries, err := objects.ReadEntries(ctx, pack)
+	if err != nil {
+		return nil, err
+	}
+	references := map[object.ID]struct{}{}
+	addReference := object.ReferenceVisitor(func(id object.ID, _ object.Type) error {
+		references[id] = struct{}{}
+		return nil
+	})
+	for _, objectType := range []object.Type{object.TypeCommit, object.TypeTree, object.TypeTag} {
+		var ids []object.ID
+		for index := range entries {
+			if entries[index].Type == objectType {
+				ids = append(ids, entries[index].ID)
+			}
+		}
+		for batch := range slices.Chunk(ids, parsedObjectsPerRead) {
+			err := objects.VisitObjects(ctx, batch, objectType, func(_ int, content []byte) error {
+				return object.VisitReferences(objects.GetFormat(), objectType, content, addReference)
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	for index := range entries {
+		delete(references, entries[index].ID)
+	}
+	return object.SortIDs(slices.Collect(maps.Keys(references))), nil
+}
+
+// openPacks returns a view of packs alone. It moves to all live packs if one of them is deleted.
+func (p *Pruner) openPacks(state *repostate.State, packs ...*repostate.Pack) *odb.View {
+	return p.Repository.OpenObjects(withPacks(state, packs))
+}
+
+// withPacks returns a copy of state whose live packs are packs.
+func withPacks(state *repostate.State, packs []*repostate.Pack) *repostate.State {
+	view := *state
+	view.Packs = packs
+	return &view
+}

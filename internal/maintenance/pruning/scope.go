@@ -1,0 +1,130 @@
+package pruning
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxPendingRootCount bounds the IDs that wait for their lookup. The lists of consecutive packs have most IDs in common.
+const maxPendingRootCount = 1 << 20
+
+// scope divides the live packs of state, each group oldest first. A pruning is partial if recent is not empty.
+type scope struct {
+	state *repostate.State
+	// surveyed holds the packs whose objects the pruning compares with the reachable ones.
+	surveyed []*repostate.Pack
+	// recent holds the packs whose objects were all pushed within the retention period.
+	// They stay whole, and so does all that they refer to, so the pruning reads only their reference lists.
+	recent []*repostate.Pack
+}
+
+func (s scope) isPartial() bool { return len(s.recent) > 0 }
+
+// chooseScope surveys every pack in an exhaustive run, or if the recent packs fit one segment.
+func (p *Pruner) chooseScope(ctx context.Context, state *repostate.State) (scope, error) {
+	whole := scope{state: state, surveyed: state.Packs}
+	getFirstSlot := func(pack *repostate.Pack) uint64 {
+		if pack.Condemned || state.IsInherited(pack) {
+			return 0
+		}
+		return pack.GetFirstSlot()
+	}
+	dated, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return getFirstSlot(pack) > 0 })
+	if p.Policy.Exhaustive || p.Policy.Retention == 0 || buildqueue.MeasurePacks(dated).IsWithin(p.queues.MaxSize) {
+		return whole, nil
+	}
+	recentSlot, err := p.findFirstSlotAfter(ctx, p.Clock.ReadTime().Add(-p.Policy.Retention), dated, getFirstSlot)
+	recent, surveyed := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return getFirstSlot(pack) >= recentSlot })
+	if err != nil || buildqueue.MeasurePacks(recent).IsWithin(p.queues.MaxSize) {
+		return whole, err
+	}
+	return scope{state: state, surveyed: surveyed, recent: recent}, nil
+}
+
+// findFirstSlotAfter bisects the slots of packs for the first one that was written after cutoff. It returns math.MaxUint64 if none was.
+// A wrong clock changes only which packs a pruning takes, and never which objects it retains.
+func (p *Pruner) findFirstSlotAfter(ctx context.Context, cutoff time.Time, packs []*repostate.Pack, getSlot func(*repostate.Pack) uint64) (uint64, error) {
+	slots := make([]uint64, len(packs))
+	for index, pack := range packs {
+		slots[index] = getSlot(pack)
+	}
+	slices.Sort(slots)
+	firstSlot := uint64(math.MaxUint64)
+	for slots = slices.Compact(slots); len(slots) > 0; {
+		middle := len(slots) / 2
+		times, err := p.ReadRetentionStarts(ctx, slots[middle:middle+1])
+		if err != nil {
+			return 0, err
+		}
+		if times[0].After(cutoff) {
+			firstSlot, slots = slots[middle], slots[:middle]
+		} else {
+			slots = slots[middle+1:]
+		}
+	}
+	return firstSlot, nil
+}
+
+// selectRoots returns those of values, and of the references of referrers, that the surveyed packs of s hold.
+func (p *Pruner) selectRoots(ctx context.Context, s scope, values []object.ID, referrers []*repostate.Pack) ([]object.ID, error) {
+	roots := reach.NewSet(p.openPacks(s.state, s.surveyed...))
+	var pending []object.ID
+	addRoots := func(_ *repostate.Pack, ids []object.ID) (err error) {
+		if pending = append(pending, ids...); len(pending) > maxPendingRootCount {
+			err, pending = roots.AddPresent(ctx, object.SortIDs(pending)), pending[:0]
+		}
+		return err
+	}
+	for batch := range slices.Chunk(values, maxPendingRootCount) {
+		if err := addRoots(nil, batch); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.visitReferences(ctx, s.state, referrers, addRoots); err != nil {
+		return nil, err
+	}
+	if err := roots.AddPresent(ctx, object.SortIDs(pending)); err != nil {
+		return nil, err
+	}
+	return roots.ListIDs(ctx)
+}
+
+// walkScope calls walk, possibly again, with a state whose packs hold all that the surveyed objects refer to. A lookup may read the index
+// of every pack, so that state first omits the merged packs and uploads that are newer than the content of every surveyed one.
+func (p *Pruner) walkScope(ctx context.Context, s scope, walk func(*repostate.State, *odb.View) error) error {
+	var lastSequence uint64
+	for _, pack := range s.surveyed {
+		if !odb.IsOptimized(pack) {
+			lastSequence = max(lastSequence, cmp.Or(pack.Contents.Last, pack.AddedAt))
+		}
+	}
+	isRecent := job.NewPackMatcher(s.recent)
+	omitted, searched := job.SplitPacks(s.state.Packs, func(pack *repostate.Pack) bool {
+		return isRecent(pack) && !odb.IsOptimized(pack) && cmp.Or(pack.Contents.First, pack.AddedAt) > lastSequence
+	})
+	walkPacks := func(packs []*repostate.Pack) error {
+		state := withPacks(s.state, packs)
+		lease, err := reserveSurveyMemory(ctx, state)
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+		objects := p.Repository.OpenObjects(state)
+		return objects.Retry(ctx, func() error { return walk(state, objects) })
+	}
+	if err := walkPacks(searched); len(omitted) == 0 || !errors.Is(err, odb.ErrNotFound) {
+		return err
+	}
+	return walkPacks(s.state.Packs)
+}
