@@ -21,6 +21,8 @@ type commandLine struct {
 
 	Serve     serveCommand     `cmd:"" help:"Run one server instance."`
 	Repo      repoCommand      `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
+	Queue     queueCommand     `cmd:"" help:"Add, list and cancel the entries of merge queues."`
+	Check     checkCommand     `cmd:"" help:"Report and list the checks of a commit."`
 	Namespace namespaceCommand `cmd:"" help:"Remove a tenant."`
 	GC        gcCommand        `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
 	Purge     purgeCommand     `cmd:"" help:"Remove a leaked secret from a repository, and search its forks for it."`

@@ -143,6 +143,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Admin:          running.Admin,
 			Ingester:       running.Ingester,
 			Merger:         running.Merger,
+			Queues:         running.Queues,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,

@@ -25,6 +25,7 @@ type tokenCreateCommand struct {
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
 	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
 	MergeRef   []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, refs that only a merge through the API may update. Without --ref, the token can push nothing. Repeatable."`
+	Check      []string      `sep:"none" placeholder:"PATTERN" help:"Checks that the token may report, such as ci. Give it only to CI. Repeatable."`
 	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`
 	TTL        time.Duration `name:"ttl" default:"1h" positive:"" help:"Time until the token expires."`
 	tokenLimitFlags
@@ -97,7 +98,7 @@ func (c *tokenCreateCommand) Run(_ context.Context, output *console) error {
 	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
 	token, err := auth.SignToken(key, &auth.Grant{
 		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, IssuedAt: time.Now(), ExpiresAt: expiresAt,
-		Refs: c.Ref, MergeRefs: c.MergeRef, Limits: c.getLimits(),
+		Refs: c.Ref, MergeRefs: c.MergeRef, Checks: c.Check, Limits: c.getLimits(),
 	})
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/clonepack"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
+	"github.com/veltrane/packlog/internal/service/mergequeue"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -68,6 +69,7 @@ type Node struct {
 	UploadPack     *uploadpack.Service
 	Admin          *repoadmin.Service
 	Merger         *merge.Service
+	Queues         *mergequeue.Service
 	// Webhooks is nil without Options.Webhooks.
 	Webhooks *webhook.Service
 	// clonePacks is nil without packfile URIs.
@@ -121,6 +123,10 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Admin = repoadmin.NewService(objstore.ConfirmListings(store), n.Clock, n.Repositories.Open, n.Ingester)
 	n.Admin.AllowsShortExpiry = options.AllowsShortExpiry
 	n.Merger = merge.NewService(store, n.Clock, n.Repositories.Open, n.Ingester)
+	n.Queues = mergequeue.NewService(mergequeue.Options{
+		Store: store, Clock: n.Clock, Logger: logger, Budget: options.Maintenance.Budget, OpenRepository: n.Repositories.Open,
+		Ingester: n.Ingester, Merger: n.Merger, CheckCredential: revocations.CheckMergeCredential, ErrRevoked: auth.ErrUnauthenticated,
+	})
 	return n, nil
 }
 
@@ -134,6 +140,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 		if n.CompactsInBackground.Load() {
 			n.Maintainer.ObserveWonSlot(name, state)
 		}
+		n.Queues.ObserveWonSlot(name, record, state)
 		if n.Webhooks != nil {
 			n.Webhooks.ObserveWonSlot(n.Repositories.Open, name, record)
 		}
@@ -145,6 +152,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 		if n.CompactsInBackground.Load() {
 			n.Maintainer.ObserveResult(name, result)
 		}
+		n.Queues.ObserveResult(name, result)
 	}
 	return repolog.NewClient(n.Store, options)
 }
@@ -154,6 +162,7 @@ func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *
 	options.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) {
 		_ = n.Ingester.FenceWithdrawnSources(ctx, repo, state, updates) // No client awaits an expiry.
 	}
+	options.AdvanceQueues = func(ctx context.Context, repo *repository.Repository) error { return n.Queues.AdvanceQueues(ctx, repo) }
 	return maintenance.New(options)
 }
 
@@ -167,6 +176,7 @@ func (n *Node) Close() {
 	if n.clonePacks != nil {
 		n.clonePacks.Close()
 	}
+	n.Queues.Close()
 	n.Maintainer.Close()
 	n.Logs.Close()
 	if n.Webhooks != nil {

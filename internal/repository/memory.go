@@ -63,7 +63,7 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 
 // estimateTableSize returns the heap bytes of the loaded refs and the Git LFS entries of state.
 func estimateTableSize(state *repostate.State) int64 {
-	return state.Refs.EstimateSize() + int64(state.LFSObjects.Len()*bytesPerLFSObject+len(state.RemovedLFSObjects)*bytesPerRemovedOID)
+	return state.Refs.EstimateSize() + state.EstimateQueueSize() + int64(state.LFSObjects.Len()*bytesPerLFSObject+len(state.RemovedLFSObjects)*bytesPerRemovedOID)
 }
 
 // NewRequestSpool returns an empty temporary file for what a request must not keep in memory.

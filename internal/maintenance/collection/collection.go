@@ -63,7 +63,8 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if err := c.pins.releaseExpiredDeletions(ctx, state); err != nil {
 		return err
 	}
-	if err := c.deleteExpiredRefs(ctx, state); err != nil {
+	c.advanceQueues(ctx, state)
+	if err := cmp.Or(c.deleteExpiredRefs(ctx, state), c.expireRecords(ctx, state)); err != nil {
 		return err
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.

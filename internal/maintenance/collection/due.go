@@ -66,7 +66,8 @@ func (c *dueScheduler) listDueTimes(ctx context.Context, state *repostate.State)
 	}
 	pruneAt, pruneErr := c.pruner.GetPruneTime(ctx, state)
 	expireAt, expiryErr := c.findNextExpiry(ctx, state)
-	return slices.DeleteFunc(append(dueTimes, pruneAt, expireAt), time.Time.IsZero), cmp.Or(pruneErr, expiryErr)
+	queueDueAt, queueErr := c.findQueueDueTime(ctx, state)
+	return slices.DeleteFunc(append(dueTimes, pruneAt, expireAt, queueDueAt), time.Time.IsZero), cmp.Or(pruneErr, expiryErr, queueErr)
 }
 
 // replaceMarks writes a new due marker before this collection deletes any mark: an upload or

@@ -43,6 +43,8 @@ type Options struct {
 	Deliverer Deliverer
 	// FenceWithdrawnSources, if not nil, follows each deletion of expired refs. It stops the running merges of those refs.
 	FenceWithdrawnSources func(context.Context, *repository.Repository, *repostate.State, []repostate.RefUpdate)
+	// AdvanceQueues, if not nil, carries out the pending steps of a repository's merge queues.
+	AdvanceQueues func(context.Context, *repository.Repository) error
 	// Clock decides which periods have passed. Nil selects the system clock.
 	Clock  *objstore.Clock
 	Logger *slog.Logger

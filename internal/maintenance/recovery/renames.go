@@ -127,6 +127,7 @@ func (r *renamePlanner) recreateTarget(ctx context.Context, source *draft, renam
 		}
 	}
 	create := complete.state.MustViewRefs().NewCopy(complete.draft.name)
+	create.InheritQueues(complete.state.MustViewRefs())
 	create.Settings = complete.state.Settings
 	create.Settings.RenamedFrom, create.Settings.OriginSlot = source.name, rename.FrozenSlot
 	target.report.addAction("create it from %s, which was renamed to %s in slot %d", source.name, rename.Target, rename.redirectSlot)

@@ -152,6 +152,8 @@ func canReject(earlier, later *candidate) bool {
 		return operation.Push != nil
 	case operation.Merges != nil && supersedesMerges(cause):
 		return true
+	case conflictsInQueue(cause, operation):
+		return true
 	case raisesLFSFloor(cause):
 		return operation.Push != nil || operation.AddLFSObjects != nil
 	}

@@ -46,7 +46,7 @@ func newAcceptedCandidate(operation *repostate.Operation, slot uint64) *candidat
 func describeEffect(operation *repostate.Operation) string {
 	if len(listUpdates(operation)) == 0 {
 		return fmt.Sprint(operation.GetKind(), getPackIdentity(operation), operation.GetConfigure(),
-			operation.Create, operation.Delete, operation.Freeze, operation.AddLFSObjects, operation.AddPin, operation.RetireLFSObjects)
+			operation.Create, operation.Delete, operation.Freeze, operation.AddLFSObjects, operation.AddPin, operation.ReportCheck, operation.ExpireRecords, operation.RetireLFSObjects)
 	}
 	effect := fmt.Append(nil, operation.Push.Configure, cmp.Or(operation.Merges, &repostate.MergeBatch{}).Outcomes)
 	for _, update := range operation.Push.Updates {
@@ -89,7 +89,7 @@ func (c *candidate) restrictSlots(firstSlot, lastSlot uint64) {
 // changesUserData reports whether a user would notice the loss of the operation.
 func (c *candidate) changesUserData() bool {
 	operation := c.Operation
-	if operation.Push != nil && operation.Push.Configure == nil && operation.Pack == nil {
+	if operation.Push != nil && operation.Push.Configure == nil && operation.Pack == nil && operation.QueueChange == nil {
 		return slices.ContainsFunc(operation.Push.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
 	}
 	return logevent.IsUserKind(operation.GetKind()) || operation.AddLFSObjects != nil

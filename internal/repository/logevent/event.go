@@ -29,6 +29,10 @@ type Event struct {
 	PushOptions []string    `json:"push_options,omitempty"`
 	// Merges holds the commits of a push that merge requests created.
 	Merges []Merge `json:"merges,omitempty"`
+	// Queue holds the entries of a merge queue that a push has added, built or ended.
+	Queue []QueueEntry `json:"queue,omitempty"`
+	// Check is set in the kind check.
+	Check *Check `json:"check,omitempty"`
 	// Pack is the key of the pack that the operation carried.
 	Pack string `json:"pack,omitempty"`
 	SettingsChange
@@ -61,10 +65,13 @@ type RefUpdate struct {
 	Forced bool `json:"forced,omitempty"`
 }
 
-// Merge is a commit, and the actor whose merge request created it.
+// Merge is a commit, and the actor whose merge request or queue entry created it.
 type Merge struct {
 	ID    string `json:"id"`
 	Actor string `json:"actor"`
+	// Source is the Ref of the repostate.MergedSource, and SourceID its commit. A slot of format version 2 has neither.
+	Source   string `json:"source,omitempty"`
+	SourceID string `json:"source_id,omitempty"`
 }
 
 // ListEvents returns the decisions of record, in order.
@@ -83,6 +90,12 @@ func ListEvents(record *repostate.SlotRecord) []Event {
 		if operation.Merges != nil {
 			event.Merges = listMerges(operation.Merges)
 		}
+		if operation.QueueChange != nil {
+			event.Queue = listQueueEntries(operation.QueueChange)
+		}
+		if operation.ReportCheck != nil {
+			event.Check = NewCheck(operation.ReportCheck)
+		}
 		if operation.Pack != nil {
 			event.Pack = operation.Pack.Key
 		}
@@ -95,7 +108,8 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 	var updates []RefUpdate
 	if push := operation.Push; push != nil {
 		for _, update := range push.Updates {
-			if push.DependsOnSettings && update.Old == update.New { // The precondition of a deletion of merged sources.
+			// These are only preconditions: of a deletion of merged sources, and of a build that changes no candidate.
+			if update.Old == update.New && (push.DependsOnSettings || operation.QueueChange != nil) {
 				continue
 			}
 			updates = append(updates, RefUpdate{
@@ -118,9 +132,13 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 
 func listMerges(batch *repostate.MergeBatch) (merges []Merge) {
 	for _, outcome := range batch.Outcomes {
-		for _, result := range outcome.Results {
+		for index, result := range outcome.Results {
+			merge := Merge{ID: result.Tip.String(), Actor: outcome.Actor}
+			if index < len(outcome.Sources) {
+				merge.Source, merge.SourceID = outcome.Sources[index].Ref, outcome.Sources[index].Commit.String()
+			}
 			if result.Status == repostate.Merged {
-				merges = append(merges, Merge{ID: result.Tip.String(), Actor: outcome.Actor})
+				merges = append(merges, merge)
 			}
 		}
 	}
@@ -153,14 +171,14 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 	return change
 }
 
-// IsUserChange reports whether the event is an accepted change of refs, of
+// IsUserChange reports whether the event is an accepted change of refs, of checks, of
 // settings or of the repository's existence, as opposed to a rejection or maintenance.
 func (e *Event) IsUserChange() bool {
-	addsOnlyObjects := e.Kind == "push" && len(e.Updates) == 0
+	addsOnlyObjects := e.Kind == "push" && len(e.Updates)+len(e.Queue) == 0
 	return e.Verdict == repostate.Accepted.String() && IsUserKind(e.Kind) && !addsOnlyObjects
 }
 
-// IsUserKind reports whether operations of that kind change refs, settings or the repository's existence.
+// IsUserKind reports whether operations of that kind change refs, checks, settings or the repository's existence.
 func IsUserKind(kind string) bool {
-	return slices.Contains([]string{"push", "create", "delete", "configure", "freeze", "reset"}, kind)
+	return slices.Contains([]string{"push", "check", "create", "delete", "configure", "freeze", "reset"}, kind)
 }

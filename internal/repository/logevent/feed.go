@@ -141,7 +141,13 @@ func (e *Event) countTextBytes() (byteCount int) {
 		byteCount += len(update.Ref)
 	}
 	for _, merge := range e.Merges {
-		byteCount += len(merge.ID) + len(merge.Actor)
+		byteCount += len(merge.ID) + len(merge.Actor) + len(merge.Source) + len(merge.SourceID)
+	}
+	for _, entry := range e.Queue {
+		byteCount += entry.countTextBytes()
+	}
+	if e.Check != nil {
+		byteCount += len(e.Check.URL) + len(e.Check.Description)
 	}
 	return byteCount
 }

@@ -1,6 +1,7 @@
 package logevent
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -11,7 +12,7 @@ import (
 const abbreviatedIDLength = 12
 
 // FormatText returns a line for the event, and an indented line for each of its
-// settings, ref updates and push options.
+// settings, ref updates, merges, queue entries, checks and push options.
 func (e *Event) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "slot %d  %s  %s  %s", e.Slot, e.Time.Format(time.RFC3339), quoteIfUnsafe(e.Actor), e.Kind)
@@ -22,6 +23,15 @@ func (e *Event) FormatText() string {
 	e.appendSettings(&text)
 	for _, update := range e.Updates {
 		fmt.Fprintf(&text, "    %s  %s\n", quoteIfUnsafe(update.Ref), update.describeChange())
+	}
+	for _, merge := range e.Merges {
+		fmt.Fprintf(&text, "    merge %s  %s  %s\n", merge.ID[:abbreviatedIDLength], quoteIfUnsafe(merge.Actor), quoteIfUnsafe(cmp.Or(merge.Source, merge.SourceID)))
+	}
+	for _, entry := range e.Queue {
+		fmt.Fprintf(&text, "    queue %s\n", entry.FormatText())
+	}
+	if e.Check != nil {
+		fmt.Fprintf(&text, "    %s\n", e.Check.FormatText())
 	}
 	for _, option := range e.PushOptions {
 		fmt.Fprintf(&text, "    option %s\n", quoteIfUnsafe(option))

@@ -49,7 +49,7 @@ func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil 
 // needsStatesOfSlot reports whether the author of r, whose slot the Log has skipped, cannot continue on the later State.
 func (r Result) needsStatesOfSlot() bool {
 	switch operation := r.GetOperation(); {
-	case operation.Push != nil, operation.ReserveRef != nil, operation.AddLFSObjects != nil, operation.Refusal != nil:
+	case operation.Push != nil, operation.ReserveRef != nil, operation.AddLFSObjects != nil, operation.Refusal != nil, operation.ReportCheck != nil:
 		return false
 	case operation.Configure != nil: // Its answer describes the settings of State.
 		return !r.State.CheckEffect(operation, r.Slot).IsAccepted()

@@ -231,7 +231,7 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 // isSmallDelta reports whether a checkpoint of state stays a delta at size.
 func isSmallDelta(state *repostate.State, size repostate.DeltaSize) bool {
 	return size.RefCount <= maxDeltaRefCount && size.DeletionCount <= repostate.MaxDeltaDeletionCount &&
-		(size.RefCount+size.DeletionCount+size.LFSObjectCount)*deltaRatio <= state.CountEntries()
+		(size.RefCount+size.DeletionCount+size.LFSObjectCount+size.ExpiringRecordCount)*deltaRatio <= state.CountEntries()
 }
 
 // writeLatest stores the latest checkpoint of a state whose refs are not detached.

@@ -23,6 +23,9 @@ type Checkpoint struct {
 	// RefCount is the number of all refs, and Head is the default branch, if it exists, encoded as a block.
 	RefCount uint32 `cbor:"7,keyasint,omitempty"`
 	Head     []byte `cbor:"8,keyasint,omitempty"`
+	// Checks and RequestIndex hold the records that changed after BaseSlot.
+	Checks       []*Check          `cbor:"160,keyasint,omitempty"`
+	RequestIndex []*IndexedRequest `cbor:"161,keyasint,omitempty"`
 	// Version1Refs is how format version 1 stores Refs. Decoding converts it.
 	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
 	// isVersion1 means that RefCount and Head are not set.
@@ -44,6 +47,8 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 		LFSObjects: listChangedEntries(s.LFSObjects, baseSlot),
 		Decided:    s.decided.listUnexpired(s.Slot),
 
+		Checks: listChangedEntries(s.Checks, baseSlot), RequestIndex: listChangedEntries(s.RequestIndex, baseSlot),
+
 		hasEarlierVersion: s.hasEarlierVersion,
 	}
 	if baseSlot == 0 {
@@ -61,11 +66,11 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 }
 
 // DeltaSize counts the entries of a delta checkpoint.
-type DeltaSize struct{ RefCount, DeletionCount, LFSObjectCount int }
+type DeltaSize struct{ RefCount, DeletionCount, LFSObjectCount, ExpiringRecordCount int }
 
 // GetDeltaSize returns the size of c, which must be a delta.
 func (c *Checkpoint) GetDeltaSize() DeltaSize {
-	return DeltaSize{RefCount: c.Refs.Len(), DeletionCount: len(c.Deletions), LFSObjectCount: len(c.LFSObjects)}
+	return DeltaSize{RefCount: c.Refs.Len(), DeletionCount: len(c.Deletions), LFSObjectCount: len(c.LFSObjects), ExpiringRecordCount: len(c.Checks) + len(c.RequestIndex)}
 }
 
 // MeasureTableDelta counts the refs and deletions of a delta against the detached table of s, if s can produce one. It needs no block.
@@ -146,6 +151,7 @@ func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 		sharedSlot, next.LFSObjects = s.Slot, s.LFSObjects
 	}
 	setChangedEntries(&next.LFSObjects, next.Slot, checkpoint.LFSObjects, sharedSlot)
+	next.applyTableChanges(s, checkpoint, sharedSlot)
 	if next.RemovedLFSObjects = s.RemovedLFSObjects; checkpoint.hasRemovedLFSObjects() {
 		next.RemovedLFSObjects = checkpoint.RemovedLFSObjects
 	}

@@ -155,7 +155,8 @@ func (c *Checkpoint) openRefs() error {
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
-		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) && slices.IsSorted(c.RemovedLFSObjects)
+		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
+		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) && slices.IsSorted(c.RemovedLFSObjects)
 }
 
 // DecodeManifest parses the stored form of a manifest.
@@ -165,6 +166,9 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 
 func (o *Operation) isWellFormed() bool {
 	if o == nil || o.Create != nil && (slices.Contains(o.Create.Packs, nil) || !o.Create.OlderHeads.isWellFormed(o.Create.Settings.Format)) {
+		return false
+	}
+	if o.Create != nil && !areQueuesWellFormed(o.Create.Queues) {
 		return false
 	}
 	if o.Reset != nil && (o.Reset.State == nil || o.Reset.State.BaseSlot != 0 || !o.Reset.State.isWellFormed()) {

@@ -95,9 +95,9 @@ func (c *Checkpoint) hasRemovedLFSObjects() bool {
 	return c.BaseSlot == 0 || c.BaseSlot < c.Metadata.CreatedSlot
 }
 
-// CountEntries returns the number of refs and of registered and removed Git LFS objects, all of which a full checkpoint stores.
+// CountEntries returns the number of refs, of registered and removed Git LFS objects and of expiring records, all of which a full checkpoint stores.
 func (s *State) CountEntries() int {
-	return s.Refs.Len() + s.LFSObjects.Len() + len(s.RemovedLFSObjects)
+	return s.Refs.Len() + s.LFSObjects.Len() + len(s.RemovedLFSObjects) + s.CountExpiringRecords()
 }
 
 // IsLFSObjectCondemned reports whether a write that needs the object oid must upload it again.

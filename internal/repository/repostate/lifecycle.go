@@ -29,13 +29,16 @@ type Create struct {
 	OlderHeads OlderHeads `cbor:"9,keyasint,omitzero"`
 	// RemovedLFSObjects is that of the renamed or restored repository.
 	RemovedLFSObjects []uint64 `cbor:"10,keyasint,omitempty"`
+	// Queues and Checks are those of a renamed repository.
+	Queues []*Queue `cbor:"160,keyasint,omitempty"`
+	Checks []Check  `cbor:"161,keyasint,omitempty"`
 }
 
 // NewCopy returns the operation, without settings, that creates a fork or a renamed
 // repository from v, which must be the state of sourceName right after an AddPin.
 func (v RefView) NewCopy(sourceName reponame.Name) *Create {
 	create := &Create{
-		Refs:        slices.Collect(v.All()),
+		Refs:        v.ListRefsWithoutQueues(),
 		LFSObjects:  slices.Collect(v.LFSObjects.All()),
 		Source:      &Source{Name: sourceName, PinID: v.Sequence},
 		Packs:       slices.Concat(v.Packs, v.LFSPrefixes),
@@ -74,6 +77,7 @@ func (c *Create) apply(state draftState, _ *Operation) {
 		state.Refs.add(state.Slot, ref)
 	}
 	state.addLFSObjects(c.LFSObjects)
+	state.adoptQueues(c)
 	state.addRemovedLFSObjects(c.RemovedLFSObjects)
 	if c.Source != nil {
 		state.Sources = append(state.Sources, Source{Name: c.Source.Name, PinID: c.Source.PinID, AddedAt: state.Sequence})
@@ -127,6 +131,7 @@ func (d *Delete) apply(state draftState, _ *Operation) {
 	state.Packs = state.removePacks(state.Packs, matchesAll)
 	state.LFSPrefixes = state.removePacks(state.LFSPrefixes, matchesAll)
 	state.Settings, state.Refs = Settings{}, RefMap{}
+	state.Queues, state.Checks, state.RequestIndex = nil, Map[Check]{}, Map[IndexedRequest]{}
 	state.LFSObjects, state.CondemnedLFSObjects, state.RemovedLFSObjects = Map[LFSObject]{}, nil, nil
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
 	state.Tombstones, state.DeletedSlot = nil, state.Slot

@@ -23,6 +23,8 @@ type Operation struct {
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
 	// Merges is set on a Push of one ref that decides merge requests. Version 3 also has an empty one on a Push with ChecksPeeledTags.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
+	// QueueChange is set on a Push that is a step of a merge queue.
+	QueueChange *QueueChange `cbor:"160,keyasint,omitempty"`
 	// Position names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
 	// It is nil in an upload of version 1 or 2, which must not be proposed.
 	Position *Position `cbor:"24,keyasint,omitempty"`
@@ -54,6 +56,8 @@ type Operation struct {
 	CondemnLFSObjects *CondemnLFSObjects `cbor:"80,keyasint,omitempty"`
 	RetireLFSObjects  *RetireLFSObjects  `cbor:"81,keyasint,omitempty"`
 	ReleaseLFSKeys    *ReleaseLFSKeys    `cbor:"82,keyasint,omitempty"`
+	ReportCheck       *ReportCheck       `cbor:"161,keyasint,omitempty"`
+	ExpireRecords     *ExpireRecords     `cbor:"162,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -103,6 +107,10 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.RetireLFSObjects, "retire_large_objects"
 	case o.ReleaseLFSKeys != nil:
 		return o.ReleaseLFSKeys, "release_large_objects"
+	case o.ReportCheck != nil:
+		return o.ReportCheck, "check"
+	case o.ExpireRecords != nil:
+		return o.ExpireRecords, "expire_records"
 	case o.Refusal != nil:
 		return o.Refusal, "refusal"
 	case o.JoinRename != nil:

@@ -104,11 +104,15 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 		}
 		existsAfterPush[update.Name] = !update.New.IsZero()
 	}
+	if verdict := state.checkQueueChange(operation); !verdict.IsAccepted() {
+		return verdict
+	}
 	for index := range p.Updates {
 		update := &p.Updates[index]
-		verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead)
-		if verdict.IsAccepted() {
-			verdict = state.checkRequiredChecks(update, operation)
+		verdict := state.evaluateUpdate(update, existsAfterPush)
+		// A pattern such as refs/* must not stop a merge queue.
+		if isQueueRef := operation.QueueChange != nil && strings.HasPrefix(update.Name, QueueRefPrefix); verdict.IsAccepted() && !isQueueRef {
+			verdict = getFirstRejection(state.checkProtection(update, requiredHead), state.checkRequiredChecks(update, operation))
 		}
 		if !verdict.IsAccepted() {
 			verdict.Ref = update.Name
@@ -129,7 +133,7 @@ func (s *State) getRequiredHead() string {
 	return ""
 }
 
-func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]bool, requiredHead string) Verdict {
+func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]bool) Verdict {
 	if err := refname.Validate(update.Name); err != nil {
 		return reject(Invalid, "%v", err)
 	}
@@ -148,7 +152,7 @@ func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]boo
 			return reject(NameConflict, "%s exists, and one ref name cannot be a directory of another", conflict)
 		}
 	}
-	return s.checkProtection(update, requiredHead)
+	return Verdict{}
 }
 
 // findNameConflict returns a ref that exists after the push and is a directory
@@ -208,6 +212,9 @@ func (p *Push) apply(state draftState, operation *Operation) {
 	}
 	if operation.Merges != nil {
 		state.dropDecidedLeases(operation.Merges)
+	}
+	if operation.QueueChange != nil {
+		state.applyQueueChange(operation)
 	}
 	if p.Configure != nil {
 		p.Configure.apply(state, operation)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -23,7 +24,7 @@ func (s *State) GetExpiry(ref Ref) (expiry time.Time) {
 			expiry = ruleExpiry
 		}
 	}
-	if expiry.IsZero() || ref.Name == s.Head || s.IsProtected(ref.Name) {
+	if expiry.IsZero() || ref.Name == s.Head || s.IsProtected(ref.Name) || s.HasMergeQueue(ref.Name) || strings.HasPrefix(ref.Name, QueueRefPrefix) {
 		return time.Time{}
 	}
 	return expiry

@@ -19,13 +19,21 @@ const (
 	maxExpirySeconds      = 100 * 365 * 24 * 60 * 60
 )
 
+// defaultCheckTimeout is the time for which the first entry of a merge queue waits for its checks.
+const defaultCheckTimeout = time.Hour
+
 // RefRule applies to the refs that match Pattern. Where several match, all of them apply.
 type RefRule struct {
 	Pattern string `cbor:"1,keyasint" json:"pattern"`
-	// RequiredChecks holds each NAME for which refs/checks/COMMIT/NAME must exist before COMMIT is pushed to or merged into such a ref.
+	// RequiredChecks holds each check that COMMIT must have passed before it is pushed to or merged into such a ref:
+	// by a ReportCheck or, without a merge queue, by the existence of refs/checks/COMMIT/NAME.
 	RequiredChecks []string `cbor:"2,keyasint,omitempty" json:"required_checks,omitempty"`
 	// ExpireAfterSeconds, unless 0, is the time without an update after which collection deletes such a ref.
 	ExpireAfterSeconds int64 `cbor:"3,keyasint,omitempty" json:"expire_after_seconds,omitempty"`
+	// MergeQueue gives each matching branch a merge queue. Its every new value then needs a successful ReportCheck for each required check.
+	MergeQueue bool `cbor:"160,keyasint,omitempty" json:"merge_queue,omitempty"`
+	// CheckTimeoutSeconds, unless 0, replaces defaultCheckTimeout.
+	CheckTimeoutSeconds int64 `cbor:"161,keyasint,omitempty" json:"check_timeout_seconds,omitempty"`
 }
 
 func (r RefRule) isEmpty() bool { return len(r.RequiredChecks) == 0 && r.ExpireAfterSeconds == 0 }
@@ -34,10 +42,20 @@ func (r RefRule) getLifetime() time.Duration {
 	return time.Duration(r.ExpireAfterSeconds) * time.Second
 }
 
+func (r RefRule) getCheckTimeout() time.Duration {
+	return cmp.Or(time.Duration(r.CheckTimeoutSeconds)*time.Second, defaultCheckTimeout)
+}
+
 func (r RefRule) String() string {
 	var parts []string
 	if len(r.RequiredChecks) > 0 {
 		parts = append(parts, "requires "+strings.Join(r.RequiredChecks, " "))
+	}
+	if r.MergeQueue {
+		parts = append(parts, "merge queue")
+	}
+	if r.CheckTimeoutSeconds != 0 {
+		parts = append(parts, "checks time out after "+r.getCheckTimeout().String())
 	}
 	if r.ExpireAfterSeconds != 0 {
 		parts = append(parts, "expires after "+r.getLifetime().String())
@@ -56,9 +74,17 @@ func (r RefRule) checkFields() Verdict {
 		return reject(Invalid, "count of required checks exceeds the limit of %d", maxRequiredCheckCount)
 	}
 	for _, check := range r.RequiredChecks {
-		if len(check) > maxCheckNameLength || refname.Validate("refs/checks/"+check) != nil {
-			return reject(Invalid, "check %.120q must be valid as the end of a ref name, with at most %d bytes", check, maxCheckNameLength)
+		if verdict := validateCheckName(check); !verdict.IsAccepted() {
+			return verdict
 		}
+	}
+	switch seconds := r.CheckTimeoutSeconds; {
+	case r.MergeQueue && len(r.RequiredChecks) == 0:
+		return reject(Invalid, "the rule of a merge queue must have at least one required check")
+	case seconds != 0 && !r.MergeQueue:
+		return reject(Invalid, "only the rule of a merge queue can have a check timeout")
+	case seconds < 0 || seconds > maxExpirySeconds:
+		return reject(Invalid, "checks cannot time out after %d seconds: expected a positive time of at most 100 years", seconds)
 	}
 	return Verdict{}
 }
@@ -112,23 +138,46 @@ func (s *Settings) getRefRule(pattern string) RefRule {
 	return empty
 }
 
-// ListMissingChecks returns the check refs that must be created before commit may be pushed to or merged into the ref name.
-func (v RefView) ListMissingChecks(name string, commit object.ID) []string {
-	return slices.DeleteFunc(v.ListRequiredChecks(name, commit), func(checkName string) bool {
-		_, exists := v.Get(checkName)
-		return exists
-	})
+// HasMergeQueue reports whether name is a branch that moves only to commits with successful checks.
+func (s *Settings) HasMergeQueue(name string) bool { return s.GetCheckTimeout(name) != 0 }
+
+// GetCheckTimeout returns the shortest timeout of the rules that give the branch name a merge queue, or 0 if none does.
+func (s *Settings) GetCheckTimeout(name string) (timeout time.Duration) {
+	for _, rule := range s.RefRules {
+		if rule.MergeQueue && strings.HasPrefix(name, branchPrefix) && refname.Match(rule.Pattern, name) {
+			timeout = min(cmp.Or(timeout, rule.getCheckTimeout()), rule.getCheckTimeout())
+		}
+	}
+	return timeout
 }
 
-// ListRequiredChecks returns the check refs that must exist when commit is pushed to or merged into the ref name.
-func (s *Settings) ListRequiredChecks(name string, commit object.ID) (required []string) {
+// ListMissingChecks returns the check refs of the checks that commit must pass before it may be pushed to or merged into the ref name.
+func (v RefView) ListMissingChecks(name string, commit object.ID) (missing []string) {
+	for _, check := range v.listRequiredCheckNames(name) {
+		if _, exists := v.Get(getCheckRef(commit, check)); !exists && v.GetCheck(commit, check).State != CheckSuccess {
+			missing = append(missing, getCheckRef(commit, check))
+		}
+	}
+	return missing
+}
+
+func getCheckRef(commit object.ID, check string) string {
+	return fmt.Sprintf("refs/checks/%s/%s", commit, check)
+}
+
+// HasRequiredChecks reports whether a rule requires a check for the ref name.
+func (s *Settings) HasRequiredChecks(name string) bool {
+	return len(s.listRequiredCheckNames(name)) > 0
+}
+
+func (s *Settings) listRequiredCheckNames(name string) (required []string) {
 	for _, rule := range s.RefRules {
 		if len(rule.RequiredChecks) == 0 || !refname.Match(rule.Pattern, name) {
 			continue
 		}
 		for _, check := range rule.RequiredChecks {
-			if checkName := fmt.Sprintf("refs/checks/%s/%s", commit, check); !slices.Contains(required, checkName) {
-				required = append(required, checkName)
+			if !slices.Contains(required, check) {
+				required = append(required, check)
 			}
 		}
 	}
@@ -137,15 +186,18 @@ func (s *Settings) ListRequiredChecks(name string, commit object.ID) (required [
 
 // MayHaveChangedChecks reports whether ListMissingChecks can differ from its result after afterSlot.
 func (v RefView) MayHaveChangedChecks(name string, commit object.ID, afterSlot uint64) bool {
-	return max(v.ConfiguredSlot, v.DeletedSlot) > afterSlot || slices.ContainsFunc(v.ListRequiredChecks(name, commit), func(checkName string) bool {
-		ref, isKnown := v.findLastChange(checkName, afterSlot)
-		return ref.Slot > afterSlot || !isKnown && v.TombstoneHorizon > afterSlot
+	return max(v.ConfiguredSlot, v.DeletedSlot) > afterSlot || slices.ContainsFunc(v.listRequiredCheckNames(name), func(check string) bool {
+		ref, isKnown := v.findLastChange(getCheckRef(commit, check), afterSlot)
+		return max(ref.Slot, v.GetCheck(commit, check).ReportedSlot) > afterSlot || !isKnown && v.TombstoneHorizon > afterSlot
 	})
 }
 
 // checkRequiredChecks covers the new value of a ref or, since a merge creates that commit, each merged source.
 // With Push.ChecksPeeledTags, the checks of the commit of an annotated tag suffice too.
 func (s *State) checkRequiredChecks(update *RefUpdate, operation *Operation) Verdict {
+	if s.HasMergeQueue(update.Name) {
+		return s.checkQueueBranch(update)
+	}
 	if len(s.RefRules) == 0 || update.New.IsZero() || update.New == update.Old {
 		return Verdict{}
 	}

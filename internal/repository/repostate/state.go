@@ -46,6 +46,9 @@ type State struct {
 	// RemovedLFSObjects holds, sorted, the first 64 bits of the OID of every object that a purge has removed.
 	// Only a Create or an operation that calls raiseDeltaHorizon changes it, so later delta checkpoints omit it.
 	RemovedLFSObjects []uint64
+	// Checks and RequestIndex are the expiring tables.
+	Checks       Map[Check]
+	RequestIndex Map[IndexedRequest]
 	// IsIncomplete means that a SlotRecord with IsLost was applied after the last Reset. Only past states can be.
 	IsIncomplete bool
 	// hasEarlierVersion means that the last applied slot or checkpoint is stored in a format version before FormatVersion.
@@ -130,6 +133,9 @@ type Metadata struct {
 	// Hash is that of Slot, or zero if that has an earlier format version. Compare states by GetPosition.
 	Hash      SlotHash     `cbor:"26,keyasint,omitzero"`
 	LastReset ResetSummary `cbor:"27,keyasint,omitzero"`
+	// Queues holds the merge queues that have open entries, sorted by ref.
+	Queues         []*Queue       `cbor:"160,keyasint,omitempty"`
+	RecordHorizons RecordHorizons `cbor:"161,keyasint,omitzero"`
 	// RefLeases holds those that had not expired at Time, oldest first.
 	RefLeases []RefLease `cbor:"28,keyasint,omitempty"`
 	// AcceptedDigest is that of the record in Slot.

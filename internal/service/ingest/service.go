@@ -88,8 +88,9 @@ type Request struct {
 	Configure         *repostate.Configure
 	DependsOnSettings bool
 	RetainedIDs       []object.ID
-	// Merges is that of the repostate.Operation.
-	Merges *repostate.MergeBatch
+	// Merges and QueueChange are those of the repostate.Operation.
+	Merges      *repostate.MergeBatch
+	QueueChange *repostate.QueueChange
 	// TrustedBranches is set by a caller that has checked the denied paths itself. The verdict is Stale once it no longer holds.
 	TrustedBranches *repostate.TrustedBranches
 	// SelectLeases, if not nil, returns those of the repository's reservations that may delay the push. It must not modify them.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
@@ -34,9 +35,11 @@ func (s *Service) FenceDiscardedSources(ctx context.Context, repo *repository.Re
 	if result.Record == nil || !result.Verdict.IsAccepted() {
 		return nil
 	}
-	mayDiscard := func(update repostate.RefUpdate) bool { return update.MayDiscardObjects() }
-	// A merge discards nothing.
-	if operation := result.GetOperation(); operation.Push != nil && operation.Merges == nil && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
+	operation := result.GetOperation()
+	mayDiscard := func(update repostate.RefUpdate) bool { // A merge discards only the sources that it deletes.
+		return update.MayDiscardObjects() && (operation.Merges == nil || update.New.IsZero()) && !strings.HasPrefix(update.Name, repostate.QueueRefPrefix)
+	}
+	if operation.Push != nil && slices.ContainsFunc(operation.Push.Updates, mayDiscard) {
 		return s.FenceWithdrawnSources(ctx, repo, result.State, operation.Push.Updates)
 	}
 	return nil

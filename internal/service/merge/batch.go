@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -43,20 +44,38 @@ func newBatch(ctx context.Context, merger *commitMerger, target *target, tip obj
 	return b, b.moveTip(ctx, tip)
 }
 
-// buildBatch merges the first request into the target's ref, and as many further ones as fit.
-func buildBatch(ctx context.Context, merger *commitMerger, target *target, sources *sourceRefs, requests []*repostate.MergeRequest) (b *batch, err error) {
-	merger.prefetchSources(ctx, target.ref.ID, requests)
-	b, err = newBatch(ctx, merger, target, target.ref.ID)
-	for index := 0; err == nil && index < len(requests) && b.stage.GetByteCount() < maxBatchSize; index++ {
-		err = b.addRequest(ctx, requests[index], sources)
-	}
-	return b, err
+// runBatch lets build extend a batch on top of base, and writes the new objects to packOutput. It repeats build if that lacks memory.
+func (t *target) runBatch(
+	ctx context.Context, base object.ID, requests []*repostate.MergeRequest, packOutput io.Writer, build func(context.Context, *batch) error,
+) error {
+	return runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
+		objects := t.repo.OpenObjects(t.state)
+		objects.ReadAhead(ctx, t.state.GetHeadID())
+		merger := t.newMerger(ctx, objects, memory)
+		merger.prefetchSources(ctx, base, requests)
+		built, err := newBatch(ctx, merger, t, base)
+		if err == nil {
+			err = build(ctx, built)
+		}
+		if err != nil {
+			return err
+		}
+		return built.stage.WritePack(ctx, packOutput, built.tip)
+	})
 }
+
+// isFull reports whether the batch takes no further request.
+func (b *batch) isFull() bool { return b.stage.GetByteCount() >= maxBatchSize }
 
 // addRequest refuses the whole request if a withdrawn source would change the ref.
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest, sources *sourceRefs) error {
 	oldTip, oldHead := b.tip, b.head
 	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: request.Refusal}
+	if verdict := b.target.checkNoMergeQueue(); !verdict.IsAccepted() { // The rule was set during the request.
+		outcome.Refusal = verdict
+		b.outcomes = append(b.outcomes, outcome)
+		return nil
+	}
 	for _, source := range request.Sources {
 		merged, err := b.addSource(ctx, request, source)
 		if err == nil && merged.status == repostate.Merged {

@@ -146,7 +146,7 @@ func (b *batch) checkDroppedCommits(ctx context.Context, oldHead mergeHead, sour
 	isApplied := func(commit *rebasedCommit) bool { return commit.isApplied }
 	reordered := slices.DeleteFunc(slices.Clone(commits), func(commit *rebasedCommit) bool { return !isApplied(commit) })
 	reordered = append(reordered, slices.DeleteFunc(slices.Clone(commits), isApplied)...)
-	if !hasMerges && (slices.Equal(reordered, commits) || len(b.target.state.ListRequiredChecks(b.target.refName, source)) == 0) {
+	if !hasMerges && (slices.Equal(reordered, commits) || !b.target.state.HasRequiredChecks(b.target.refName)) {
 		return mergedTree{}, nil
 	}
 	if merged, err := b.mergeIntoHead(ctx, oldHead, source); err != nil || merged.tree == b.head.tree {

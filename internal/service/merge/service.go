@@ -119,7 +119,12 @@ func (s *Service) mergeSources(
 	if err != nil {
 		return nil, err
 	}
-	err = target.resolveRequest(ctx, write, request, resolved)
+	if !request.IsDryRun {
+		resolved.Refusal = target.checkNoMergeQueue()
+	}
+	if resolved.Refusal.IsAccepted() {
+		err = target.resolveRequest(ctx, write, request, resolved)
+	}
 	if err == nil && resolved.Refusal.IsAccepted() { // A forbidden request has no verdict, and so must not become the first copy.
 		err = authorizeDeletions(resolved.Sources, request.AuthorizeDeletion)
 	}

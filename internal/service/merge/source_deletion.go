@@ -99,9 +99,7 @@ func (d *sourceDeletion) planDeletions(ctx context.Context) (updates []repostate
 		if !isLocalBranch(source) || result.Status != repostate.Merged && result.Status != repostate.UpToDate {
 			continue
 		}
-		isUnchanged := ref.ID == source.Commit && ref.Slot <= d.request.ObservedSlot
-		isKept := ref.Name == t.refName || ref.Name == t.state.Head || t.state.IsProtected(ref.Name) || wasKept(ref.Name)
-		if !isUnchanged || isKept || t.state.Status != repostate.Active {
+		if !t.mayDeleteSource(source, ref, d.request.ObservedSlot) || wasKept(ref.Name) {
 			result.IsSourceDeleted = ref.ID.IsZero()
 			continue
 		}
@@ -111,6 +109,12 @@ func (d *sourceDeletion) planDeletions(ctx context.Context) (updates []repostate
 		}
 	}
 	return updates, err
+}
+
+// mayDeleteSource reports whether ref, the branch of source, is unchanged since observedSlot, and no setting keeps it.
+func (t *target) mayDeleteSource(source repostate.MergeSource, ref repostate.Ref, observedSlot uint64) bool {
+	isKept := ref.Name == t.refName || ref.Name == t.state.Head || t.state.IsProtected(ref.Name) || t.state.HasMergeQueue(ref.Name)
+	return ref.ID == source.Commit && ref.Slot <= observedSlot && !isKept && t.state.Status == repostate.Active
 }
 
 // fenceEarlierDeletions covers the sources that results reports as deleted, other than by updates. The fence of an earlier copy may have failed.

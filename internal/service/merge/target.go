@@ -132,15 +132,12 @@ func (t *target) commitRequests(
 	var trustedBranches *repostate.TrustedBranches
 	spool := t.ingester.NewSpool(ctx)
 	defer spool.Close()
-	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
-		objects := t.repo.OpenObjects(t.state)
-		objects.ReadAhead(ctx, t.state.GetHeadID())
-		built, err := buildBatch(ctx, t.newMerger(ctx, objects, memory), t, sources, requests)
-		if err != nil {
-			return err
+	err = t.runBatch(ctx, t.ref.ID, requests, spool, func(ctx context.Context, built *batch) (err error) {
+		for index := 0; err == nil && index < len(requests) && !built.isFull(); index++ {
+			err = built.addRequest(ctx, requests[index], sources)
 		}
 		update.New, outcomes, trustedBranches = built.tip, built.outcomes, built.trustedBranches
-		return built.stage.WritePack(ctx, spool, built.tip)
+		return err
 	})
 	if err != nil {
 		return nil, 0, err
@@ -171,6 +168,9 @@ func findLastMergingActor(outcomes []repostate.MergeOutcome) string {
 }
 
 func (t *target) listMissingChecks(ctx context.Context, commit object.ID) (missing []string, err error) {
+	if t.state.HasMergeQueue(t.refName) { // Only a dry run gets here, and the source of an entry needs no check.
+		return nil, nil
+	}
 	err = t.repo.Log.ReadRefs(ctx, t.state, func(refs repostate.RefView) { missing = refs.ListMissingChecks(t.refName, commit) })
 	return missing, err
 }

@@ -119,6 +119,7 @@ func (p *repositoryPair) createCopy(
 		if create.Settings = getSettings(pinned); create.Settings.RenamedFrom != "" {
 			create.InheritedHeads = pinned.NewInheritedHeads(p.source.ReadInheritedHeads(ctx, pinned))
 			create.OlderHeads = pinned.SampleFormerHeads()
+			create.InheritQueues(refs)
 		}
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
 		created, err := p.commitCreation(ctx, targetState, freeSlot, operation)

@@ -54,7 +54,7 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 	}
 	create := &repostate.Create{
 		Settings:          past.Settings,
-		Refs:              slices.Collect(past.MustViewRefs().All()),
+		Refs:              past.MustViewRefs().ListRefsWithoutQueues(),
 		LFSObjects:        listLFSObjects(deleted, past),
 		RestoredPinID:     pin.ID,
 		RemovedLFSObjects: deleted.RemovedLFSObjects,

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
+	"github.com/veltrane/packlog/internal/service/mergequeue"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -26,6 +27,7 @@ const (
 	repositoryPath  = "/repositories/{namespace}/{name}"
 	forkPath        = repositoryPath + "/fork"
 	mergesPath      = repositoryPath + "/merges"
+	queuePath       = repositoryPath + "/queue"
 	fallbackPattern = "/"
 )
 
@@ -40,6 +42,7 @@ type Options struct {
 	Admin         *repoadmin.Service
 	Ingester      *ingest.Service
 	Merger        *merge.Service
+	Queues        *mergequeue.Service
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
 	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().
@@ -63,7 +66,7 @@ func NewHandler(options Options) *Handler {
 	for _, route := range routes {
 		label := route.method + " " + strings.ReplaceAll(route.path, "...}", "}")
 		cause := trace.CauseAPI
-		if route.path == mergesPath {
+		if route.path == mergesPath || route.path == queuePath {
 			cause = trace.CauseMergeAPI
 		}
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {

@@ -18,11 +18,6 @@ const (
 	maxMergeTextSize = 256 << 10
 )
 
-var mergeMethods = map[string]repostate.MergeMethod{
-	"": repostate.ByMergeCommit, "merge": repostate.ByMergeCommit, "squash": repostate.BySquash,
-	"rebase": repostate.ByRebase, "fast_forward": repostate.ByFastForward,
-}
-
 type mergeRequest struct {
 	Ref           string        `json:"ref"`
 	Sources       []mergeSource `json:"sources"`
@@ -107,12 +102,10 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 
 // parseMergeMethod also checks textSize, that of the request's messages and authors.
 func parseMergeMethod(text string, textSize int) (repostate.MergeMethod, error) {
-	method, isKnown := mergeMethods[strings.ReplaceAll(strings.ToLower(text), "-", "_")]
+	method, err := merge.ParseMethod(text, textSize > 0)
 	switch {
-	case !isKnown:
-		return 0, newBadRequest("invalid method %.40q: expected merge, squash, rebase or fast_forward", text)
-	case textSize > 0 && (method == repostate.ByRebase || method == repostate.ByFastForward):
-		return 0, newBadRequest("method %s keeps the messages and authors of the source's commits: omit message and author", text)
+	case err != nil:
+		return 0, newBadRequest("%w", err)
 	case textSize > maxMergeTextSize:
 		return 0, newBadRequest("messages and authors together exceed the limit of %d bytes; send fewer sources per request", maxMergeTextSize)
 	}

@@ -549,16 +549,8 @@ paths:
                   type: array
                   minItems: 1
                   maxItems: 1000
-                  items:
-                    oneOf:
-                      - { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
-                      - type: object
-                        required: [revision]
-                        properties:
-                          revision: { type: string }
-                          message: { type: string }
-                          author: { $ref: "#/components/schemas/Signature" }
-                method: { type: string, enum: [merge, squash, rebase, fast_forward], default: merge }
+                  items: { $ref: "#/components/schemas/MergeSource" }
+                method: { $ref: "#/components/schemas/MergeMethod" }
                 dry_run: { type: boolean, description: "Return the results without their IDs, and change no ref." }
                 delete_sources: { type: boolean, description: Delete the branches that are merged or up to date. }
                 message: { type: string, description: The message of each new commit. The default names the source and the ref. }
@@ -589,6 +581,101 @@ paths:
                         id: { $ref: "#/components/schemas/ObjectID" }
                         paths: { type: array, items: { type: string }, description: The paths that conflict. }
                         reason: { type: string, description: "Set if the histories cannot be merged, for example because they are unrelated, or if paths is incomplete." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/checks:
+    parameters: *repository
+    get:
+      operationId: listChecks
+      summary: List the checks of a commit
+      parameters: [{ name: commit, in: query, required: true, schema: { $ref: "#/components/schemas/ObjectID" } }]
+      responses:
+        "200":
+          description: The last report of each check, ordered by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [checks]
+                properties:
+                  checks: { type: array, items: { $ref: "#/components/schemas/Check" } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: reportCheck
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
+      summary: Report the state of a check of a commit
+      description: Requires scope admin, or a token whose claim checks matches the name. A report replaces the last one.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Check" } } }
+      responses:
+        "201":
+          description: The recorded check.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Check" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/queue:
+    parameters: *repository
+    get:
+      operationId: listQueueEntries
+      summary: List the open entries of merge queues
+      parameters: [{ name: ref, in: query, description: The default is every branch., schema: { $ref: "#/components/schemas/RefName" } }]
+      responses:
+        "200":
+          description: The entries of each branch, in the order in which they land.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [entries]
+                properties:
+                  entries: { type: array, items: { $ref: "#/components/schemas/QueueEntry" } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: addQueueEntry
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
+      summary: Land a source once CI has tested the result
+      description: Requires what a merge call does, and a ref rule with merge_queue. The source needs no check.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ref, source]
+              properties:
+                ref: { $ref: "#/components/schemas/RefName" }
+                source: { $ref: "#/components/schemas/MergeSource" }
+                method: { $ref: "#/components/schemas/MergeMethod" }
+                message: { type: string, description: The message of the new commit. The default names the source and the ref. }
+                delete_source: { type: boolean, description: Delete the branch of the source when the entry lands. }
+      responses:
+        "202": { $ref: "#/components/responses/QueueEntry" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/queue/{id}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/name"
+      - { name: id, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getQueueEntry
+      summary: Read an open or an ended entry
+      responses:
+        "200": { $ref: "#/components/responses/QueueEntry" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: cancelQueueEntry
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
+      summary: Cancel an open entry
+      description: Requires scope admin, or scope write and the entry's actor as the subject. An entry with another outcome gets 409.
+      responses:
+        "200": { $ref: "#/components/responses/QueueEntry" }
         default: { $ref: "#/components/responses/Error" }
 
   /repositories/{namespace}/{name}/archive:
@@ -733,6 +820,9 @@ components:
     Repository:
       description: The repository.
       content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+    QueueEntry:
+      description: The entry.
+      content: { application/json: { schema: { $ref: "#/components/schemas/QueueEntry" } } }
     NotModified:
       description: If-None-Match holds the current ETag.
     Error:
@@ -822,8 +912,48 @@ components:
         required: [pattern]
         properties:
           pattern: { type: string }
-          required_checks: { type: array, maxItems: 20, items: { type: string, description: "NAME in refs/checks/COMMIT/NAME." } }
+          required_checks: { type: array, maxItems: 20, items: { type: string, description: "The name of a check." } }
           expire_after_seconds: { type: integer, description: "The time without an update after which a ref is deleted, at least 60." }
+          merge_queue: { type: boolean, description: "A matching branch has a merge queue, and moves only to commits whose required checks have succeeded." }
+          check_timeout_seconds: { type: integer, default: 3600, description: The time for which the first entry of the queue waits for its checks. }
+
+    MergeMethod: { type: string, enum: [merge, squash, rebase, fast_forward], default: merge }
+    MergeSource:
+      oneOf:
+        - { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
+        - type: object
+          required: [revision]
+          properties:
+            revision: { type: string }
+            message: { type: string }
+            author: { $ref: "#/components/schemas/Signature" }
+    Check:
+      type: object
+      additionalProperties: false
+      required: [commit, name, state]
+      properties:
+        commit: { $ref: "#/components/schemas/ObjectID" }
+        name: { type: string, maxLength: 100 }
+        state: { type: string, enum: [pending, success, failure] }
+        url: { type: string, maxLength: 1024, description: An http or https URL. }
+        description: { type: string, maxLength: 1024 }
+        updated_by: { type: string, readOnly: true }
+        updated_at: { type: string, format: date-time, readOnly: true }
+    QueueEntry:
+      type: object
+      additionalProperties: false
+      required: [id, ref, source, source_id, actor, state]
+      properties:
+        id: { type: string }
+        ref: { type: string }
+        source: { type: string, description: The revision that the request named. }
+        source_id: { $ref: "#/components/schemas/ObjectID" }
+        actor: { type: string }
+        state: { type: string, enum: [queued, testing, merged, failed, conflict, canceled] }
+        candidate: { type: string, description: "The commit that the branch would get, has got, or has not got because it failed." }
+        base: { type: string, description: The commit into which the source was merged. }
+        reason: { type: string, description: Why the entry did not land. }
+        paths: { type: array, items: { type: string }, description: The paths that conflict. }
 
     Signature:
       type: object
@@ -905,7 +1035,7 @@ components:
         index: { type: integer }
         time: { type: string, format: date-time }
         actor: { type: string }
-        kind: { type: string, enum: [push, create, configure, freeze, delete, reset] }
+        kind: { type: string, enum: [push, check, create, configure, freeze, delete, reset] }
         verdict: { type: string, enum: [accepted] }
         updates:
           type: array
@@ -923,8 +1053,17 @@ components:
         push_options: { $ref: "#/components/schemas/PushOptions" }
         merges:
           type: array
-          description: The value of the ref after each merged source, with the actor of its request.
-          items: { type: object, required: [id, actor], properties: { id: { $ref: "#/components/schemas/ObjectID" }, actor: { type: string } } }
+          description: The value of the ref after each merged source, with the actor of its merge call or queue entry.
+          items:
+            type: object
+            required: [id, actor]
+            properties:
+              id: { $ref: "#/components/schemas/ObjectID" }
+              actor: { type: string }
+              source: { type: string, description: "The full name of the source's ref, after NAMESPACE/NAME: for a fork. Absent if the request named a commit." }
+              source_id: { $ref: "#/components/schemas/ObjectID" }
+        queue: { type: array, description: "The entries that the push has added, built or ended.", items: { $ref: "#/components/schemas/QueueEntry" } }
+        check: { $ref: "#/components/schemas/Check" }
         default_branch: { type: string }
         protect: { $ref: "#/components/schemas/RefPatterns" }
         missing_lfs_objects: { type: string, enum: [reject, allow] }

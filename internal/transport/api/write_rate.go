@@ -53,5 +53,9 @@ func (c *call) hasVerdict(route route) (bool, error) {
 			return hasFirstCopy, err
 		}
 	}
-	return repo.Committer.StartWrite(c.ctx, commit.Request{ID: c.getRequestID()}).HasVerdict(c.ctx, nil)
+	hasVerdict, err := repo.Committer.StartWrite(c.ctx, commit.Request{ID: c.getRequestID()}).HasVerdict(c.ctx, nil)
+	if err != nil || hasVerdict || route.path != queuePath {
+		return hasVerdict, err
+	}
+	return c.Queues.HasFirstCopy(c.ctx, repo, c.getRequestID())
 }

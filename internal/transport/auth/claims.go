@@ -29,7 +29,7 @@ const (
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
-var supportedClaims = []string{"scope", "repositories", "refs", "merge_refs", "limits", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
+var supportedClaims = []string{"scope", "repositories", "refs", "merge_refs", "checks", "limits", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
 
 // tokenClaims is the payload of a token.
 type tokenClaims struct {
@@ -38,6 +38,7 @@ type tokenClaims struct {
 	Repositories []string          `json:"repositories"`
 	Refs         []string          `json:"refs,omitempty"`
 	MergeRefs    []string          `json:"merge_refs,omitempty"`
+	Checks       []string          `json:"checks,omitempty"`
 	Limits       writelimit.Limits `json:"limits,omitzero"`
 	// OriginNamespaceHashes is the result of Grant.hashRevocableNamespaces. Release 0.5.0 appended it to the ID, after ":".
 	OriginNamespaceHashes *string `json:"origin_namespaces,omitempty"`
@@ -56,6 +57,7 @@ func newClaims(grant *Grant) tokenClaims {
 		Repositories: grant.Repositories,
 		Refs:         grant.Refs,
 		MergeRefs:    grant.MergeRefs,
+		Checks:       grant.Checks,
 		Limits:       grant.Limits,
 	}
 	if !grant.IssuedAt.IsZero() {
@@ -77,6 +79,7 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 		Repositories: c.Repositories,
 		Refs:         c.Refs,
 		MergeRefs:    c.MergeRefs,
+		Checks:       c.Checks,
 		Limits:       c.Limits,
 		ExpiresAt:    c.ExpiresAt.Time,
 		TokenID:      hex.EncodeToString(digest[:tokenIDSize]),
@@ -146,7 +149,7 @@ func (c *parsedClaims) describeInvalidValue() error {
 	const number, list = "a number of seconds since 1970", "an array of strings"
 	expectedByName := map[string]string{
 		"scope": "one of read, write and admin", "repositories": list, "refs": list, "exp": number, "nbf": number, "iat": number,
-		"merge_refs": list, "limits": "an object of integers, with the array deny_paths and the boolean deny_create",
+		"merge_refs": list, "checks": list, "limits": "an object of integers, with the array deny_paths and the boolean deny_create",
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.valuesByName)) {
 		if json.Unmarshal(fmt.Appendf(nil, "{%q:%s}", name, c.valuesByName[name]), new(tokenClaims)) != nil {

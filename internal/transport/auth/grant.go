@@ -34,7 +34,9 @@ type Grant struct {
 	Refs []string
 	// MergeRefs holds the patterns of further refs, which only a merge through the API may update.
 	MergeRefs []string
-	Limits    writelimit.Limits
+	// Checks holds the patterns of the names of the checks that the grant may report without ScopeAdmin.
+	Checks []string
+	Limits writelimit.Limits
 	// IsLFSOnly limits a token to the Git LFS endpoints.
 	IsLFSOnly bool
 	// TransferOID, unless empty, limits the grant to one Git LFS object: to its download with ScopeRead, and to its upload with ScopeWrite.
@@ -81,15 +83,18 @@ func (g *Grant) Normalize() (*Grant, error) {
 	case g.IsRefLimited() && g.Scope != ScopeWrite:
 		// Ref patterns do not restrict reads, and an administrator can delete the whole repository.
 		return nil, fmt.Errorf("ref patterns require scope write, got scope %s", g.Scope)
+	case len(g.Checks) > 0 && g.Scope == ScopeAdmin:
+		return nil, errors.New("check patterns require scope read or write, because scope admin may report every check")
 	case !g.Limits.IsZero() && g.Scope != ScopeWrite:
 		return nil, fmt.Errorf("limits require scope write, got scope %s", g.Scope)
 	}
 	normalized := *g
-	var repositoryErr, refErr, mergeRefErr error
+	var repositoryErr, refErr, mergeRefErr, checkErr error
 	normalized.Repositories, repositoryErr = normalizePatterns(g.Repositories, normalizeRepositoryPattern)
 	normalized.Refs, refErr = normalizePatterns(g.Refs, normalizeRefPattern)
 	normalized.MergeRefs, mergeRefErr = normalizePatterns(g.MergeRefs, normalizeRefPattern)
-	if err := errors.Join(repositoryErr, refErr, mergeRefErr, g.Limits.Validate()); err != nil {
+	normalized.Checks, checkErr = normalizePatterns(g.Checks, normalizeCheckPattern)
+	if err := errors.Join(repositoryErr, refErr, mergeRefErr, checkErr, g.Limits.Validate()); err != nil {
 		return nil, err
 	}
 	return &normalized, nil

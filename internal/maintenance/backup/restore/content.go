@@ -65,8 +65,9 @@ func (c *content) lacksBlob(lfsObject repostate.LFSObject) bool {
 	return !isLocated
 }
 
-// hasRefs reports whether the repository has exactly the names and values of refs.
+// hasRefs reports whether the repository has exactly the names and values of refs, apart from those of open entries of merge queues.
 func (c *content) hasRefs(refs iter.Seq[repostate.Ref]) bool {
+	isQueueRef := func(ref repostate.Ref) bool { return c.state.IsQueueRef(ref.Name) }
 	isSame := func(left, right repostate.Ref) bool { return left.Name == right.Name && left.ID == right.ID }
-	return slices.EqualFunc(slices.Collect(refs), slices.Collect(c.state.MustViewRefs().All()), isSame)
+	return slices.EqualFunc(slices.DeleteFunc(slices.Collect(refs), isQueueRef), c.state.MustViewRefs().ListRefsWithoutQueues(), isSame)
 }

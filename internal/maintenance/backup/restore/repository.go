@@ -169,7 +169,7 @@ func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[s
 	state, name := i.content.state, i.options.Target.Name
 	create := &repostate.Create{
 		Settings:          state.Settings,
-		Refs:              slices.Collect(state.MustViewRefs().All()),
+		Refs:              state.MustViewRefs().ListRefsWithoutQueues(),
 		HasDiscards:       len(state.Sources) > 0 || state.HasCondemnedPacks() || state.LastDiscardSlot > state.PrunedThroughSlot,
 		RemovedLFSObjects: state.RemovedLFSObjects,
 	}

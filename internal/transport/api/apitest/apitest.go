@@ -14,7 +14,7 @@ import (
 )
 
 // templateToPattern lets refs and revisions contain slashes, which the library's routers do not.
-var templateToPattern = strings.NewReplacer("{namespace}", "[^/]+", "{name}", "[^/]+", "{ref}", ".+", "{revision}", ".+")
+var templateToPattern = strings.NewReplacer("{namespace}", "[^/]+", "{name}", "[^/]+", "{id}", "[^/]+", "{ref}", ".+", "{revision}", ".+")
 
 // GetStatusByCode returns the HTTP status of each error code in description.
 func GetStatusByCode(description *openapi3.T) map[string]any {
