@@ -39,4 +39,4 @@ The run with 677 ms had an R of 71 ms instead of 61, and none of its slowest 15 
 The store client does not order reads any further. At 40 MB/s the ideal order gains nothing. At 10 MB/s it gains 30%, and is still 1.7 times the p99 without a link, because the hint alone takes 250 ms.
 A client can only approach that order by keeping fewer bulk bytes in flight. That [costs clones](large-clone-pacing.md#the-stores-links), unless it knows the link's rate, and a cold instance does not.
 
-What remains is to read less: a cold push needs a few KB of the hint.
+What remains is to read less. [A later design](congested-links.md) does that, and paces clones once an instance has measured congestion.

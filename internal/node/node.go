@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -99,6 +100,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 		options.Maintenance.Deliverer = n.Webhooks
 	}
 	n.Logs = n.newLogClient(options.Logs, logger)
+	objects.GetLink().GetRoundTrip = func() time.Duration { return n.Logs.GetLatency().Read }
 	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
 	options.Repositories.FinishRename = func(ctx context.Context, rename repository.Rename) error { return n.Admin.FinishRename(ctx, rename) }
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)

@@ -119,11 +119,11 @@ func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack) {
 
 // prefetchTip starts the reads of a push on top of the default branch if a burst is under way, so that one will soon arrive.
 func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
-	if r.Tip.done.Load() != nil || !r.Log.Activity.HasBurst() {
+	if r.Tip.load.Load() != nil || !r.Log.Activity.HasBurst() {
 		return
 	}
 	wasPrefetched := r.Tip.isPrefetched.Swap(true)
 	if !wasPrefetched {
-		r.OpenHeadObjects(state).ReadAheadTree(ctx, state.GetHeadID())
+		r.Tip.readAheadForPush(ctx, r.OpenHeadObjects(state), state.GetHeadID())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -24,6 +25,8 @@ type ValidationReader struct {
 	missesIndex bool
 	// head is the default branch's commit if the push is expected to build on it, and otherwise the zero ID.
 	head object.ID
+	// isHeadUnread makes the next Prefetch load head too.
+	isHeadUnread atomic.Bool
 }
 
 // NewValidationReader returns a reader of state for a push that starts with update. It sends no request.
@@ -56,13 +59,22 @@ func (r *ValidationReader) Close() {
 
 // ReadAheadBases starts to load what a push needs that builds on the stored commits. Any goroutine may call it.
 func (r *ValidationReader) ReadAheadBases(ctx context.Context, commits []object.ID) {
-	r.repo.Tip.AwaitTip(ctx, r.state)
+	r.repo.Tip.AwaitTipIndex(ctx, r.state)
 	// The rows and the graph of the history would be 4 MB for each instance.
 	needsHistory := len(r.uploads) == 0 && !r.GetReader().Packs.HasLayers() &&
 		(r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }))
 	if needsHistory {
+		r.repo.Tip.AwaitTip(ctx, r.state)
 		r.ReadAhead(ctx, r.head)
-	} else {
-		r.ReadAheadTree(ctx, r.head)
+	} else if r.repo.Tip.readAheadForPush(ctx, r.View, r.head) && len(commits) == 1 && commits[0] == r.head {
+		r.isHeadUnread.Store(true)
 	}
+}
+
+// Prefetch is odb.View.Prefetch. After a ReadAheadBases that read no entries, it adds the parent that the upload's change list needs.
+func (r *ValidationReader) Prefetch(ctx context.Context, ids []object.ID) error {
+	if r.isHeadUnread.Swap(false) {
+		ids = append(slices.Clip(ids), r.head)
+	}
+	return r.View.Prefetch(ctx, ids)
 }

@@ -28,6 +28,8 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 		settled := newCluster(t, 0)
 		hint, err := settled.memory.Get(t.Context(), tipHintKey, objstore.Range{})
 		require.NoError(t, err)
+		header, err := tiphint.DecodeHeader(hint)
+		require.NoError(t, err)
 		flipByte := func(offset int) []byte {
 			damaged := slices.Clone(hint)
 			damaged[offset]++
@@ -37,11 +39,12 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 			hint           []byte
 			roundTripCount int
 		}{
-			"intact":         {hint, 1},
-			"empty":          {nil, 2},
-			"damaged header": {flipByte(20), 2},
-			"damaged block":  {flipByte(len(hint) - 1), 2},
-			"truncated":      {hint[:tiphint.HeaderSize+100], 2},
+			"intact":          {hint, 1},
+			"empty":           {nil, 2},
+			"damaged header":  {flipByte(20), 2},
+			"damaged block":   {flipByte(int(header.EntriesOffset) - 1), 2},
+			"damaged entries": {slices.Concat(hint[:header.EntriesOffset], make([]byte, len(hint)-int(header.EntriesOffset))), 2},
+			"truncated":       {hint[:tiphint.HeaderSize+100], 2},
 		} {
 			c := newCluster(t, 0)
 			require.NoError(t, c.memory.Put(t.Context(), tipHintKey, objstore.NewBody(test.hint)))

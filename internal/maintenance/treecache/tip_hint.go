@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,10 +24,15 @@ func (r *Refresher) UpdateTipHint(ctx context.Context, repo *repository.Reposito
 	ctx = trace.WithCause(ctx, trace.CauseHint)
 	state := repo.Log.NewCursor().State
 	mayHaveHadLayers := job.SumObjectCounts(state.Packs) >= minTreeCacheObjectCount || state.ValidationFloor > 1
-	if err := r.repairHint(ctx, repo, keys.TipHint); err != nil || !mayHaveHadLayers {
-		return err
+	for _, kind := range keys.HintKinds {
+		if kind != keys.TipHint && !mayHaveHadLayers {
+			continue
+		}
+		if err := r.repairHint(ctx, repo, kind); err != nil {
+			return err
+		}
 	}
-	return r.repairHint(ctx, repo, keys.LayersHint)
+	return nil
 }
 
 // repairHint replaces the hint of kind unless its header agrees with the cached state.
@@ -77,12 +83,17 @@ func (r *Refresher) replaceHint(ctx context.Context, repo *repository.Repository
 // buildTipHint also sets the ranges of header.
 func buildTipHint(ctx context.Context, header *tiphint.Header, tips []*odb.TipBlocks) ([]byte, error) {
 	var content []byte
-	for _, tip := range tips {
-		extents, err := tip.ReadExtents(ctx)
+	entriesByPack := make([][]blockcache.Extent, len(tips))
+	for ordinal, tip := range tips {
+		index, entries, err := tip.ReadExtents(ctx)
 		if err != nil {
 			return nil, err
 		}
-		content = header.AddRanges(content, tip.GetPackKey(), extents)
+		content, entriesByPack[ordinal] = header.AddRanges(content, tip.GetPackKey(), index), entries
+	}
+	header.EntriesOffset = int64(tiphint.HeaderSize + len(content))
+	for ordinal, tip := range tips {
+		content = header.AddRanges(content, tip.GetPackKey(), entriesByPack[ordinal])
 	}
 	return tiphint.Encode(*header, content)
 }

@@ -15,6 +15,8 @@ type Bulk struct {
 	StartedAt time.Time
 	// HasBurst reports whether pushes are in progress, on any instance.
 	HasBurst func() bool
+	// IsSmall means that the work is short, so it yields only on a congested link to the store.
+	IsSmall bool
 }
 
 type bulkKey struct{}
@@ -26,6 +28,12 @@ func WithBulk(ctx context.Context, bulk Bulk) context.Context {
 
 // IsPaced reports whether ctx's work should make its large store reads one at a time, and pause on a busy machine.
 func IsPaced(ctx context.Context) bool {
+	bulk, _ := ctx.Value(bulkKey{}).(Bulk)
+	return !bulk.IsSmall && YieldsToPushes(ctx)
+}
+
+// YieldsToPushes reports whether ctx's work should leave a congested link to the pushes that are in progress.
+func YieldsToPushes(ctx context.Context) bool {
 	bulk, isFound := ctx.Value(bulkKey{}).(Bulk)
 	return isFound && getClass(ctx).promoted == nil && time.Since(bulk.StartedAt) < maxBulkAge && bulk.HasBurst()
 }

@@ -146,12 +146,14 @@ type HintKind string
 const (
 	// TipHint holds blocks of its base.
 	TipHint HintKind = "tip"
-	// LayersHint holds blocks of the layers above the base, which change much more often.
+	// LayersHint holds blocks of the layers above the base, which change with each refresh.
 	LayersHint HintKind = "layers"
+	// UploadsHint holds the uploads since that refresh, which change with each update of the branch.
+	UploadsHint HintKind = "uploads"
 )
 
 // HintKinds lists every kind.
-var HintKinds = []HintKind{TipHint, LayersHint}
+var HintKinds = []HintKind{TipHint, LayersHint, UploadsHint}
 
 // GetHintKey returns the only key of kind in repository.
 func GetHintKey(repository reponame.Name, kind HintKind) string {

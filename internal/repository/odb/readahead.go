@@ -48,3 +48,8 @@ func (s *View) ReadAheadUploads(ctx context.Context, sent, walked []*repostate.P
 func (s *View) ReadAheadTree(ctx context.Context, head object.ID) {
 	s.current.Load().Prefetcher.ReadAhead(ctx, readahead.ScopeTree, head)
 }
+
+// ReadAheadIndex is ReadAheadTree without the entries, so that a push reads only its own bases, in one more round trip.
+func (s *View) ReadAheadIndex(ctx context.Context, head object.ID) {
+	s.current.Load().Prefetcher.ReadAhead(ctx, readahead.ScopeIndex, head)
+}

@@ -2,6 +2,7 @@ package odb
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
@@ -13,7 +14,7 @@ import (
 type TipBlocks struct {
 	reader *blockcache.Reader
 	file   *blockcache.File
-	spans  []blockcache.Span
+	spans  readahead.TipSpans
 }
 
 // OpenTipBlocks returns the blocks of packs that readahead.PlanTipSpans selects. It does no I/O.
@@ -26,7 +27,7 @@ func (c *Cache) OpenTipBlocks(packs []*repostate.Pack, liveBytes int64) (selecte
 		}
 	}
 	for index, spans := range readahead.PlanTipSpans(opened, liveBytes) {
-		if spans != nil {
+		if spans.Index != nil {
 			selected = append(selected, &TipBlocks{reader, opened[index].File, spans})
 		}
 	}
@@ -36,24 +37,27 @@ func (c *Cache) OpenTipBlocks(packs []*repostate.Pack, liveBytes int64) (selecte
 // GetPackKey returns the key of the pack.
 func (t *TipBlocks) GetPackKey() string { return t.file.GetKey() }
 
-// ReadExtents returns the blocks in ascending order.
-func (t *TipBlocks) ReadExtents(ctx context.Context) ([]blockcache.Extent, error) {
-	access := t.reader.NewAccess(ctx)
-	if err := access.Require(t.spans...); err != nil {
-		return nil, err
+// ReadExtents returns the blocks of the index and those of the entries, each in ascending order.
+func (t *TipBlocks) ReadExtents(ctx context.Context) (index, entries []blockcache.Extent, err error) {
+	access, spans := t.reader.NewAccess(ctx), slices.Concat(t.spans.Index, t.spans.Entries)
+	if err := access.Require(spans...); err != nil {
+		return nil, nil, err
 	}
-	extents := make([]blockcache.Extent, len(t.spans))
-	for index, span := range t.spans {
+	var extents []blockcache.Extent
+	for _, span := range spans {
 		data, err := access.Read(span)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		extents[index] = blockcache.Extent{Offset: span.Offset, Data: data}
+		extents = append(extents, blockcache.Extent{Offset: span.Offset, Data: data})
 	}
-	return extents, nil
+	return extents[:len(t.spans.Index)], extents[len(t.spans.Index):], nil
 }
 
-// CacheExtents adds copies of the blocks to the cache, as far as they pass the pack's checksums.
-func (t *TipBlocks) CacheExtents(ctx context.Context, extents []blockcache.Extent) {
-	t.file.AddExtents(ctx, extents)
+// GetLink returns the link of c to the store.
+func (c *Cache) GetLink() *blockcache.Link { return c.blocks.GetLink() }
+
+// CacheExtents adds copies of the blocks to the cache, as far as they pass the pack's checksums, and reports whether all do.
+func (t *TipBlocks) CacheExtents(ctx context.Context, extents []blockcache.Extent) (isIntact bool) {
+	return t.file.AddExtents(ctx, extents)
 }

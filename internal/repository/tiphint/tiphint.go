@@ -5,6 +5,7 @@ package tiphint
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -31,6 +32,8 @@ type Header struct {
 	Slot uint64 `cbor:"2,keyasint"`
 	// Ranges describes each extent, in stored order.
 	Ranges []Range `cbor:"3,keyasint"`
+	// EntriesOffset is the end of the indexes, which precede all entries. It is 0 in the hints of 0.5.0, which interleave them.
+	EntriesOffset int64 `cbor:"150,keyasint,omitempty"`
 }
 
 // Range is a part of one pack.
@@ -56,7 +59,12 @@ func (r Range) isInPack(packKey string) bool {
 
 // HoldsExactly reports whether the hint holds parts of the packs with packKeys, in that order, and of no other.
 func (h *Header) HoldsExactly(packKeys []string) bool {
-	firstRanges := slices.CompactFunc(slices.Clone(h.Ranges), func(a, b Range) bool { return a.KeyChecksum == b.KeyChecksum })
+	var firstRanges []Range
+	for _, packRange := range h.Ranges {
+		if !slices.ContainsFunc(firstRanges, func(first Range) bool { return first.KeyChecksum == packRange.KeyChecksum }) {
+			firstRanges = append(firstRanges, packRange)
+		}
+	}
 	return slices.EqualFunc(firstRanges, packKeys, Range.isInPack)
 }
 
@@ -86,15 +94,19 @@ func DecodeHeader(data []byte) (header Header, err error) {
 	return header, nil
 }
 
-// ListExtents returns the parts of the pack with packKey that hint holds.
+// ListExtents returns the parts of the pack with packKey that hint holds, in ascending order. It omits a range that hint ends in.
 func (h *Header) ListExtents(packKey string, hint []byte) (extents []blockcache.Extent) {
 	content := hint[HeaderSize:]
 	for _, packRange := range h.Ranges {
-		length := min(max(packRange.Length, 0), int64(len(content)))
-		if length > 0 && packRange.isInPack(packKey) {
+		length := packRange.Length
+		if length <= 0 || length > int64(len(content)) {
+			break
+		}
+		if packRange.isInPack(packKey) {
 			extents = append(extents, blockcache.Extent{Offset: packRange.Offset, Data: content[:length]})
 		}
 		content = content[length:]
 	}
+	slices.SortFunc(extents, func(a, b blockcache.Extent) int { return cmp.Compare(a.Offset, b.Offset) })
 	return extents
 }

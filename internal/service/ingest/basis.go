@@ -91,7 +91,7 @@ func (b *validationBasis) catchUpWith(ctx context.Context, parents []object.ID) 
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
 		if b.state.Slot == 0 && !b.assumesAbsence { // The hint may lead to a newer state than the first one that a cold instance has loaded.
-			b.repo.Tip.AwaitTip(ctx, b.cursor.State)
+			b.repo.Tip.AwaitTipIndex(ctx, b.cursor.State)
 			b.setState(b.repo.Log.NewCursor().State)
 		}
 		b.setState(b.cursor.State)

@@ -3,6 +3,7 @@ package uploadpack
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -15,6 +16,14 @@ const (
 	minLargePackSize    = 64 << 20
 	minBulkResponseSize = 16 << 20
 )
+
+// markSmallBulk makes a request without haves, which is a clone of any size, yield to pushes on a congested link.
+func (s *session) markSmallBulk(ctx context.Context, request *fetchRequest) context.Context {
+	if len(request.firstHaves) > 0 {
+		return ctx
+	}
+	return admission.WithBulk(ctx, admission.Bulk{StartedAt: time.Now(), HasBurst: s.repo.Log.Activity.HasPushTraffic, IsSmall: true})
+}
 
 // markBulk returns ctx itself unless the repository is large.
 func (f *fetch) markBulk(ctx context.Context) context.Context {

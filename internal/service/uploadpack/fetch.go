@@ -35,6 +35,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	}
 	// The repository of a stateful session may have been deleted, renamed or purged since the advertisement.
 	needsFreshState = needsFreshState || !s.isStateless
+	ctx = s.markSmallBulk(ctx, request)
 	opened, err := openSource(ctx, s.repo, request, s.request.AuthorizedSince, needsFreshState)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ const maxClaimHoldTime = time.Second
 
 // sendPack ends a response with the pack of fetch.
 func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
+	ctx = s.markSmallBulk(ctx, fetch.request)
 	// Cached state may lack a listed tag, which "git clone --single-branch", libgit2
 	// and go-git silently drop if the pack lacks it: see journal/clone-results.md.
 	if fetch.request.includesTags {

@@ -16,7 +16,7 @@ const (
 )
 
 // bypassSlowLoads waits for the bulk loads that include blocks, whose chunks are targets. If one
-// reaches maxJoinedLoadAge, it requests the remaining blocks by themselves and returns. On a
+// reaches maxJoinedLoadAge, or the link is congested, it requests the remaining blocks by themselves and returns. On a
 // saturated link they then arrive long before the rest of the 2 MiB that a clone asked for.
 func bypassSlowLoads(ctx context.Context, blocks []Span, targets []*chunk) {
 	if len(blocks) > maxBypassBlocks || admission.GetPriority(ctx) != admission.High {
@@ -27,8 +27,13 @@ func bypassSlowLoads(ctx context.Context, blocks []Span, targets []*chunk) {
 		if pending == nil || !pending.isBulk() {
 			continue
 		}
+		if block.File.reader.cache.GetLink().IsCongested() {
+			startBypassLoads(ctx, blocks[index:])
+			return
+		}
 		select {
 		case <-pending.done:
+		case <-pending.superseded:
 		case <-ctx.Done():
 			return
 		case <-time.After(time.Until(pending.claimedAt.Add(maxJoinedLoadAge))):

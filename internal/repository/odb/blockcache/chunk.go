@@ -56,7 +56,11 @@ type load struct {
 	success chan struct{}
 	// bypassedSuccess is nil, or the success channel of a larger load that includes the same blocks.
 	bypassedSuccess <-chan struct{}
-	claimedAt       time.Time
+	// superseded is closed when File.AddExtents has supplied all blocks of the load.
+	superseded chan struct{}
+	// isYielding means that pacedSlot is loadQueue.yieldingSlots.
+	isYielding atomic.Bool
+	claimedAt  time.Time
 }
 
 func (l *load) markUrgent() {
@@ -148,7 +152,7 @@ func (c *chunk) claimBlocks(requested blockMask) []*load {
 func (c *chunk) addLoadLocked(first, end int) *load {
 	created := &load{
 		first: first, end: end, promotion: admission.NewPromotion(), claimedAt: time.Now(),
-		urgent: make(chan struct{}, 1), done: make(chan struct{}), success: make(chan struct{}),
+		urgent: make(chan struct{}, 1), done: make(chan struct{}), success: make(chan struct{}), superseded: make(chan struct{}),
 	}
 	for index := first; index < end; index++ {
 		c.loads[index] = created

@@ -80,9 +80,7 @@ func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMas
 
 func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*load) []*load {
 	for _, claimed := range started {
-		if claimed.isPacedFor(ctx) {
-			claimed.pacedSlot = f.reader.pacedSlot
-		}
+		f.reader.cache.queue.assignPacedSlot(ctx, claimed, f.reader.pacedSlot)
 		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
 		go func() {
 			growstack.Grow()
@@ -196,6 +194,8 @@ func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byt
 		select {
 		case <-pending.done:
 		case <-pending.bypassedSuccess:
+			continue
+		case <-pending.superseded:
 			continue
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)

@@ -22,14 +22,15 @@ const (
 
 // loadQueue delays the loads that are not urgent.
 type loadQueue struct {
-	smallSlots, bulkSlots, congestedSlot chan struct{}
-	slowLoadCount                        atomic.Int64
+	smallSlots, bulkSlots, congestedSlot, yieldingSlots chan struct{}
+	link                                                Link
+	slowLoadCount                                       atomic.Int64
 }
 
 func newLoadQueue() *loadQueue {
 	return &loadQueue{
 		smallSlots: make(chan struct{}, maxSmallLoadsInFlight), bulkSlots: make(chan struct{}, maxBulkLoadsInFlight),
-		congestedSlot: make(chan struct{}, 1),
+		congestedSlot: make(chan struct{}, 1), yieldingSlots: make(chan struct{}, maxYieldingLoadsInFlight),
 	}
 }
 
@@ -38,15 +39,26 @@ func (l *load) isBulk() bool { return l.end-l.first >= minBulkLoadBlocks }
 // isPacedFor reports whether the work of ctx must take turns for l.
 func (l *load) isPacedFor(ctx context.Context) bool { return l.isBulk() && admission.IsPaced(ctx) }
 
-// addWaiter starts l at the priority of ctx's work, and at once unless that work is paced.
+// assignPacedSlot makes claimed take turns with the other loads of a paced Reader, whose slot is
+// readerSlot, or with those of all work that yields to pushes on a congested link.
+func (q *loadQueue) assignPacedSlot(ctx context.Context, claimed *load, readerSlot chan struct{}) {
+	if claimed.isPacedFor(ctx) {
+		claimed.pacedSlot = readerSlot
+	} else if claimed.isBulk() && q.link.IsCongested() && admission.YieldsToPushes(ctx) {
+		claimed.pacedSlot = q.yieldingSlots
+		claimed.isYielding.Store(true)
+	}
+}
+
+// addWaiter starts l at the priority of ctx's work, and at once unless that work would take turns for it too.
 func (l *load) addWaiter(ctx context.Context) {
-	if !l.isPacedFor(ctx) {
+	if !l.isPacedFor(ctx) && (!l.isYielding.Load() || !admission.YieldsToPushes(ctx)) {
 		l.markUrgent()
 	}
 	l.promotion.AddWaiter(ctx)
 }
 
-// isThrottled reports whether claimed must wait for a single slot: that of its Reader, or that of a congested link.
+// isThrottled reports whether claimed must wait for a paced slot, or for the single one of a congested link.
 func (q *loadQueue) isThrottled(claimed *load) bool {
 	return claimed.pacedSlot != nil || claimed.isBulk() && q.slowLoadCount.Load() > 0
 }
@@ -71,11 +83,14 @@ func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 		}
 	}
 	var slowLoadTimer *time.Timer
+	stopReadTimer := func() {}
 	if claimed.isBulk() {
+		stopReadTimer = q.link.startReadTimer()
 		slowLoadTimer = time.AfterFunc(slowLoadTime, func() { q.slowLoadCount.Add(1) })
 	}
 	// A load of a throttled repository leaves early. The store's limiter bounds those, and their duration shows no congestion.
 	claimed.leaveQueue = sync.OnceFunc(func() {
+		stopReadTimer()
 		if slowLoadTimer != nil && !slowLoadTimer.Stop() {
 			q.slowLoadCount.Add(-1)
 		}

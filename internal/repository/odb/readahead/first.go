@@ -35,6 +35,8 @@ const (
 	NoScope Scope = iota
 	// ScopeUploads is nothing but the uploads that the caller loads itself.
 	ScopeUploads
+	// ScopeIndex is what locates the objects of the default branch's tree, without their entries.
+	ScopeIndex
 	ScopeTree
 	ScopeCommit
 	ScopeFormerTrees
@@ -76,7 +78,9 @@ func ListFirstSpans(stored *storedpack.Pack, expected Scope) []blockcache.Span {
 		prefix = prefix.Slice(prefix.Length-maxSectionBytes, maxSectionBytes) // The trees are at its end.
 	}
 	spans := []blockcache.Span{prefix, stored.GetRowsSpan(0, uint32(stored.Graph.PrefixCount)).Slice(0, maxSectionBytes)}
-	if expected >= ScopeCommit {
+	if expected == ScopeIndex {
+		spans = spans[1:]
+	} else if expected >= ScopeCommit {
 		spans = append(spans, removeLargeSpans(maxSectionBytes, stored.ListDefaultCommitSpans()...)...)
 	}
 	switch {

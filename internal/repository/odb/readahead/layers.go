@@ -52,7 +52,7 @@ func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span)
 		}
 		if current := layer.getCurrentSpan(); current.Length <= MaxSmallLayerBytes {
 			spans = append(spans, current, layer.GetTrailerSpan())
-			if expected == ScopeTree { // The base of a push is often a former value of the default branch.
+			if expected <= ScopeTree { // The base of a push is often a former value of the default branch.
 				spans = append(spans, layer.GetPackSpan().Slice(0, MaxSmallLayerBytes))
 			}
 			continue
@@ -65,6 +65,7 @@ func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span)
 		spans = append(spans, tables...)
 	}
 	switch {
+	case expected == ScopeIndex:
 	case expected == ScopeTree && !slices.ContainsFunc(tables, func(table blockcache.Span) bool { return !table.IsLoaded() }):
 	case SumLengths(contents) <= maxWholePrefixBytes:
 		return append(spans, contents...)
@@ -77,7 +78,7 @@ func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span)
 // ListPreferredSpans returns what to load of a preferred pack that is neither a layer nor the largest pack.
 func ListPreferredSpans(stored *storedpack.Pack, expected Scope) []blockcache.Span {
 	switch file := stored.GetFileSpan(); {
-	case stored.Filter != nil && expected == ScopeTree: // The first lookup tells whether the push needs it.
+	case stored.Filter != nil && expected <= ScopeTree: // The first lookup tells whether the push needs it.
 		return nil
 	case file.Length <= MaxSmallPackBytes:
 		return []blockcache.Span{file}

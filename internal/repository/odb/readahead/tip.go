@@ -37,25 +37,28 @@ func (p TreeCachePack) splitSpans() (entries blockcache.Span, index []blockcache
 	return entries, nil
 }
 
+// TipSpans holds whole blocks of one pack, in ascending order.
+type TipSpans struct{ Index, Entries []blockcache.Span }
+
 // PlanTipSpans returns for each of packs the whole blocks that a cold instance should read beside the log: the
 // indexes that fit, and then the ends of the entries. Earlier packs come first. liveBytes is the size of the repository.
-func PlanTipSpans(packs []TreeCachePack, liveBytes int64) [][]blockcache.Span {
-	planned, indexBytes := make([][]blockcache.Span, len(packs)), int64(0)
+func PlanTipSpans(packs []TreeCachePack, liveBytes int64) []TipSpans {
+	planned, indexBytes := make([]TipSpans, len(packs)), int64(0)
 	for ordinal, pack := range packs {
 		_, index := pack.splitSpans()
 		if aligned := pack.File.AlignSpans(index); index != nil && indexBytes+SumLengths(aligned) <= maxTipIndexBytes {
-			planned[ordinal], indexBytes = aligned, indexBytes+SumLengths(aligned)
+			planned[ordinal].Index, indexBytes = aligned, indexBytes+SumLengths(aligned)
 		}
 	}
 	remainingBytes := min(maxTipBytes, liveBytes/minLiveToTipRatio) - indexBytes
 	for ordinal, pack := range packs {
 		switch entries, _ := pack.splitSpans(); {
-		case planned[ordinal] == nil || entries.Length == 0:
-		case remainingBytes >= min(entries.Length, SumLengths(planned[ordinal])): // Less than the index would not hold the trees.
+		case planned[ordinal].Index == nil || entries.Length == 0:
+		case remainingBytes >= min(entries.Length, SumLengths(planned[ordinal].Index)): // Less than the index would not hold the trees.
 			entries = entries.Slice(max(entries.Length-remainingBytes, 0), remainingBytes)
-			planned[ordinal], remainingBytes = pack.File.AlignSpans(append(planned[ordinal], entries)), remainingBytes-entries.Length
+			planned[ordinal].Entries, remainingBytes = entries.AlignBefore(planned[ordinal].Index[0].Offset), remainingBytes-entries.Length
 		case !pack.Listed.IsLayer(): // One round reads a prefix with its index.
-			planned[ordinal] = nil
+			planned[ordinal].Index = nil
 		}
 	}
 	return planned
