@@ -80,8 +80,11 @@ func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
 	m.Compactor.ObserveResult(name, result)
 }
 
-// ReplaceLayer rebuilds, in the background, the layer of a tree cache whose pack is unreadable.
-func (m *Maintainer) ReplaceLayer(packKey string) { m.refresher.ReplaceLayer(packKey) }
+// ReplaceLayer rebuilds, in the background, the layer of a tree cache or the routing run whose file is unreadable.
+func (m *Maintainer) ReplaceLayer(key string) {
+	m.refresher.ReplaceLayer(key)
+	m.DropRun(key)
+}
 
 // GetStats returns the current statistics.
 func (m *Maintainer) GetStats() Stats {

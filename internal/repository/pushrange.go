@@ -41,6 +41,15 @@ func (r *Repository) MayBeRecentPushes(state *repostate.State, wants []object.ID
 	return len(wants) > 0 && len(wants) < MinAwaitedPackCount && !slices.ContainsFunc(wants, state.WasHead) && r.getBusyUploads(state) != nil
 }
 
+// MayBeOldBranches reports whether wants are a few objects, none a value of the default branch or in an indexed upload.
+func (r *Repository) MayBeOldBranches(state *repostate.State, wants []object.ID) bool {
+	uploads := r.Log.RecentPushes.GetUploads(state)
+	return len(wants) < MinAwaitedPackCount &&
+		!slices.ContainsFunc(wants, func(id object.ID) bool {
+			return state.WasHead(id) || uploads.FindMatches(storedpack.GetKey(&id)).Count > 0
+		})
+}
+
 // FindPushRange returns nil unless the repository is busy, and its index has the pushes from haves to each of wants. It does no I/O.
 func (r *Repository) FindPushRange(state *repostate.State, wants, haves []object.ID) *PushRange {
 	if len(haves) == 0 || len(haves) > maxRangeHaveCount || !r.MayBeRecentPushes(state, wants) {

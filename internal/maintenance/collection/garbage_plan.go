@@ -51,7 +51,7 @@ type garbagePlan struct {
 	deferred  job.Usage
 }
 
-// listUnprotected returns the objects that state does not protect, and that are no layer in it.
+// listUnprotected returns the objects that state does not protect, and that are no layer or routing run in it.
 func listUnprotected(ctx context.Context, store protection.Reader, objects []storedObject, state *repostate.State) ([]storedObject, error) {
 	files, err := protection.ListFiles(ctx, store, state)
 	if err != nil {
@@ -59,6 +59,7 @@ func listUnprotected(ctx context.Context, store protection.Reader, objects []sto
 	}
 	isProtected := protection.NewKeySet(files)
 	maps.Copy(isProtected, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
+	maps.Copy(isProtected, repostate.NewKeySet(state.RoutingRuns.ListParts()))
 	var unprotected []storedObject
 	for _, stored := range objects {
 		if !isProtected[stored.key] {

@@ -38,7 +38,11 @@ func (c *Compactor) getGroupClaim(name reponame.Name, group mergeGroup) claim {
 	if !group.isShared {
 		return c.getRepackClaim(name)
 	}
-	digest := sha256.Sum256([]byte(group.packs[0].Key))
+	return c.getNamedClaim(name, group.packs[0].Key)
+}
+
+func (c *Compactor) getNamedClaim(name reponame.Name, jobName string) claim {
+	digest := sha256.Sum256([]byte(jobName))
 	return claim{env: c.Environment, name: name, keySuffix: fmt.Sprintf("-%x", digest[:8])}
 }
 
@@ -124,4 +128,13 @@ func (c *Compactor) claimFirstGroup(ctx context.Context, name reponame.Name, gro
 		}
 	}
 	return -1, nil
+}
+
+// runIfAcquired calls run, and renews the claim meanwhile, unless another instance has it.
+func (c claim) runIfAcquired(ctx context.Context, run func(context.Context) error) (hasRun bool, _ error) {
+	if isAcquired, err := c.tryAcquire(ctx); !isAcquired {
+		return false, err
+	}
+	defer c.startRenewal(ctx)()
+	return true, run(ctx)
 }

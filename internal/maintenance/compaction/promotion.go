@@ -164,7 +164,7 @@ func (p *promotion) findCandidates(ctx context.Context, objects *odb.View) (*rea
 	packs, locations := selection.Reader.Packs, roaring.New()
 	for ordinal, pack := range packs.All() {
 		if !p.needsNoCopy(pack) {
-			locations.AddRange(uint64(packs.GetStart(ordinal)), uint64(packs.GetStart(ordinal)+pack.ObjectCount))
+			locations.AddRange(uint64(packs.GetStart(ordinal)), uint64(packs.GetStart(ordinal+1)))
 		}
 	}
 	return fetched.Objects.Select(locations), nil

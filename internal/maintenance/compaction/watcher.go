@@ -117,7 +117,7 @@ func (w *watcher) takeOverRepack(ctx context.Context, state *repostate.State, gr
 	return isAcquired, err
 }
 
-// runBacklogJob runs the promotion of a busy repository or else a shared group, if one is unclaimed.
+// runBacklogJob runs the promotion or a routing job of a busy repository, or else a shared group, if one is unclaimed.
 func (w *watcher) runBacklogJob(ctx context.Context, repo *repository.Repository, state *repostate.State) (hasRun bool, _ error) {
 	isBusy, err := w.isBusy(ctx, repo, state)
 	if err != nil {
@@ -137,6 +137,11 @@ func (w *watcher) runBacklogJob(ctx context.Context, repo *repository.Repository
 			return false, err
 		} else if isAcquired {
 			return true, w.promoteDefaultBranch(ctx, repo, state)
+		}
+	}
+	if isBusy {
+		if hasRun, err := w.runRoutingJob(ctx, repo, state); hasRun || err != nil {
+			return hasRun, err
 		}
 	}
 	return w.runUnclaimedGroup(ctx, repo, planSharedGroups(job.ListMergeablePacks(state), isPromoting, w.queues.MaxSize))

@@ -39,6 +39,8 @@ func (h *randomHistory) runVersion4Action(action string, name reponame.Name, ste
 	case "deduplicate": // The backlog of a repository that is no longer busy is repacked without the promoted objects.
 		time.Sleep(3 * time.Minute)
 		h.compactBacklog(name)
+	case "route":
+		h.routeBacklog(name, label, step)
 	case "remove lfs":
 		h.removeLFSObject(name, step)
 	case "delete tags":
@@ -58,9 +60,13 @@ func (h *randomHistory) advanceDefaultBranch(name reponame.Name, label string) {
 	h.Push(name, strings.TrimPrefix(state.Head, "refs/heads/"), head, maintenancetest.Commit{ID: merged.ID})
 }
 
-// compactBacklog uses segments of two commits, so that three pushes form a backlog.
+// newBacklogMaintainer uses segments of two commits, so that three pushes form a backlog.
+func (f *fixture) newBacklogMaintainer() *maintenance.Maintainer {
+	return maintenance.New(maintenance.Options{Store: f.Recorder, OpenRepository: f.Open, ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(6)})
+}
+
 func (f *fixture) compactBacklog(name reponame.Name) {
-	maintainer := maintenance.New(maintenance.Options{Store: f.Recorder, OpenRepository: f.Open, ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(6)})
+	maintainer := f.newBacklogMaintainer()
 	defer maintainer.Close()
 	require.NoError(f.t, maintainer.Compact(f.t.Context(), name))
 }
@@ -96,4 +102,21 @@ func (h *randomHistory) deleteTags(name reponame.Name, step int) {
 		}
 		require.NoError(h.t, h.Open(name).Log.Settle(h.t.Context()))
 	}
+}
+
+// TestRecoveryKeepsEverythingBesideARoutingIndex copies repositories whose lookups depend on runs that the copy may lack.
+func TestRecoveryKeepsEverythingBesideARoutingIndex(t *testing.T) {
+	recoverRandomCopies(t, listSeeds(15), slices.Concat(version4Actions, slices.Repeat([]string{"route"}, 6)), (*recoveredCopy).reportThenDiscard)
+}
+
+// routeBacklog pushes enough branches for a run, and covers them.
+func (h *randomHistory) routeBacklog(name reponame.Name, label string, step int) {
+	for index := range 8 {
+		h.pushRecordedBranch(name, fmt.Sprint(label, "-", index))
+	}
+	h.recordKeys(step)
+	maintainer := h.newBacklogMaintainer()
+	defer maintainer.Close()
+	require.NoError(h.t, maintainer.UpdateRoutingIndex(h.t.Context(), name))
+	require.NotEmpty(h.t, h.Sync(name).RoutingRuns)
 }

@@ -144,6 +144,9 @@ func scanBlobs(ctx context.Context, reader *packreader.Reader, segments []*repos
 		if !isScanned(listed) {
 			continue
 		}
+		if err := reader.Packs.CheckLocated(ordinal); err != nil {
+			return nil, nil, err
+		}
 		locations, start, familyIndexes := roaring.New(), reader.Packs.GetStart(ordinal), make([]int32, listed.ObjectCount)
 		locations.AddRange(uint64(start), uint64(start+listed.ObjectCount))
 		err := reader.VisitRows(ctx, locations, func(at packlist.Location, row *storedpack.Row) error {

@@ -42,9 +42,9 @@ func (i *inventory) withReplacements(replacements map[uint64]*repostate.SlotReco
 	return remaining
 }
 
-// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged or promoted the same packs.
+// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged, promoted or indexed the same packs.
 func mustKeep(decision repostate.Decision) bool {
-	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil && decision.Operation.Promote == nil
+	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil && decision.Operation.Promote == nil && decision.Operation.ReplaceRuns == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.

@@ -23,6 +23,7 @@ const (
 	CauseTreeCache  Cause = "tree_cache"
 	CauseRepack     Cause = "repack"
 	CausePromotion  Cause = "promotion"
+	CauseRouting    Cause = "routing_index"
 	CausePruning    Cause = "pruning"
 	CauseCollection Cause = "collection"
 	CauseWebhook    Cause = "webhook"

@@ -1,6 +1,7 @@
 package odb
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -28,17 +30,44 @@ func (s *View) ExpandAbbreviation(ctx context.Context, abbreviation string) ([]o
 			_, _, err = stored.FindPosition(access, searches[index].key, stored.ObjectCount, func(position uint32) (bool, error) {
 				var row storedpack.Row
 				err := stored.ReadRow(access, position, &row)
-				isCommitOrTag := row.Type == object.TypeCommit || row.Type == object.TypeTag
-				if err == nil && isCommitOrTag && strings.HasPrefix(row.GetID().String(), abbreviation) {
+				if err == nil && matchesAbbreviation(&row, abbreviation) {
 					ids = append(ids, row.GetID())
 				}
 				return false, err
 			})
 			return err
 		})
-		slices.SortFunc(ids, object.ID.Compare)
-		return slices.Compact(ids), err
+		if err != nil {
+			return nil, err
+		}
+		covered, err := expandInCoveredPacks(ctx, reader, abbreviation)
+		return object.SortIDs(append(ids, covered...)), err
 	})
+}
+
+func matchesAbbreviation(row *storedpack.Row, abbreviation string) bool {
+	return (row.Type == object.TypeCommit || row.Type == object.TypeTag) && strings.HasPrefix(row.GetID().String(), abbreviation)
+}
+
+func expandInCoveredPacks(ctx context.Context, reader *packreader.Reader, abbreviation string) (ids []object.ID, _ error) {
+	runs := slices.Collect(reader.Packs.IterateCovered())
+	first, last := routing.GetAbbreviationRange(abbreviation)
+	err := reader.Blocks.RunBatch(ctx, len(runs), func(access *blockcache.Access, index int) (rowErr error) {
+		err := reader.Locator.VisitRouted(access, runs[index], routing.Commits, first, last, func(ordinal int, position uint32) bool {
+			var row storedpack.Row
+			stored, err := reader.OpenPack(ordinal)
+			if err == nil {
+				err = stored.ReadRow(access, position, &row)
+			}
+			if err == nil && matchesAbbreviation(&row, abbreviation) {
+				ids = append(ids, row.GetID())
+			}
+			rowErr = cmp.Or(rowErr, err)
+			return true
+		})
+		return cmp.Or(err, rowErr)
+	})
+	return ids, err
 }
 
 // keySearch is the search for key in the pack at ordinal.

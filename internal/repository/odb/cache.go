@@ -50,7 +50,7 @@ type CacheOptions struct {
 	DiskBytes int64
 	// Directory holds the disk cache, and SpoolDirectory temporary files; "" selects os.TempDir.
 	Directory, SpoolDirectory string
-	// OnUnreadableLayer, if not nil, receives the key of a pack of a view that a request found missing or damaged.
+	// OnUnreadableLayer, if not nil, receives the key of a pack of a layer, or of a file of a routing run, that a request found missing or damaged.
 	OnUnreadableLayer func(packKey string)
 	// DetectsCorruption is that of blockcache.Options.
 	DetectsCorruption bool
@@ -101,7 +101,9 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 }
 
 func (c *Cache) newReader(packs *packlist.List) *packreader.Reader {
-	return packreader.New(c.blocks, c.derived, packs)
+	reader := packreader.New(c.blocks, c.derived, packs)
+	reader.SetUnreadableRunHandler(c.options.OnUnreadableLayer)
+	return reader
 }
 
 // Seed caches a pack that this process has just stored, so that it need not be

@@ -82,6 +82,10 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 		checkCheckoutSet(f)
 		checkRepository(f)
 		checkPathIndex(newDeferringFixture(seed))
+		if seed < 3 {
+			coverRandomPacks(f)
+			checkWithRetries(f, f.NewCache(odb.CacheOptions{}))
+		}
 	}
 	checkJoinedLookup(newDeferringFixture(0))
 	for _, site := range listBatchCallSites(t) {

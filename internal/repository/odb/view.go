@@ -36,7 +36,7 @@ func (c *Cache) OpenView(state *repostate.State, refresh RefreshFunc) *View {
 
 // OpenPreferringView is OpenView for a view that searches preference first, until one of those packs is deleted or damaged.
 func (c *Cache) OpenPreferringView(state *repostate.State, refresh RefreshFunc, preference packlist.Preference) *View {
-	return Source{Packs: packlist.NewPreferring(state.Format, preference, c.orders.GetOrder(state.Packs, c.derived)), cache: c, refresh: refresh}.OpenView()
+	return Source{Packs: packlist.NewPreferring(state.Format, preference, c.orders.GetOrder(state.Packs, state.RoutingRuns, c.derived)), cache: c, refresh: refresh}.OpenView()
 }
 
 // Source identifies the packs of a View. It pins no data, so it may outlive a request.
@@ -74,7 +74,7 @@ func (s *View) IsOptimized() bool {
 }
 
 // Retry calls operation, and calls it again on a fresh state whenever it fails
-// because a pack was deleted or is damaged. Operation must create its object sets itself.
+// because a pack was deleted, is damaged or has no locations. Operation must create its object sets itself.
 func (s *View) Retry(ctx context.Context, operation func() error) error {
 	return s.retry(ctx, func(*packreader.Reader) error { return operation() })
 }
@@ -97,36 +97,45 @@ func (s *View) ReplaceReader(ctx context.Context, used *packreader.Reader, cause
 	if s.current.Load() != used {
 		return nil
 	}
+	packs, err := s.findOtherPacks(ctx, used.Packs, cause)
+	if err == nil {
+		s.current.CompareAndSwap(used, s.cache.newReader(packs))
+	}
+	return err
+}
+
+// findOtherPacks returns the list on which to repeat an operation that failed on used, or else an error that may be cause.
+func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause error) (*packlist.List, error) {
+	if detached, isDetached := errors.AsType[*packlist.DetachedError](cause); isDetached {
+		return used.LocatePacks(detached)
+	}
 	key, isUnreadable := FindUnreadablePack(cause)
-	isLive := containsPack(used.Packs.Live, key)
-	if isUnreadable && (containsPack(used.Packs.ListPreferred(), key) || !isLive && used.Packs.GetFirstLiveOrdinal() > len(used.Packs.ListPreferred())) {
-		isLayer := slices.ContainsFunc(used.Packs.ListPreferred(), func(listed *repostate.Pack) bool { return listed.Key == key && listed.IsLayer() })
+	isLive := containsPack(used.Live, key)
+	if isUnreadable && (containsPack(used.ListPreferred(), key) || !isLive && used.GetFirstLiveOrdinal() > len(used.ListPreferred())) {
+		isLayer := slices.ContainsFunc(used.ListPreferred(), func(listed *repostate.Pack) bool { return listed.Key == key && listed.IsLayer() })
 		if report := s.cache.options.OnUnreadableLayer; report != nil && isLayer {
 			report(key)
 		}
-		s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Live)))
-		return nil
+		return used.Reopen(used.Format, used.Live, used.GetRuns(), nil), nil
 	}
 	if s.refresh == nil || !isUnreadable || !isLive {
-		return cause
+		return nil, cause
 	}
-	unreadableKeys := used.Packs.UnreadableKeys
+	unreadableKeys := used.UnreadableKeys
 	if errors.Is(cause, ErrPackMissing) {
 		state, err := s.refresh(ctx)
 		if err != nil {
-			return fmt.Errorf("find the replacement of pack %s: %w", key, err)
+			return nil, fmt.Errorf("find the replacement of pack %s: %w", key, err)
 		}
 		if !containsPack(state.Packs, key) {
-			s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(state.Format, state.Packs, unreadableKeys...)))
-			return nil
+			return used.Reopen(state.Format, state.Packs, state.RoutingRuns, unreadableKeys), nil
 		}
 		cause = &blockcache.DamageError{Key: key, Description: fmt.Sprintf("live pack %s is not in the store", key)}
 	}
 	if slices.Contains(unreadableKeys, key) {
-		return cause
+		return nil, cause
 	}
-	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Live, append(slices.Clip(unreadableKeys), key)...)))
-	return nil
+	return used.Reopen(used.Format, used.Live, used.GetRuns(), append(slices.Clip(unreadableKeys), key)), nil
 }
 
 // FindUnreadablePack returns the key of the pack that err reports as missing, truncated or corrupted.
@@ -143,7 +152,8 @@ func FindUnreadablePack(err error) (key string, isFound bool) {
 // NeedsOtherPack reports whether the read that failed with err may succeed after View.ReplaceReader.
 func NeedsOtherPack(err error) bool {
 	_, isUnreadable := FindUnreadablePack(err)
-	return isUnreadable || errors.Is(err, ErrPackMissing)
+	_, isDetached := errors.AsType[*packlist.DetachedError](err)
+	return isUnreadable || isDetached || errors.Is(err, ErrPackMissing)
 }
 
 func containsPack(packs []*repostate.Pack, key string) bool {

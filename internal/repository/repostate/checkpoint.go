@@ -226,7 +226,7 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 // hasEqualHistory compares the fields that the log assigns. After a Reset, a pack may have other sequences in the same slot.
 func (p *Pack) hasEqualHistory(other *Pack) bool {
 	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt &&
-		p.Contents == other.Contents && p.FirstSlot == other.FirstSlot && p.IsPromoted == other.IsPromoted
+		p.Contents == other.Contents && p.FirstSlot == other.FirstSlot && p.IsPromoted == other.IsPromoted && p.Route == other.Route
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.

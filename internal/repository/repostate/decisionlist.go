@@ -88,7 +88,7 @@ func (o *Operation) fitsPushForm() bool {
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
 		} &&
 		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 &&
-		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil
+		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil && pack.Route == Route{}
 }
 
 func (w *fieldWriter) writeAcceptedPush(decision *Decision) {

@@ -154,7 +154,7 @@ func (c *Checkpoint) openRefs() error {
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
-	return metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
+	return metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
 		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) && slices.IsSorted(c.RemovedLFSObjects)
 }
@@ -175,7 +175,7 @@ func (o *Operation) isWellFormed() bool {
 		return false
 	}
 	change, _ := o.getChange()
-	return change != nil
+	return change != nil && (o.ReplaceRuns == nil || o.ReplaceRuns.isWellFormed())
 }
 
 func encodeValue(value any) []byte {

@@ -50,6 +50,7 @@ type Operation struct {
 	ReserveRef    *ReserveRef    `cbor:"25,keyasint,omitempty"`
 	Reset         *Reset         `cbor:"26,keyasint,omitempty"`
 	ReplaceLayers *ReplaceLayers `cbor:"35,keyasint,omitempty"`
+	ReplaceRuns   *ReplaceRuns   `cbor:"130,keyasint,omitempty"`
 	ReserveSlot   *ReserveSlot   `cbor:"32,keyasint,omitempty"`
 
 	SupersedeMerges   *SupersedeMerges   `cbor:"41,keyasint,omitempty"`
@@ -121,6 +122,8 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.SupersedeMerges, "supersede_merges"
 	case o.ReplaceLayers != nil:
 		return o.ReplaceLayers, "replace_layers"
+	case o.ReplaceRuns != nil:
+		return o.ReplaceRuns, "replace_runs"
 	case o.Reset != nil:
 		return o.Reset, "reset"
 	case o.ReserveSlot != nil:

@@ -32,6 +32,8 @@ type Pack struct {
 	IsPromoted bool `cbor:"70,keyasint,omitempty"`
 	// FirstSlot is set if the pack replaced others whose GetFirstSlot was known. It is the lowest of those.
 	FirstSlot uint64 `cbor:"110,keyasint,omitempty"`
+	// Route is set once a routing run has covered the pack.
+	Route Route `cbor:"130,keyasint,omitzero"`
 	// Sections is set only in the packs of a Layer.
 	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }

@@ -83,6 +83,8 @@ type Metadata struct {
 
 	// Packs holds the live packs, oldest first.
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
+	// RoutingRuns is the index of the packs that no merge will rewrite.
+	RoutingRuns RoutingRuns `cbor:"130,keyasint,omitempty"`
 	// LFSPrefixes holds the key prefixes under which LFSObjects are stored. They
 	// have no Base, Size or Summary. Pins protect an LFS prefix as they protect a pack.
 	LFSPrefixes []*Pack `cbor:"11,keyasint,omitempty"`

@@ -15,7 +15,8 @@ func (d UploadDigest) Xor(other UploadDigest) UploadDigest {
 // IsInDigest reports whether an acceptance of the operation changes SlotRecord.AcceptedDigest. The
 // excluded kinds change no ref, setting or live pack, and collection deletes some of their uploads at once.
 func (o *Operation) IsInDigest() bool {
-	return o.Fence == nil && o.Unpin == nil && o.ReleaseSource == nil && o.ReleaseLFSKeys == nil && o.ReserveRef == nil && o.ReplaceLayers == nil && o.ReserveSlot == nil && o.Reset == nil
+	return o.Fence == nil && o.Unpin == nil && o.ReleaseSource == nil && o.ReleaseLFSKeys == nil && o.ReserveRef == nil && o.ReplaceLayers == nil &&
+		o.ReplaceRuns == nil && o.ReserveSlot == nil && o.Reset == nil
 }
 
 // ComputeDigest returns the digest of the accepted decisions.

@@ -95,7 +95,7 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 	if needsFreshState {
 		infos, err = f.lookUpFresh(ctx, haves)
 	} else {
-		infos, err = f.objects.Lookup(ctx, haves)
+		infos, err = f.objects.LookupCommits(ctx, haves)
 	}
 	if errors.Is(err, odb.ErrDamaged) { // A have that is not found only makes the response larger.
 		infos, err = f.lookUpInReadablePacks(ctx, haves)

@@ -131,16 +131,16 @@ func (s *source) readRefs(ctx context.Context, read func(repostate.RefView)) err
 	return err
 }
 
-// lookUpFresh is View.Lookup, except that only fresh state can report an object as absent.
+// lookUpFresh is View.LookupCommits, except that only fresh state can report an object as absent.
 func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
-	infos, err := s.objects.Lookup(ctx, ids)
+	infos, err := s.objects.LookupCommits(ctx, ids)
 	if err != nil || s.cursor.IsFresh() || !slices.ContainsFunc(infos, odb.Info.IsAbsent) {
 		return infos, err
 	}
 	if err := s.refreshState(ctx); err != nil {
 		return nil, err
 	}
-	return s.objects.Lookup(ctx, ids)
+	return s.objects.LookupCommits(ctx, ids)
 }
 
 // lookUpInReadablePacks omits the packs that the request has found lost or damaged.

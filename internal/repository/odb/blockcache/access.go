@@ -176,7 +176,7 @@ func waitForBlocks(ctx context.Context, blocks []Span) error {
 	}
 	bypassSlowLoads(ctx, blocks, targets)
 	for index, block := range blocks {
-		if _, err := block.File.waitInChunk(ctx, targets[index], int(block.Offset%ChunkSize/BlockSize)); err != nil {
+		if err := block.File.awaitBlock(ctx, targets[index], int(block.Offset%ChunkSize/BlockSize)); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,8 @@ type Reader struct {
 	pacedSlot chan struct{}
 	// clock advances whenever the pinned bytes grow, and orders the pins by their last use.
 	clock atomic.Int64
+	// unreadableFiles holds each optional *File that is missing or damaged.
+	unreadableFiles sync.Map
 
 	mutex sync.Mutex
 	pins  []*chunkSlot

@@ -28,7 +28,7 @@ func VerifyCopies(ctx context.Context, objects *odb.View, ids []object.ID) (hold
 	}
 	packs := selection.Reader.Packs
 	for ordinal, pack := range packs.All() {
-		if selection.Members.IntersectsWithInterval(uint64(packs.GetStart(ordinal)), uint64(packs.GetStart(ordinal)+pack.ObjectCount)) {
+		if selection.Members.IntersectsWithInterval(uint64(packs.GetStart(ordinal)), uint64(packs.GetStart(ordinal+1))) {
 			holders = append(holders, pack)
 		}
 	}

@@ -1,27 +1,26 @@
 package packlist
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 )
+
+// maxWordsPerLocation bounds a dense bitmap. The few locations of a request may be spread over a billion.
+const maxWordsPerLocation = 8
 
 // NewBitmap is roaring.BitmapOf for many unordered locations.
 func NewBitmap(locations []Location) *roaring.Bitmap {
 	if len(locations) < 1024 {
 		return roaring.BitmapOf(locations...)
 	}
-	var dense DenseBitmap
+	wordCount := int(slices.Max(locations)/64) + 1
+	if wordCount > maxWordsPerLocation*len(locations) {
+		return roaring.BitmapOf(slices.Sorted(slices.Values(locations))...)
+	}
+	words := make([]uint64, wordCount)
 	for _, at := range locations {
-		dense.Add(at)
+		words[at/64] |= 1 << (at % 64)
 	}
-	return roaring.FromDense(dense, true)
-}
-
-// DenseBitmap collects many locations faster than a roaring.Bitmap.
-type DenseBitmap []uint64
-
-func (b *DenseBitmap) Add(at Location) {
-	if missingCount := int(at/64) + 1 - len(*b); missingCount > 0 {
-		*b = append(*b, make([]uint64, missingCount)...)
-	}
-	(*b)[at/64] |= 1 << (at % 64)
+	return roaring.FromDense(words, true)
 }

@@ -55,7 +55,7 @@ func TestSharedFilterRunsMatchThePrivateTable(t *testing.T) {
 		{nil, slices.Concat(uploads[:15], uploads[16:])},
 		{nil, slices.Concat(uploads[:16], uploads[17:])},
 	} {
-		shared := NewPreferring(object.SHA1, Preference{Packs: testCase.preferred}, NewOrder(testCase.live, cache))
+		shared := NewPreferring(object.SHA1, Preference{Packs: testCase.preferred}, NewOrder(testCase.live, nil, cache))
 		private := New(object.SHA1, slices.Concat(testCase.preferred, testCase.live))
 		for key := range uint32(keyLimit) {
 			require.NotEmpty(t, private.ListFilterMatches(key))
@@ -68,7 +68,7 @@ func TestNewListBuildsOnlyTheTablesOfChangedSlots(t *testing.T) {
 	uploads, cache := generateUploads(2*minSharedPackCount, 16, 1000), newCountingRunCache()
 	countBuilds := func(live []*repostate.Pack, preferred ...*repostate.Pack) int {
 		cache.buildCount = 0
-		NewPreferring(object.SHA1, Preference{Packs: preferred}, NewOrder(live, cache)).ListFilterMatches(0)
+		NewPreferring(object.SHA1, Preference{Packs: preferred}, NewOrder(live, nil, cache)).ListFilterMatches(0)
 		return cache.buildCount
 	}
 	require.Zero(t, countBuilds(uploads[:minSharedPackCount-1]))
@@ -94,7 +94,7 @@ func BenchmarkFirstLookups(b *testing.B) {
 			var orders OrderCache
 			b.ReportAllocs()
 			for b.Loop() {
-				list := NewPreferring(object.SHA1, Preference{Packs: []*repostate.Pack{uploads[rand.N(len(uploads))]}}, orders.GetOrder(uploads, cache))
+				list := NewPreferring(object.SHA1, Preference{Packs: []*repostate.Pack{uploads[rand.N(len(uploads))]}}, orders.GetOrder(uploads, nil, cache))
 				for range 30 {
 					list.ListFilterMatches(rand.Uint32())
 				}

@@ -21,28 +21,22 @@ type packGroup struct {
 	isUnfiltered bool
 	filters      *filterIndex
 	uploads      *uploadindex.View
+	// run is set if it covers the packs, which are then ordered by their Route.
+	run *repostate.RoutingRun
 }
 
-func newUnfilteredGroup(packs []*repostate.Pack) packGroup {
-	return packGroup{packs: packs, starts: computeStarts(packs), isUnfiltered: true}
+func (n *numbering) newUnfilteredGroup(packs []*repostate.Pack) packGroup {
+	return packGroup{packs: packs, starts: n.computeStarts(packs), isUnfiltered: true}
 }
 
 // newFilteredGroup accepts a nil runCache.
 func newFilteredGroup(packs []*repostate.Pack, runCache FilterRunCache) packGroup {
-	return packGroup{packs: packs, starts: computeStarts(packs), filters: newFilterIndex(packs, runCache)}
+	return packGroup{packs: packs, starts: new(numbering).computeStarts(packs), filters: newFilterIndex(packs, runCache)}
 }
 
 func newUploadGroup(uploads *uploadindex.View) packGroup {
 	packs, starts := uploads.ListUploads()
 	return packGroup{packs: packs, starts: starts, uploads: uploads}
-}
-
-func computeStarts(packs []*repostate.Pack) []Location {
-	starts := make([]Location, len(packs)+1)
-	for index, listed := range packs {
-		starts[index+1] = starts[index] + listed.ObjectCount
-	}
-	return starts
 }
 
 func (g *packGroup) getStart(index int) Location { return g.starts[index] + g.offset }
@@ -110,11 +104,17 @@ func (l groupList) countLocations() Location {
 	return last.getStart(len(last.packs))
 }
 
-// countUnfilteredPacks returns the number of packs before the first group that selects by key.
-func (l groupList) countUnfilteredPacks() int {
-	for index := range l {
-		if !l[index].isUnfiltered {
-			return l[index].firstOrdinal
+// countUnfilteredPacks returns the number of packs before the first group that selects by key and, if mayBeDetached, the first pack without locations.
+func (l groupList) countUnfilteredPacks(mayBeDetached bool) int {
+	for groupIndex := range l {
+		group := &l[groupIndex]
+		if !group.isUnfiltered {
+			return group.firstOrdinal
+		}
+		for index := 0; mayBeDetached && index < len(group.packs); index++ {
+			if group.starts[index+1]-group.starts[index] != group.packs[index].ObjectCount {
+				return group.firstOrdinal + index
+			}
 		}
 	}
 	return l.countPacks()

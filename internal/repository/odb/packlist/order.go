@@ -24,8 +24,13 @@ type Order struct {
 	live []*repostate.Pack
 	// The trusted packs are filtered, and segments and merged without a filter. merged includes the large pushes.
 	trusted, condemned packClasses
-	runCache           FilterRunCache
+	// covered has the trusted packs of each of runs. trusted lacks them.
+	runs      repostate.RoutingRuns
+	covered   [][]*repostate.Pack
+	numbering numbering
+	runCache  FilterRunCache
 
+	getCoveredGroups func() []packGroup
 	// getBySize returns the order for a walk of history: the segments and the merged packs, each by descending size, and then the filtered packs.
 	getBySize func() *liveSequence
 	// getSegmentsFirst returns the order for objects that an index lacks, which are old, or just older than that index.
@@ -49,34 +54,56 @@ func (c *packClasses) addPack(added *repostate.Pack) {
 }
 
 // NewOrder returns the Order of live. runCache may be nil.
-func NewOrder(live []*repostate.Pack, runCache FilterRunCache) *Order {
-	o := &Order{live: live, runCache: runCache}
-	for _, candidate := range live {
-		if candidate.Condemned {
-			o.condemned.addPack(candidate)
-		} else {
-			o.trusted.addPack(candidate)
-		}
-	}
+func NewOrder(live []*repostate.Pack, runs repostate.RoutingRuns, runCache FilterRunCache) *Order {
+	return newOrder(live, runs, runCache, nil)
+}
+
+func newOrder(live []*repostate.Pack, runs repostate.RoutingRuns, runCache FilterRunCache, addedCounts map[string]uint32) *Order {
+	o := &Order{live: live, runs: runs, covered: make([][]*repostate.Pack, len(runs)), runCache: runCache}
+	o.numbering = newNumbering(live, o.classifyPacks(), addedCounts)
+	o.getCoveredGroups = sync.OnceValue(o.newCoveredGroups)
 	getFiltered := sync.OnceValue(func() packGroup { return newFilteredGroup(o.trusted.filtered, runCache) })
 	o.getBySize = sync.OnceValue(func() *liveSequence {
-		return o.newSequence(newUnfilteredGroup(sortBySize(o.trusted.segments, o.trusted.merged)), getFiltered())
+		return o.newSequence(o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments, o.trusted.merged)), getFiltered())
 	})
 	o.getSegmentsFirst = sync.OnceValue(func() *liveSequence {
-		sequence := o.newSequence(newUnfilteredGroup(sortBySize(o.trusted.segments)), getFiltered(), newUnfilteredGroup(o.listNewestMerged()))
+		sequence := o.newSequence(o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments)), getFiltered(), o.numbering.newUnfilteredGroup(o.listNewestMerged()))
 		sequence.isByAge = true
 		return sequence
 	})
 	o.getNewestFirst = sync.OnceValue(func() *liveSequence {
 		segments, merged := sortBySize(o.trusted.segments), o.listNewestMerged()
 		if !o.hasManyMergedPacks() {
-			return o.newSequence(getFiltered(), newUnfilteredGroup(slices.Concat(sortBySize(merged), segments)))
+			return o.newSequence(getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(sortBySize(merged), segments)))
 		}
-		sequence := o.newSequence(getFiltered(), newUnfilteredGroup(slices.Concat(merged[:NewestPackCount], segments, merged[NewestPackCount:])))
+		sequence := o.newSequence(getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(merged[:NewestPackCount], segments, merged[NewestPackCount:])))
 		sequence.isByAge = true
 		return sequence
 	})
 	return o
+}
+
+// classifyPacks returns the number of objects.
+func (o *Order) classifyPacks() (objectCount int64) {
+	runID, runIndex := uint64(0), -1
+	for _, candidate := range o.live {
+		if objectCount += int64(candidate.ObjectCount); candidate.Route.RunID != 0 && candidate.Route.RunID != runID {
+			runID, runIndex = candidate.Route.RunID, o.runs.FindRun(candidate.Route.RunID)
+		}
+		switch {
+		case candidate.Condemned:
+			o.condemned.addPack(candidate)
+		case candidate.Route.RunID != 0 && runIndex >= 0:
+			o.covered[runIndex] = append(o.covered[runIndex], candidate)
+		default:
+			o.trusted.addPack(candidate)
+		}
+	}
+	return objectCount
+}
+
+func (o *Order) hasDetachedPacks() bool {
+	return o.numbering.firstSlot > 0 || o.numbering.firstSegmentSlot > 0
 }
 
 func (o *Order) hasManyMergedPacks() bool { return len(o.trusted.merged) > MaxQuietPackCount }
@@ -114,12 +141,12 @@ func sortBySize(classes ...[]*repostate.Pack) []*repostate.Pack {
 	return sorted
 }
 
-// liveSequence is the live packs in one search order, numbered from 0. The condemned ones follow the trusted ones.
+// liveSequence is the live packs in one search order, numbered from 0. The trusted ones end with the covered ones, and the condemned ones follow.
 type liveSequence struct {
 	// order stays in its OrderCache while a list uses the sequence.
-	order                       *Order
-	groups                      groupList
-	trustedCount, readableCount int
+	order                                       *Order
+	groups                                      groupList
+	uncoveredCount, trustedCount, readableCount int
 	// isByAge means that the merged packs are ordered newest first.
 	isByAge          bool
 	getOrdinalsByKey func() map[string]int
@@ -129,8 +156,9 @@ type liveSequence struct {
 
 func (o *Order) newSequence(trusted ...packGroup) *liveSequence {
 	s := &liveSequence{order: o, groups: groupList{}.appendGroups(trusted...)}
+	s.uncoveredCount, s.groups = s.groups.countPacks(), s.groups.appendGroups(o.getCoveredGroups()...)
 	s.trustedCount, s.readableCount = s.groups.countPacks(), len(o.live)
-	for _, group := range []packGroup{newUnfilteredGroup(sortBySize(o.condemned.segments, o.condemned.merged)), newFilteredGroup(o.condemned.filtered, o.runCache)} {
+	for _, group := range []packGroup{o.numbering.newUnfilteredGroup(sortBySize(o.condemned.segments, o.condemned.merged)), newFilteredGroup(o.condemned.filtered, o.runCache)} {
 		group.isCondemned = true
 		s.groups = s.groups.appendGroups(group)
 	}
@@ -155,16 +183,17 @@ type OrderCache struct {
 }
 
 // GetOrder returns the Order of live, which must not change afterwards. runCache must be the same in every call.
-func (c *OrderCache) GetOrder(live []*repostate.Pack, runCache FilterRunCache) *Order {
+func (c *OrderCache) GetOrder(live []*repostate.Pack, runs repostate.RoutingRuns, runCache FilterRunCache) *Order {
 	if len(live) < minSharedPackCount {
-		return NewOrder(live, runCache)
+		return NewOrder(live, runs, runCache)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := &c.orders[live[len(live)-1].Slot%orderCacheSize]
 	order := cached.Value()
-	if order == nil || !slices.Equal(order.live, live) {
-		order = NewOrder(live, runCache)
+	isSameArray := order != nil && len(order.live) == len(live) && &order.live[0] == &live[0]
+	if order == nil || !isSameArray && !slices.Equal(order.live, live) || !slices.Equal(order.runs, runs) {
+		order = NewOrder(live, runs, runCache)
 		*cached = weak.Make(order)
 	}
 	return order

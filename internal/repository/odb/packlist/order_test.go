@@ -44,7 +44,7 @@ func TestPreferringListEqualsAListOfTheLivePacksWithAPrefix(t *testing.T) {
 		uploads := generateUploads(rapid.IntRange(0, 5).Draw(t, "indexed count"), 1, keyLimit)
 		expected, prefixCount := New(object.SHA1, live), len(preferred)+len(uploads)
 
-		list := NewPreferring(object.SHA1, Preference{Packs: slices.Repeat(preferred, 2), Uploads: newView(uploads)}, NewOrder(live, nil))
+		list := NewPreferring(object.SHA1, Preference{Packs: slices.Repeat(preferred, 2), Uploads: newView(uploads)}, NewOrder(live, nil, nil))
 		require.True(t, slices.Equal(slices.Concat(preferred, uploads, listPacks(expected)), listPacks(list)))
 		require.Equal(t, prefixCount+expected.CountTrustedPacks(), list.CountTrustedPacks())
 		key := rapid.Uint32Max(keyLimit).Draw(t, "key")
@@ -59,7 +59,7 @@ func TestPreferringListEqualsAListOfTheLivePacksWithAPrefix(t *testing.T) {
 		}
 		detached := list.DetachIndex(keptOrdinals)
 		require.Equal(t, list.CountPacks()-len(uploads)+len(keptOrdinals), detached.CountPacks())
-		for ordinal, start := range computeStarts(listPacks(list)) {
+		for ordinal, start := range new(numbering).computeStarts(listPacks(list)) {
 			if require.Equal(t, start, list.GetStart(ordinal)); ordinal == list.CountPacks() || list.GetPack(ordinal).ObjectCount == 0 {
 				continue
 			}
@@ -79,7 +79,7 @@ func TestPreferringListEqualsAListOfTheLivePacksWithAPrefix(t *testing.T) {
 func TestNewListAllocatesNothingPerLivePackOrIndexedUpload(t *testing.T) {
 	measureBytes := func(packCount int) int64 {
 		uploads := generateUploads(packCount, 10, 1<<31)
-		preference, order := Preference{Packs: uploads[:2], Uploads: newView(uploads)}, NewOrder(uploads, nil)
+		preference, order := Preference{Packs: uploads[:2], Uploads: newView(uploads)}, NewOrder(uploads, nil, nil)
 		NewPreferring(object.SHA1, preference, order)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -93,12 +93,12 @@ func TestNewListAllocatesNothingPerLivePackOrIndexedUpload(t *testing.T) {
 func TestOrderIsSharedOnlyForEqualLargeSetsOfPacks(t *testing.T) {
 	var cache OrderCache
 	packs := generateUploads(minSharedPackCount+1, 10, 1000)
-	order := cache.GetOrder(packs[1:], nil)
+	order := cache.GetOrder(packs[1:], nil, nil)
 	var requests sync.WaitGroup
 	for range 4 {
-		requests.Go(func() { assert.Same(t, order, cache.GetOrder(slices.Clone(packs[1:]), nil)) })
+		requests.Go(func() { assert.Same(t, order, cache.GetOrder(slices.Clone(packs[1:]), nil, nil)) })
 	}
 	requests.Wait()
-	assert.NotSame(t, order, cache.GetOrder(slices.Concat(packs[:1], packs[2:]), nil))
-	assert.NotSame(t, cache.GetOrder(packs[2:], nil), cache.GetOrder(slices.Clone(packs[2:]), nil))
+	assert.NotSame(t, order, cache.GetOrder(slices.Concat(packs[:1], packs[2:]), nil, nil))
+	assert.NotSame(t, cache.GetOrder(packs[2:], nil, nil), cache.GetOrder(slices.Clone(packs[2:]), nil, nil))
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Location numbers the entries of a List, pack after pack. An object that is in several packs is
-// always known by its lowest location: that in the first of List.VisitCandidates that has it.
+// always known by its lowest location: that in the first pack that a search finds it in.
 type Location = uint32
 
 // NoLocation stands for an absent object.
@@ -46,6 +46,15 @@ type List struct {
 
 // New returns the live packs of a state, in the order of Order.getBySize.
 func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string) *List {
+	return newList(format, live, nil, unreadableKeys, nil)
+}
+
+// Reopen is New for a request that has failed on l. It uses runs, and the packs that the request has located stay so.
+func (l *List) Reopen(format object.Format, live []*repostate.Pack, runs repostate.RoutingRuns, unreadableKeys []string) *List {
+	return newList(format, live, runs, unreadableKeys, l.live.order.numbering.addedCounts)
+}
+
+func newList(format object.Format, live []*repostate.Pack, runs repostate.RoutingRuns, unreadableKeys []string, addedCounts map[string]uint32) *List {
 	var readable, unreadable []*repostate.Pack
 	for _, candidate := range live {
 		if slices.Contains(unreadableKeys, candidate.Key) {
@@ -54,8 +63,8 @@ func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string)
 			readable = append(readable, candidate)
 		}
 	}
-	sequence := NewOrder(readable, nil).getBySize()
-	sequence.groups = sequence.groups.appendGroups(NewOrder(unreadable, nil).getBySize().groups...)
+	sequence := newOrder(readable, runs, nil, addedCounts).getBySize()
+	sequence.groups = sequence.groups.appendGroups(NewOrder(unreadable, nil, nil).getBySize().groups...)
 	list := &List{Format: format, Live: live, UnreadableKeys: unreadableKeys}
 	list.appendLivePacks(sequence)
 	return list
@@ -64,7 +73,7 @@ func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string)
 func (l *List) appendLivePacks(sequence *liveSequence) {
 	l.live, l.firstLiveOrdinal = sequence, l.CountPacks()
 	l.groups = l.groups.appendGroups(sequence.groups...)
-	l.unfilteredCount = min(l.groups.countUnfilteredPacks(), l.CountTrustedPacks())
+	l.unfilteredCount = min(l.groups.countUnfilteredPacks(sequence.order.hasDetachedPacks()), l.CountTrustedPacks())
 	if l.firstLiveOrdinal > 0 {
 		l.unfilteredCount = min(l.unfilteredCount, len(l.preferred))
 	}
@@ -83,7 +92,7 @@ func (l *List) GetMemorySize() int { return 200 * l.CountPacks() }
 func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
 	list := *l
 	list.Format, list.preferred = format, nil
-	list.groups = groupList{}.appendGroups(newUnfilteredGroup([]*repostate.Pack{first})).appendGroups(l.groups...)
+	list.groups = groupList{}.appendGroups(new(numbering).newUnfilteredGroup([]*repostate.Pack{first})).appendGroups(l.groups...)
 	list.firstLiveOrdinal, list.unfilteredCount = l.firstLiveOrdinal+1, l.unfilteredCount+1
 	return &list
 }
@@ -112,7 +121,9 @@ func (l *List) All() iter.Seq2[int, *repostate.Pack] {
 
 // HasSamePacks reports whether each location means the same entry in l and in other.
 func (l *List) HasSamePacks(other *List) bool {
-	return l == other || slices.EqualFunc(l.groups, other.groups, func(a, b packGroup) bool { return a.uploads == b.uploads && slices.Equal(a.packs, b.packs) })
+	return l == other || slices.EqualFunc(l.groups, other.groups, func(a, b packGroup) bool {
+		return a.uploads == b.uploads && slices.Equal(a.packs, b.packs) && (a.uploads != nil || slices.Equal(a.starts, b.starts))
+	})
 }
 
 // GetStart returns the first location of the pack at ordinal or, from CountPacks on, the number of locations.
@@ -138,9 +149,10 @@ func (l *List) JoinLocation(ordinal int, position uint32, isFound bool) Location
 	return l.GetStart(ordinal) + position
 }
 
-// GetLaterTableBytes returns the size of the lookup tables of all live packs but the first.
+// GetLaterTableBytes returns the size of the lookup tables of all live packs but the first and the covered ones.
 func (l *List) GetLaterTableBytes() int64 {
-	return int64(l.groups.countLocations()-l.GetStart(max(l.firstLiveOrdinal, 1))) * storedpack.LookupBytesPerObject
+	coveredCount := l.GetStart(l.CountTrustedPacks()) - l.GetStart(l.CountUncoveredPacks())
+	return max(int64(l.groups.countLocations()-l.GetStart(max(l.firstLiveOrdinal, 1)))-int64(coveredCount), 0) * storedpack.LookupBytesPerObject
 }
 
 // RemoveFirstPack returns the members of locations that are not in the first pack.
@@ -152,7 +164,7 @@ func (l *List) RemoveFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
 
 // VisitCandidates calls visit, until it returns false, with the ascending
 // ordinals of the packs that may have an ID with the given key: those without
-// a filter, and those whose filter matches.
+// a filter, and those whose filter matches. It omits those of IterateCovered.
 func (l *List) VisitCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
 	l.VisitCandidatesBelow(key, math.MaxInt, visit)
 }
@@ -161,6 +173,15 @@ func (l *List) VisitCandidates(key uint32, visit func(ordinal int, isFilterMatch
 func (l *List) VisitCandidatesBelow(key uint32, endOrdinal int, visit func(ordinal int, isFilterMatch bool) bool) {
 	for index := range l.groups {
 		if group := &l.groups[index]; group.firstOrdinal >= endOrdinal || !group.visitCandidates(key, endOrdinal, visit) {
+			return
+		}
+	}
+}
+
+// VisitUntrustedCandidates is VisitCandidates for the ordinals from CountTrustedPacks on.
+func (l *List) VisitUntrustedCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
+	for index := range l.groups {
+		if group := &l.groups[index]; group.firstOrdinal >= l.CountTrustedPacks() && !group.visitCandidates(key, math.MaxInt, visit) {
 			return
 		}
 	}

@@ -58,7 +58,7 @@ func groupByFilter(packs []*repostate.Pack) (groups []packGroup) {
 		if isFiltered {
 			groups = append(groups, newFilteredGroup(packs[:count], nil))
 		} else {
-			groups = append(groups, newUnfilteredGroup(packs[:count]))
+			groups = append(groups, new(numbering).newUnfilteredGroup(packs[:count]))
 		}
 		packs = packs[count:]
 	}
@@ -120,6 +120,9 @@ func (l *List) FindOrdinal(searched *repostate.Pack) (ordinal int, isFound bool)
 				return ordinal, true
 			}
 		}
+	}
+	if ordinal, isFound = l.findCoveredOrdinal(searched); isFound {
+		return ordinal, true
 	}
 	ordinal, isFound = l.live.getOrdinalsByKey()[searched.Key]
 	return l.firstLiveOrdinal + ordinal, isFound

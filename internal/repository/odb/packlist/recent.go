@@ -20,7 +20,9 @@ const (
 func (l *List) IsBusy() bool { return l.isBusy }
 
 // IsQuiet reports whether the live packs are few and stable enough for speculative reads in any of them.
-func (l *List) IsQuiet() bool { return !l.isBusy && len(l.Live) <= MaxQuietPackCount }
+func (l *List) IsQuiet() bool {
+	return !l.isBusy && !l.HasCoveredPacks() && len(l.Live) <= MaxQuietPackCount
+}
 
 // HasManyMergedPacks reports whether more than MaxQuietPackCount trusted packs are neither optimized nor filtered.
 func (l *List) HasManyMergedPacks() bool { return l.live.order.hasManyMergedPacks() }
@@ -28,7 +30,7 @@ func (l *List) HasManyMergedPacks() bool { return l.live.order.hasManyMergedPack
 // PrefersRecentPacks reports whether the list has only live packs, of which the first probably lack a recent object:
 // they are several segments, or many merged packs, or the repository is busy. Each would cost a read.
 func (l *List) PrefersRecentPacks() bool {
-	return l.firstLiveOrdinal == 0 && !l.live.isByAge && (l.isBusy || l.HasManyMergedPacks() || l.CountOptimizedPacks() >= 2)
+	return l.firstLiveOrdinal == 0 && !l.live.isByAge && (l.isBusy || l.HasManyMergedPacks() || l.HasCoveredPacks() || l.CountOptimizedPacks() >= 2)
 }
 
 // recentPacks holds ordinals of the trusted packs without a filter.

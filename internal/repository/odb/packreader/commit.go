@@ -81,7 +81,11 @@ func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packli
 			unknownIDs, unknownIndexes = append(unknownIDs, id), append(unknownIndexes, index)
 		}
 	}
-	located, err := c.locator.locateAnyCopies(ctx, unknownIDs)
+	commitLocator := c.locator.ForCommits()
+	located, err := commitLocator.locateAnyCopies(ctx, unknownIDs)
+	if err == nil && commitLocator != c.locator && slices.Contains(located, packlist.NoLocation) { // The caller may report another type.
+		located, err = c.locator.locateAnyCopies(ctx, unknownIDs)
+	}
 	for index, at := range located {
 		locations[unknownIndexes[index]] = at
 	}

@@ -13,6 +13,7 @@ import (
 // of a batch. It never starts a load, and is not safe for concurrent use.
 type CommitProbe struct {
 	commits *CommitReader
+	locator *Locator
 	access  *blockcache.Access
 	record  storedpack.Commit
 	// parentLocations backs the result of TryRead.
@@ -21,7 +22,7 @@ type CommitProbe struct {
 
 // NewProbe returns a probe of the commits of c.
 func (c *CommitReader) NewProbe(ctx context.Context) *CommitProbe {
-	return &CommitProbe{commits: c, access: c.index.Blocks.NewAccess(ctx).NewProbe()}
+	return &CommitProbe{commits: c, locator: c.locator.ForCommits(), access: c.index.Blocks.NewAccess(ctx).NewProbe()}
 }
 
 // TryRead reads the commit id, which is at a location or, for NoLocation, must be searched.
@@ -42,19 +43,19 @@ func (p *CommitProbe) TryRead(id object.ID, at packlist.Location) (commit Commit
 		p.parentLocations = append(p.parentLocations, packs.JoinLocation(ordinal, parent, parent < packs.GetPack(ordinal).ObjectCount))
 	}
 	if ordinal > 0 { // A later search would have to read the tables of the packs before it.
-		p.commits.locator.commitLocations.Store(id, at)
+		p.locator.commitLocations.Store(id, at)
 	}
 	return commit, p.parentLocations, err == nil
 }
 
 func (p *CommitProbe) tryLocate(id object.ID) packlist.Location {
-	if at, isKnown := p.commits.locator.commitLocations.Load(id); isKnown {
+	if at, isKnown := p.locator.commitLocations.Load(id); isKnown {
 		return at.(packlist.Location)
 	}
 	var row storedpack.Row
-	if at, _ := p.commits.locator.locateRecent(p.access, &id, &row); at != packlist.NoLocation {
+	if at, _ := p.locator.locateRecent(p.access, &id, &row); at != packlist.NoLocation {
 		return at
 	}
-	at, _ := p.commits.locator.Locate(p.access, &id, &row) // It is NoLocation after an error.
+	at, _ := p.locator.Locate(p.access, &id, &row) // It is NoLocation after an error.
 	return at
 }

@@ -19,6 +19,7 @@ import (
 type chainFollower struct {
 	ChainLimits
 	commits *CommitReader
+	locator *Locator
 	// chains holds each start commit and then its first-parent ancestors.
 	chains [][]packlist.Location
 	links  []packLink
@@ -42,7 +43,7 @@ type packLink struct {
 
 // ListFirstParents returns for each of starts a chain of that commit and its first-parent ancestors.
 func (c *CommitReader) ListFirstParents(ctx context.Context, starts []packlist.Location, limits ChainLimits) ([][]packlist.Location, error) {
-	f := chainFollower{ChainLimits: limits, commits: c, chains: make([][]packlist.Location, len(starts))}
+	f := chainFollower{ChainLimits: limits, commits: c, locator: c.locator.ForCommits(), chains: make([][]packlist.Location, len(starts))}
 	for index, at := range starts {
 		f.chains[index] = []packlist.Location{at}
 	}
@@ -92,16 +93,17 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 	if expectedID, err = stored.ReadReference(access, f.record.Parents[0]); err != nil {
 		return packlist.NoLocation, expectedID, err
 	}
-	key := storedpack.GetKey(&expectedID)
-	ordinals := f.commits.locator.listNearestCandidates(key, stored.File.Tag)
+	ordinals := f.locator.listNearestCandidates(storedpack.GetKey(&expectedID), stored.File.Tag)
 	// A match in a table that is in memory makes the other tables unnecessary.
-	parent, err = f.commits.locator.locateAnyKey(access.NewProbe(), ordinals, key)
+	parent, err = f.locator.locateAnyKey(access.NewProbe(), ordinals, &expectedID)
 	switch {
 	case !errors.Is(err, blockcache.ErrDeferred):
 	case stored.Filter != nil && f.commits.index.Packs.HasIndex(): // From upload to upload, each link would cost a round trip.
 		err = nil
+	case f.commits.index.Packs.IsCovered(stored.File.Tag): // A parent was pushed earlier, and the uncovered packs are newer.
+		parent, err = f.locator.locateAnyKey(access, nil, &expectedID)
 	default:
-		parent, err = f.commits.locator.locateAnyKey(access, ordinals, key)
+		parent, err = f.locator.locateAnyKey(access, ordinals, &expectedID)
 	}
 	return parent, expectedID, err
 }
@@ -131,7 +133,7 @@ func (f *chainFollower) confirmLinks(ctx context.Context) error {
 			return err
 		}
 		if chain := &f.chains[link.chainIndex]; row.HasID(&link.expectedID) {
-			f.commits.locator.commitLocations.Store(link.expectedID, at)
+			f.locator.commitLocations.Store(link.expectedID, at)
 		} else {
 			*chain = (*chain)[:min(len(*chain), link.memberIndex)]
 		}

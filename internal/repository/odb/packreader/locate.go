@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -27,12 +28,30 @@ type Locator struct {
 	index      *Index
 	prefetcher *Prefetcher
 	derived    *DerivedCache
+	*searchState
+	// routingTable selects what a search finds in the covered packs.
+	routingTable routing.Table
+	// searchesRecentFirst makes a search for any copy start with locateRecent.
+	searchesRecentFirst bool
+}
+
+// searchState is shared by the locators of a Reader.
+type searchState struct {
+	routes routing.Reader
 	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
 	commitLocations sync.Map
 	// nearestPacks maps an ordinal to its packlist.List.ListNearestPacks.
 	nearestPacks sync.Map
-	// searchesRecentFirst makes a search for any copy start with locateRecent.
-	searchesRecentFirst bool
+}
+
+// ForCommits returns a Locator that may take an object for absent unless it is a commit or a tag. It reads far less of the routing index.
+func (l *Locator) ForCommits() *Locator {
+	if !l.index.Packs.HasCoveredPacks() {
+		return l
+	}
+	restricted := *l
+	restricted.routingTable = routing.Commits
+	return &restricted
 }
 
 // packSearch returns the location of an object in the pack at ordinal, or NoLocation.
@@ -40,7 +59,7 @@ type packSearch func(access *blockcache.Access, ordinal int) (packlist.Location,
 
 // locate returns the lowest location of id and sets row to its row, or returns NoLocation.
 func (l *Locator) Locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
-	return l.searchPacks(access, storedpack.GetKey(id), func(access *blockcache.Access, ordinal int) (packlist.Location, error) {
+	return l.searchPacks(access, id, row, func(access *blockcache.Access, ordinal int) (packlist.Location, error) {
 		return l.LocateInPack(access, ordinal, id, row)
 	})
 }
@@ -51,6 +70,9 @@ func (l *Locator) LocateInPack(access *blockcache.Access, ordinal int, id *objec
 		return packlist.NoLocation, err
 	}
 	position, isFound, err := stored.FindPosition(access, storedpack.GetKey(id), stored.ObjectCount, func(position uint32) (bool, error) {
+		if err := l.index.Packs.CheckLocated(ordinal); err != nil {
+			return false, err
+		}
 		if err := l.index.requireRowAndEntry(access, l.index.Packs.JoinLocation(ordinal, position, true)); err != nil {
 			return false, err
 		}
@@ -66,22 +88,33 @@ func (l *Locator) locateKeyInPack(access *blockcache.Access, ordinal int, key ui
 		return packlist.NoLocation, err
 	}
 	position, isFound, err := stored.FindKey(access, key)
-	return l.index.Packs.JoinLocation(ordinal, position, isFound), err
+	if isFound {
+		err = l.index.Packs.CheckLocated(ordinal)
+	}
+	return l.index.Packs.JoinLocation(ordinal, position, isFound && err == nil), err
 }
 
-// searchPacks returns the first result of search in the packs that may have key.
-func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search packSearch) (at packlist.Location, err error) {
+// searchPacks returns the first result of search in the packs that may have id. In the covered packs, it uses locateCovered with row instead.
+func (l *Locator) searchPacks(access *blockcache.Access, id *object.ID, row *storedpack.Row, search packSearch) (at packlist.Location, err error) {
+	packs, key := l.index.Packs, storedpack.GetKey(id)
 	if at = l.searchMemory(access, key, search); at != packlist.NoLocation {
 		return at, nil
 	}
 	lastOrdinal := 0
-	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
+	visit := func(ordinal int, _ bool) bool {
 		lastOrdinal = ordinal
 		at, err = search(access, ordinal)
 		return at == packlist.NoLocation && err == nil
-	})
-	if at == packlist.NoLocation && err != nil && errors.Is(err, blockcache.ErrDeferred) {
-		l.requestLaterCandidates(access, key, lastOrdinal, search)
+	}
+	packs.VisitCandidatesBelow(key, packs.CountUncoveredPacks(), visit)
+	if at == packlist.NoLocation && err == nil {
+		if at, err = l.locateCovered(access, id, row); at != packlist.NoLocation || err != nil {
+			return at, err
+		}
+		packs.VisitUntrustedCandidates(key, visit)
+	}
+	if at == packlist.NoLocation && errors.Is(err, blockcache.ErrDeferred) && l.requestLaterCandidates(access, key, lastOrdinal, search) {
+		_, _ = l.locateCoveredCommit(access, id, nil)
 	}
 	return at, err
 }
@@ -106,11 +139,13 @@ func (l *Locator) searchMemory(access *blockcache.Access, key uint32, search pac
 // requestLaterCandidates makes the packs after deferredOrdinal that may have key
 // load in the same round. A key in several small packs is skipped: it is a
 // popular base that completed thin packs, so an earlier pack has it too.
-func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, deferredOrdinal int, search packSearch) {
+// It reports whether the routing runs should load as well.
+func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, deferredOrdinal int, search packSearch) (needsRuns bool) {
 	packs, likelyCount := l.index.Packs, l.prefetcher.countLikelyPacks(deferredOrdinal)
 	if likelyCount <= deferredOrdinal+1 {
-		return
+		return false
 	}
+	needsRuns = likelyCount > packs.CountUncoveredPacks()
 	var matches []int
 	searchedCount, speculatedCount := 0, 0
 	packs.VisitCandidatesBelow(key, likelyCount, func(ordinal int, isFilterMatch bool) bool {
@@ -126,11 +161,13 @@ func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, 
 		}
 		at, _ := search(access, ordinal)
 		speculatedCount++
+		needsRuns = needsRuns && at == packlist.NoLocation
 		return at == packlist.NoLocation && !isFilterMatch && (!packs.SearchesByAge() || speculatedCount < packs.GetSpeculationLimit(searchedCount))
 	})
 	if len(matches) == 1 {
 		_, _ = search(access, matches[0])
 	}
+	return needsRuns && len(matches) == 0
 }
 
 // RequireLocation is locate with ErrNotFound for an absent object.
@@ -145,15 +182,18 @@ func (l *Locator) RequireLocation(access *blockcache.Access, id object.ID, row *
 // NewNotFoundError returns an error that wraps ErrNotFound and names id.
 func NewNotFoundError(id object.ID) error { return fmt.Errorf("%w: %s", ErrNotFound, id) }
 
-// locateAnyKey returns a location of an ID that starts with key in one of the
-// packs at ordinals, or NoLocation. It searches on past the packs that are deferred.
-func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, key uint32) (_ packlist.Location, resultErr error) {
+// locateAnyKey returns a location of an ID with the key of id in one of the
+// packs at ordinals or in a covered pack, or NoLocation. It searches on past the packs that are deferred.
+func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, id *object.ID) (_ packlist.Location, resultErr error) {
 	for _, ordinal := range ordinals {
-		at, err := l.locateKeyInPack(access, ordinal, key)
+		at, err := l.locateKeyInPack(access, ordinal, storedpack.GetKey(id))
 		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
 			return at, err
 		}
 		resultErr = cmp.Or(resultErr, err)
+	}
+	if at, err := l.locateCovered(access, id, nil); at != packlist.NoLocation || resultErr == nil {
+		return at, err
 	}
 	return packlist.NoLocation, resultErr
 }

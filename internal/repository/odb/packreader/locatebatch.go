@@ -1,6 +1,7 @@
 package packreader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -74,12 +75,17 @@ func (s *batchSearch) findCandidates(ctx context.Context) error {
 	if err := s.joinTables(ctx, joinedCount); err != nil {
 		return err
 	}
-	return s.locator.index.Blocks.RunBatch(ctx, len(s.keys), func(access *blockcache.Access, item int) error {
+	var detached detachedPacks
+	row := &s.row
+	if !s.comparesRows {
+		row = nil
+	}
+	err := s.locator.index.Blocks.RunBatch(ctx, len(s.keys), func(access *blockcache.Access, item int) error {
 		key, index := s.keys[item].GetRank(), s.keys[item].GetIndex()
 		if s.candidates[index] <= s.locator.index.Packs.GetStart(joinedCount) {
 			return nil
 		}
-		at, err := s.locator.searchPacks(access, key, func(access *blockcache.Access, ordinal int) (packlist.Location, error) {
+		at, err := s.locator.searchPacks(access, &s.ids[index], row, func(access *blockcache.Access, ordinal int) (packlist.Location, error) {
 			switch {
 			case ordinal < joinedCount:
 				return packlist.NoLocation, nil
@@ -93,8 +99,9 @@ func (s *batchSearch) findCandidates(ctx context.Context) error {
 			return at, err
 		})
 		s.candidates[index] = min(s.candidates[index], at)
-		return err
+		return detached.absorbError(err)
 	})
+	return cmp.Or(err, detached.getError())
 }
 
 // VisitCandidates calls visit for the candidates that have their ID, and keeps the keys of the others.

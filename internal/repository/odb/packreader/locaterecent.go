@@ -1,6 +1,7 @@
 package packreader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -35,12 +37,16 @@ func (l *Locator) matchesManyUploads(ids []object.ID) bool {
 // VisitAnyCopies is VisitLocations for a caller that needs only one trusted copy of each object, if there is one.
 // Most requests are for new objects, so it searches the largest segments only for the IDs that the other packs lack.
 func (l *Locator) VisitAnyCopies(ctx context.Context, ids []object.ID, visit locationVisitor) error {
+	if l.routingTable == routing.Commits {
+		l.readAheadRuns(ctx, len(ids))
+	}
 	if !l.searchesRecentFirst || len(ids) > maxRecentSearchCount || l.matchesManyUploads(ids) {
 		return l.VisitLocations(ctx, ids, visit)
 	}
 	var oldIDs []object.ID
 	var oldIndexes []int
 	var row storedpack.Row
+	var detached detachedPacks
 	err := l.index.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
 		at, err := l.locateRecent(access, &ids[index], &row)
 		if at != packlist.NoLocation {
@@ -49,9 +55,9 @@ func (l *Locator) VisitAnyCopies(ctx context.Context, ids []object.ID, visit loc
 		if err == nil {
 			oldIDs, oldIndexes = append(oldIDs, ids[index]), append(oldIndexes, index)
 		}
-		return err
+		return detached.absorbError(err)
 	})
-	if err != nil {
+	if err = cmp.Or(err, detached.getError()); err != nil {
 		return err
 	}
 	return l.VisitLocations(ctx, oldIDs, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
@@ -72,7 +78,7 @@ func (l *Locator) locateAnyCopies(ctx context.Context, ids []object.ID) ([]packl
 	})
 }
 
-// locateRecent is Locate for any copy in a filter match or in packlist.List.ListRecentSearchOrder, whose tables load together.
+// locateRecent is Locate for any copy in a filter match, in packlist.List.ListRecentSearchOrder or from locateCoveredCommit, whose tables load together.
 func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
 	if !l.searchesRecentFirst {
 		return packlist.NoLocation, nil
@@ -97,6 +103,9 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 		if resultErr == nil && err != nil {
 			resultErr, ordinals = err, ordinals[:index+min(l.index.Packs.GetSpeculationLimit(index), len(ordinals)-index)]
 		}
+	}
+	if at, err := l.locateCoveredCommit(access, id, row); at != packlist.NoLocation || resultErr == nil {
+		return at, err
 	}
 	return packlist.NoLocation, resultErr
 }

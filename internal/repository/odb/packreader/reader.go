@@ -34,11 +34,17 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 	r := &Reader{Derived: derived, cache: cache}
 	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: newOpenedPacks(packs.CountPacks())}
 	r.Prefetcher = Prefetcher{index: &r.Index, mainOrdinal: packs.FindMainPack()}
-	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher, searchesRecentFirst: packs.PrefersRecentPacks()}
+	r.Locator = Locator{index: &r.Index, derived: derived, prefetcher: &r.Prefetcher, searchesRecentFirst: packs.PrefersRecentPacks(), searchState: &searchState{}}
+	r.Locator.routes.Blocks = r.Blocks
 	r.Contents = ContentReader{index: &r.Index}
 	r.Contents.cache.initialize(packs.Live)
 	r.Commits = CommitReader{index: &r.Index, locator: &r.Locator, contents: &r.Contents, derived: derived}
 	return r
+}
+
+// SetUnreadableRunHandler makes the reader pass report the key of a file of a routing run that is missing or damaged. Call it before the first read.
+func (r *Reader) SetUnreadableRunHandler(report func(key string)) {
+	r.Locator.routes.OnUnreadable = report
 }
 
 // PrependPack returns a Reader of first, which is not in the store yet, and then

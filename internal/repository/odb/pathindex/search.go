@@ -28,11 +28,12 @@ type packResult struct {
 // runsVariant keys the runs of a pack.
 type runsVariant struct{}
 
-// SearchPath reads all indexes together, in two round trips. path has no leading, trailing or repeated slash.
+// SearchPath reads all indexes together, in two round trips, except those of covered and detached packs, which may be thousands.
+// path has no leading, trailing or repeated slash.
 func SearchPath(ctx context.Context, reader *packreader.Reader, path string) (*Search, error) {
 	search, key := &Search{packs: reader.Packs, results: map[int]packResult{}}, hashPath(path)
 	return search, reader.Blocks.RunBatch(ctx, reader.Packs.CountReadablePacks(), func(access *blockcache.Access, ordinal int) (err error) {
-		if storedpack.HasPathIndex(reader.Packs.GetPack(ordinal).Summary) {
+		if packs := reader.Packs; !packs.IsCovered(ordinal) && storedpack.HasPathIndex(packs.GetPack(ordinal).Summary) && packs.CheckLocated(ordinal) == nil {
 			search.results[ordinal], err = searchPack(reader, access, ordinal, key)
 		}
 		return err

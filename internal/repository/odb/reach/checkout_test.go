@@ -28,7 +28,7 @@ func TestCheckoutSetsOfOneCacheFollowChangingPacks(t *testing.T) {
 			f.Random.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
 			f.AddPack(ids[:len(ids)/20], nil)
 			copies := slices.Clone(f.State.Packs[max(len(original), len(f.State.Packs)-3):])
-			view := source.NewSource(packlist.NewPreferring(f.Format, packlist.Preference{Packs: copies}, packlist.NewOrder(original, nil))).OpenView()
+			view := source.NewSource(packlist.NewPreferring(f.Format, packlist.Preference{Packs: copies}, packlist.NewOrder(original, nil, nil))).OpenView()
 
 			set, err := reach.NewCheckoutSet(f.Context, view, f.GetTree(commit), false)
 
@@ -52,7 +52,7 @@ func TestCheckoutSetHoldsOneOfTwoCopies(t *testing.T) {
 	view := f.OpenColdView()
 	before, err := reach.NewCheckoutSet(f.Context, view, f.GetTree(first), false)
 	require.NoError(t, err)
-	packs := packlist.NewPreferring(f.Format, packlist.Preference{Packs: []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}}, packlist.NewOrder(live, nil))
+	packs := packlist.NewPreferring(f.Format, packlist.Preference{Packs: []*repostate.Pack{f.AddPack([]object.ID{files["copy"]}, nil)}}, packlist.NewOrder(live, nil, nil))
 
 	after, err := reach.NewCheckoutSet(f.Context, view.NewSource(packs).OpenView(), f.GetTree(second), false)
 

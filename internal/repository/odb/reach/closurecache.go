@@ -61,7 +61,7 @@ func (c *closureCache) findStart(pack *repostate.Pack) (packlist.Location, bool)
 	start, isKnown := c.starts[pack]
 	if packs := c.reader.Packs; !isKnown {
 		ordinal, isListed := packs.FindOrdinal(pack)
-		start = packs.JoinLocation(ordinal, 0, isListed && ordinal < packs.CountReadablePacks())
+		start = packs.JoinLocation(ordinal, 0, isListed && ordinal < packs.CountReadablePacks() && packs.CheckLocated(ordinal) == nil)
 		c.starts[pack] = start
 	}
 	return start, start != packlist.NoLocation

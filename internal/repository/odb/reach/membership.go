@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -60,8 +61,28 @@ func (s *Set) findMember(access *blockcache.Access, id *object.ID, end packlist.
 		resultErr = cmp.Or(resultErr, err)
 		return !isMember && (err == nil || errors.Is(err, blockcache.ErrDeferred))
 	})
+	for covered := range packs.IterateCovered() {
+		if first, endOrdinal := covered.GetOrdinals(); !isMember && s.members.IntersectsWithInterval(uint64(packs.GetStart(first)), uint64(packs.GetStart(endOrdinal))) {
+			var err error
+			isMember, err = s.findCoveredMember(access, covered, id)
+			resultErr = cmp.Or(resultErr, err)
+		}
+	}
 	if isMember {
 		return true, nil
 	}
 	return false, resultErr
+}
+
+func (s *Set) findCoveredMember(access *blockcache.Access, covered packlist.CoveredPacks, id *object.ID) (isMember bool, rowErr error) {
+	var row storedpack.Row
+	packs, prefix := s.reader.Packs, routing.GetPrefix(id)
+	err := s.reader.Locator.VisitRouted(access, covered, routing.AllObjects, prefix, prefix, func(ordinal int, position uint32) bool {
+		if at := packs.JoinLocation(ordinal, position, true); s.members.Contains(at) && packs.CheckLocated(ordinal) == nil {
+			rowErr = s.reader.ReadRow(access, at, &row)
+			isMember = rowErr == nil && row.HasID(id)
+		}
+		return !isMember && rowErr == nil
+	})
+	return isMember, cmp.Or(err, rowErr)
 }

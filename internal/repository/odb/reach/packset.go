@@ -12,12 +12,17 @@ import (
 // AddPacks adds every object of packs, which must be among the packs of the set's view.
 func (s *Set) AddPacks(ctx context.Context, packs ...*repostate.Pack) error {
 	list, copies := s.reader.Packs, roaring.New()
+	var ordinals []int
 	for _, added := range packs {
 		ordinal, isListed := list.FindOrdinal(added)
 		if !isListed {
 			return errPacksReplaced
 		}
 		copies.AddRange(uint64(list.GetStart(ordinal)), uint64(list.GetStart(ordinal+1)))
+		ordinals = append(ordinals, ordinal)
+	}
+	if err := list.CheckLocated(ordinals...); err != nil {
+		return err
 	}
 	lowest, err := s.reader.Locator.FindLowestLocations(ctx, copies)
 	if err == nil {

@@ -90,14 +90,14 @@ func (s *Set) getMembersOf(other *Set) *roaring.Bitmap {
 
 // Filter removes the members for which keep returns false.
 func (s *Set) Filter(ctx context.Context, keep func(odb.Info) bool) error {
-	var kept packlist.DenseBitmap
+	kept := roaring.New()
 	err := s.visitRows(ctx, func(at packlist.Location, row *storedpack.Row) error {
 		if keep(odb.NewInfo(s.reader.Packs, at, row)) {
 			kept.Add(at)
 		}
 		return nil
 	})
-	s.members = roaring.FromDense(kept, true)
+	s.members = kept
 	return err
 }
 

@@ -1,0 +1,40 @@
+package layouts
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Routing runs cover the backlog at the start of every few random steps.
+func TestRandomLayoutsWithRoutingRunsMatchGit(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+1)/2; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := startSchedule(t, seed)
+			s.hasBacklogs = true
+			s.history.addCommits("main", "", pickElement(s.random, 5, 40, 150))
+			s.pushRefs()
+			runCount := 0
+			for index := range *stepCount / 3 {
+				if index%stepsPerBacklog == 0 {
+					s.promoteBesideBacklog()
+					s.promoteBesideBacklog()
+					runCount += s.coverBacklog()
+				}
+				s.runRandomStep()
+			}
+			require.Positive(t, runCount)
+			s.finishSchedule()
+		})
+	}
+}
+
+// coverBacklog returns the number of runs.
+func (s *schedule) coverBacklog() int {
+	job := s.newNode(s.store, false)
+	defer job.Close()
+	require.NoError(s.t, job.Maintainer.UpdateRoutingIndex(s.t.Context(), s.name))
+	return len(s.readState().RoutingRuns)
+}

@@ -1,0 +1,147 @@
+package packreader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// VisitRouted calls visit, until it returns false, for the entries of covered that table has for the prefixes from first to last.
+// If the run is unreadable, it searches the tables of its packs, in the same order, and may also visit other entries.
+func (l *Locator) VisitRouted(
+	access *blockcache.Access, covered packlist.CoveredPacks, table routing.Table, first, last routing.Prefix, visit func(ordinal int, position uint32) bool,
+) error {
+	err := l.routes.VisitPositions(access, covered.GetRun(), table, first, last, func(runPosition uint32) bool {
+		ordinal, position, isListed := covered.SplitPosition(runPosition)
+		return !isListed || visit(ordinal, position)
+	})
+	if errors.Is(err, routing.ErrUnreadable) {
+		return l.searchCoveredTables(access, covered, first.GetKey(), last.GetKey(), visit)
+	}
+	return err
+}
+
+// searchCoveredTables visits nothing after a pack that is deferred, but requests the later tables for the same round.
+func (l *Locator) searchCoveredTables(access *blockcache.Access, covered packlist.CoveredPacks, firstKey, lastKey uint32, visit func(int, uint32) bool) (resultErr error) {
+	isStopped := false
+	for ordinal, end := covered.GetOrdinals(); ordinal < end && !isStopped; ordinal++ {
+		stored, err := l.index.OpenPack(ordinal)
+		if err == nil {
+			err = stored.VisitKeys(access, firstKey, lastKey, func(_, position uint32) {
+				isStopped = isStopped || resultErr != nil || !visit(ordinal, position)
+			})
+		}
+		if resultErr = cmp.Or(resultErr, err); err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+			break
+		}
+	}
+	return resultErr
+}
+
+// locateCovered returns the lowest location of id in the packs that routing runs cover, and sets row to its row. If row is nil, it
+// compares only the prefix of id. The blocks of all runs load in one round.
+func (l *Locator) locateCovered(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
+	if !l.index.Packs.HasCoveredPacks() {
+		return packlist.NoLocation, nil
+	}
+	for covered := range l.index.Packs.IterateCovered() {
+		at, err := l.locateInRun(access, covered, id, row)
+		switch isDeferred := errors.Is(err, blockcache.ErrDeferred); {
+		case resultErr == nil && (at != packlist.NoLocation || err != nil && !isDeferred):
+			return at, err
+		case at != packlist.NoLocation:
+			return packlist.NoLocation, resultErr
+		}
+		resultErr = cmp.Or(resultErr, err)
+	}
+	return packlist.NoLocation, resultErr
+}
+
+func (l *Locator) locateInRun(access *blockcache.Access, covered packlist.CoveredPacks, id *object.ID, row *storedpack.Row) (found packlist.Location, packErr error) {
+	found = packlist.NoLocation
+	prefix := routing.GetPrefix(id)
+	err := l.VisitRouted(access, covered, l.routingTable, prefix, prefix, func(ordinal int, position uint32) bool {
+		at := l.index.Packs.JoinLocation(ordinal, position, true)
+		if packErr = l.index.Packs.CheckLocated(ordinal); packErr == nil && row != nil {
+			packErr = l.index.ReadRow(access, at, row)
+		}
+		if packErr == nil && (row == nil || row.HasID(id)) {
+			found = at
+		}
+		return packErr == nil && found == packlist.NoLocation
+	})
+	return found, cmp.Or(err, packErr)
+}
+
+// LocateOldCommits records the locations that the routing index has for those of ids that are commits or tags. It skips the IDs that a filter matches.
+func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) error {
+	commits := l.ForCommits()
+	commits.readAheadRuns(ctx, len(ids))
+	var row storedpack.Row
+	var detached detachedPacks
+	err := l.index.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
+		if len(l.index.Packs.ListFilterMatches(storedpack.GetKey(&ids[index]))) > 0 {
+			return nil
+		}
+		at, err := commits.locateCovered(access, &ids[index], &row)
+		if at != packlist.NoLocation {
+			l.commitLocations.Store(ids[index], at)
+		}
+		return detached.absorbError(err)
+	})
+	return cmp.Or(err, detached.getError())
+}
+
+// locateCoveredCommit is locateCovered on speculation. Few trees and blobs that a request needs are only in
+// covered packs, and each would cost a read per run, so it finds nothing unless l is a result of ForCommits.
+func (l *Locator) locateCoveredCommit(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
+	if l.routingTable != routing.Commits {
+		return packlist.NoLocation, nil
+	}
+	return l.locateCovered(access, id, row)
+}
+
+// minKeysPerChunk is the number of keys of a batch for each chunk of a table, from which whole chunks save most of its requests.
+const minKeysPerChunk = 8
+
+// readAheadRuns starts to load the tables that keyCount keys would read almost whole, as far as the pins hold them.
+func (l *Locator) readAheadRuns(ctx context.Context, keyCount int) {
+	if keyCount < minKeysPerChunk || l.index.Blocks.UsesOnlyMemory {
+		return
+	}
+	var spans []blockcache.Span
+	budget := 2 * l.index.Blocks.GetRoundBytes()
+	for covered := range l.index.Packs.IterateCovered() {
+		for _, span := range l.routes.ListTableSpans(covered.GetRun(), l.routingTable, min(budget, int64(keyCount/minKeysPerChunk)*blockcache.ChunkSize)) {
+			spans, budget = append(spans, span), budget-span.Length
+		}
+	}
+	blockcache.StartLoads(ctx, spans...)
+}
+
+// detachedPacks collects the packs without locations that the items of a batch need, so that one new list serves them all.
+type detachedPacks []*repostate.Pack
+
+// absorbError returns err, unless that is a *packlist.DetachedError.
+func (d *detachedPacks) absorbError(err error) error {
+	if detached, isDetached := errors.AsType[*packlist.DetachedError](err); isDetached {
+		*d = append(*d, detached.Packs...)
+		return nil
+	}
+	return err
+}
+
+func (d *detachedPacks) getError() error {
+	if len(*d) == 0 {
+		return nil
+	}
+	return &packlist.DetachedError{Packs: slices.Clip(*d)}
+}

@@ -1,0 +1,110 @@
+package uploadpack_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// updateRoutingIndex covers the packs without a filter, as if no merge took them.
+func (b *busyRepository) updateRoutingIndex() {
+	maintainer := maintenance.New(maintenance.Options{
+		Store: b.store, OpenRepository: b.writer.Repositories.Open, MemoryLimit: buildqueue.GetMemoryLimit(8 * storedpack.MaxFilteredObjects),
+	})
+	defer maintainer.Close()
+	require.NoError(b.t, maintainer.UpdateRoutingIndex(b.t.Context(), busyName))
+	require.NotEmpty(b.t, b.readState(b.follower.Node).RoutingRuns)
+}
+
+// pushOldBranch leaves a branch in two merged packs, which packCount others follow. It returns the base and the values of that branch.
+func (b *busyRepository) pushOldBranch(packCount int) []repogen.Version {
+	const pushCount = 6
+	agent, versions, oldID := b.generated.NewAgent(1, "old"), []repogen.Version{b.generated.GetHeadVersion()}, object.ID{}
+	for index := range pushCount {
+		next, err := agent.CreateCommit(versions[index])
+		require.NoError(b.t, err)
+		b.push(next.GetRequest("refs/heads/old", oldID))
+		if versions, oldID = append(versions, next.Version), next.ID; index%(pushCount/2) == pushCount/2-1 {
+			b.addCopies(storedpack.MaxFilteredObjects+1, 1)
+			b.mergeUploads()
+		}
+	}
+	b.addCopies(storedpack.MaxFilteredObjects+1, packCount)
+	require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
+	return versions
+}
+
+func newUnknownHaves(count int) (haves []object.ID) {
+	for index := range count {
+		haves = append(haves, object.SHA1.HashObject(object.TypeCommit, fmt.Append(nil, index)))
+	}
+	return haves
+}
+
+func TestColdFetchOfAnOldBranchReadsNoOtherMergedPack(t *testing.T) {
+	runAtTenTimesThePacks(t, func(t *testing.T, b *busyRepository) {
+		versions := b.pushOldBranch(manyPackCount)
+		b.updateRoutingIndex()
+		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
+		for name, fetch := range map[string]fetchFunc{"v2": fetchWithV2, "stateless v0": fetchWithStatelessV0, "stateful v0": fetchWithStatefulV0} {
+			for _, haves := range [][]object.ID{nil, newUnknownHaves(256)} {
+				reads := measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[0], haves...)
+
+				assert.LessOrEqual(t, len(reads.Requests), 5, "%s with %d unknown haves", name, len(haves))
+				assert.LessOrEqual(t, reads.RoundTrips, 5, "%s with %d unknown haves", name, len(haves))
+			}
+		}
+	})
+}
+
+// addHugePacks adds empty packs whose object counts exceed the range of a location. Each has a run without an entry for it.
+func (b *busyRepository) addHugePacks() {
+	otherRun := b.readState(b.writer).RoutingRuns[0]
+	for index := range 5 {
+		result, err := b.writer.Repositories.Open(busyName).Log.Submit(b.t.Context(), repostate.Operation{
+			ValidatedAt: b.readState(b.writer).Slot, Pack: &repostate.Pack{Size: 1, ObjectCount: packlist.MaxLocatedObjectCount}, Condemn: &repostate.Condemn{},
+		}, objstore.NewBody([]byte{byte(index)}))
+		require.NoError(b.t, err)
+		b.submit(repostate.Operation{ReplaceRuns: &repostate.ReplaceRuns{
+			Inputs: []repostate.RunInput{{PackKey: result.Pack.Key, Offset: otherRun.ObjectCount}},
+			Run:    &repostate.RoutingRun{ID: uint64(index + 1), ObjectCount: otherRun.ObjectCount + packlist.MaxLocatedObjectCount, Parts: slices.Clone(otherRun.Parts)},
+		}})
+	}
+}
+
+func TestOldBranchIsFetchedAndExtendedBeyondTheRangeOfALocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyRepository(t, manyPackCount, packReadLatency)
+		versions := b.pushOldBranch(8)
+		b.updateRoutingIndex()
+		b.addHugePacks()
+		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
+
+		for _, fetch := range []fetchFunc{fetchWithV2, fetchWithStatelessV0, fetchWithStatefulV0} {
+			measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[0])
+			measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[2], newUnknownHaves(16)...)
+		}
+		base, err := fetchWithV2(t, b.startRecordedNode(), versions[0].ID)
+		require.NoError(t, err)
+		cloned, err := fetchWithV2(t, b.startRecordedNode(), versions[6].ID)
+		require.NoError(t, err)
+		assert.Equal(t, versions[6].Counts.Full-versions[0].Counts.Full, cloned.countObjects(t)-base.countObjects(t))
+		next, err := b.generated.NewAgent(1, "old").CreateCommit(versions[6])
+		require.NoError(t, err)
+		require.Equal(t, repostate.Verdict{}, b.tryPush(b.startRecordedNode().Node, next.GetRequest("refs/heads/old", versions[6].ID)).Verdict)
+		measureFetch(t, fetchWithV2, b.startRecordedNode(), next.Version, versions[1])
+	})
+}
