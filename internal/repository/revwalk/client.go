@@ -76,6 +76,22 @@ func (s objectSelector) subtractClientTrees(ctx context.Context, query *Query, h
 	return nil
 }
 
+// subtractContent removes from objects the blobs of haves, its trees, and everything below those.
+func (s objectSelector) subtractContent(ctx context.Context, objects *reach.Set, haves Roots) error {
+	if len(haves.Trees)+len(haves.Blobs) == 0 {
+		return nil
+	}
+	content := reach.NewSet(s.objects)
+	if err := content.AddTrees(ctx, haves.Trees, nil); err != nil {
+		return err
+	}
+	if err := content.Add(ctx, haves.Blobs...); err != nil {
+		return err
+	}
+	objects.Subtract(content)
+	return nil
+}
+
 // clientSearch collects the client's objects during a pathWalk.
 type clientSearch struct {
 	filter      Filter

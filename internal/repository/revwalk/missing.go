@@ -22,6 +22,8 @@ type missingHistory struct {
 	hasOnlyBlobs bool
 }
 
+func (c *Commit) isRoot() bool { return len(c.Parents) == 0 }
+
 // getCommitRange omits the parents of q.ShallowUpdate.Unshallow from the included commits.
 func (q *Query) getCommitRange() commitRange {
 	return commitRange{
@@ -73,9 +75,9 @@ func (s objectSelector) findMissingHistory(ctx context.Context, query *Query) (*
 	if query.isShallow() && len(history.commits) > 0 {
 		// Shallow history may be adjacent to none of the client's commits.
 		clientIDs = append(clientIDs, bounds.excluded...)
-	} else if len(query.Wants.Trees) > 0 {
-		// So is a tagged tree, although the client usually has most of it.
-		clientIDs = append(clientIDs, query.Haves[:min(len(query.Haves), maxExaminedHaves)]...)
+	} else if len(query.Wants.Trees) > 0 || slices.ContainsFunc(history.commits, (*Commit).isRoot) {
+		// So are a tagged tree and a history that was squashed or rewritten, although the client usually has most of their files.
+		clientIDs = append(clientIDs, query.listExaminedHaves()...)
 	}
 	history.clientCommits, err = s.readCommits(ctx, removeSeenIDs(clientIDs, isMissing))
 	return history, err

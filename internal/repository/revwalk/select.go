@@ -16,6 +16,8 @@ type Query struct {
 	Wants Roots
 	// Haves holds commits that the client has, with their history down to ClientShallow.
 	Haves []object.ID
+	// OtherHaves holds trees, blobs and tags that the client has, with all that they refer to.
+	OtherHaves []object.ID
 	// ClientShallow holds the client's shallow commits before ShallowUpdate is applied.
 	ClientShallow []object.ID
 	// MayOmitShallow means that the client may have shallow commits that ClientShallow lacks.
@@ -47,7 +49,7 @@ type Selection struct {
 // odb.View.Retry.
 func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
 	selector := objectSelector{w}
-	if len(query.Haves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || selector.needsLimitedWalk(query.Filter) {
+	if len(query.Haves)+len(query.OtherHaves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || selector.needsLimitedWalk(query.Filter) {
 		return selector.selectRange(ctx, &query)
 	}
 	objects := reach.NewSet(w.objects)
@@ -89,6 +91,11 @@ func applyFilter(ctx context.Context, objects *reach.Set, query *Query, wantedCo
 // selectRange selects commits first and then their content, so that its cost
 // follows the size of the answer and not that of the history.
 func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selection, error) {
+	otherHaves, err := s.ResolveRoots(ctx, query.OtherHaves)
+	if err != nil {
+		return Selection{}, err
+	}
+	query.Haves = append(slices.Clip(query.Haves), otherHaves.Commits...)
 	history, err := s.findMissingHistory(ctx, query)
 	if err != nil {
 		return Selection{}, err
@@ -107,6 +114,9 @@ func (s objectSelector) selectRange(ctx context.Context, query *Query) (Selectio
 	}
 	objects.Subtract(clientObjects)
 	if err := s.subtractClientTrees(ctx, query, history, objects, clientObjects); err != nil {
+		return Selection{}, err
+	}
+	if err := s.subtractContent(ctx, objects, otherHaves); err != nil {
 		return Selection{}, err
 	}
 	if err := applyFilter(ctx, objects, query, history.tips); err != nil {

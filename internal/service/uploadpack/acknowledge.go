@@ -29,39 +29,54 @@ func newAcknowledger(session *session, fetch *fetch, capabilities protocol.Capab
 	}
 }
 
-// answerRound answers haves and the flush packet or "done" that follows them.
-// It reports whether the pack comes next.
-func (a *acknowledger) answerRound(ctx context.Context, haves []object.ID, isDone bool) (bool, error) {
-	common, err := a.fetch.addHaves(ctx, haves, isDone)
+// answerRound answers the haves of round and the packet that ends it. It reports whether the pack comes next.
+func (a *acknowledger) answerRound(ctx context.Context, round haveRound) (bool, error) {
+	hadCommon := !a.lastCommon.IsZero()
+	common, err := a.fetch.addHaves(ctx, round.haves, round.end == endedByDone)
 	if err != nil {
 		return false, err
 	}
 	for _, id := range common {
 		a.acknowledgeCommon(id)
 	}
-	if isDone {
+	if round.end == endedByDone {
 		a.addFinalLine()
 		return true, nil
 	}
-	if !a.isMultiple {
-		if a.lastCommon.IsZero() {
-			a.session.addLine("NAK")
+	isReady := false
+	if a.isMultiple && a.maySignalReady(round, hadCommon) {
+		if isReady, err = a.session.checkReadiness(ctx, a.fetch); err != nil {
+			return false, err
 		}
-		return false, nil
-	}
-	isReady, err := a.session.checkReadiness(ctx, a.fetch)
-	if err != nil {
-		return false, err
 	}
 	if isReady {
-		a.signalReady(haves)
+		a.signalReady(round.haves)
 	}
-	a.session.addLine("NAK")
-	if isReady && a.skipsDone {
+	if round.end == endedByFlush && (a.isMultiple || a.lastCommon.IsZero()) {
+		a.session.addLine("NAK")
+	}
+	if isReady && a.skipsDone && round.end == endedByFlush {
 		a.addFinalLine()
 		return true, nil
 	}
 	return false, nil
+}
+
+// maySignalReady reports whether git tests its readiness in round: for an unknown have that follows a common
+// one, and at the flush packet after only common ones. Gitoxide hangs if the pack follows any other round.
+func (a *acknowledger) maySignalReady(round haveRound, hadCommon bool) bool {
+	hasUnknown := false
+	for _, id := range round.haves {
+		switch {
+		case a.fetch.isCommon[id]:
+			hadCommon = true
+		case hadCommon:
+			return true
+		default:
+			hasUnknown = true
+		}
+	}
+	return round.end == endedByFlush && !hasUnknown
 }
 
 func (a *acknowledger) acknowledgeCommon(id object.ID) {

@@ -105,13 +105,27 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 			continue
 		}
 		id := haves[i]
-		if info.Type == object.TypeCommit && !f.isCommon[id] {
+		switch {
+		case f.isCommon[id]:
+		case info.Type == object.TypeCommit:
 			f.query.Haves = append(f.query.Haves, id)
+		default:
+			f.query.OtherHaves = append(f.query.OtherHaves, id)
 		}
 		f.isCommon[id] = true
 		common = append(common, id)
 	}
 	return common, err
+}
+
+func (f *fetch) countHaves() int { return len(f.query.Haves) + len(f.query.OtherHaves) }
+
+// removeAbsentHaves removes the haves that collection has removed since their lookup.
+func (f *fetch) removeAbsentHaves(ctx context.Context) (err error) {
+	if f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves); err == nil {
+		f.query.OtherHaves, err = f.keepPresentObjects(ctx, f.query.OtherHaves)
+	}
+	return err
 }
 
 // isReady reports whether more haves are unlikely to make the pack smaller.
@@ -139,13 +153,13 @@ func (f *fetch) retryAfterPruning(ctx context.Context, walk func() error) error 
 		if !errors.Is(walkErr, odb.ErrNotFound) {
 			return walkErr
 		}
-		oldSlot, oldHaveCount := f.state.Slot, len(f.query.Haves)
+		oldSlot, oldHaveCount := f.state.Slot, f.countHaves()
 		f.cursor = f.repo.Log.NewCursor()
 		err := f.refreshState(ctx)
 		if err == nil { // The haves may be from an older state than oldSlot.
-			f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)
+			err = f.removeAbsentHaves(ctx)
 		}
-		if err != nil || f.state.Slot == oldSlot && len(f.query.Haves) == oldHaveCount {
+		if err != nil || f.state.Slot == oldSlot && f.countHaves() == oldHaveCount {
 			return cmp.Or(err, walkErr)
 		}
 	}

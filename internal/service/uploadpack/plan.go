@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -117,9 +118,9 @@ func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 	request, query := f.request, &f.query
 	digest := sha256.New()
 	_, _ = fmt.Fprintf(digest, "%s\x00%d %s %t %t %t %t\x00", f.repo.Name, f.state.CreatedSlot,
-		query.Filter, query.HasHistoryLimit, query.MayOmitShallow && len(query.Haves) > 0, request.isThin, request.usesOffsetDeltas)
+		query.Filter, query.HasHistoryLimit, query.MayOmitShallow && f.countHaves() > 0, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
-		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, object.SortIDs(query.Haves),
+		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, object.SortIDs(slices.Concat(query.Haves, query.OtherHaves)),
 		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow, request.offeredTips,
 	} {
 		digest.Write(binary.AppendUvarint(nil, uint64(len(ids))))

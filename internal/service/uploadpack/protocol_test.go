@@ -71,8 +71,19 @@ func TestConversations(t *testing.T) {
 		"v0 nothing in common": {false, "want <5> multi_ack_detailed no-done|0000|have <?>|0000", "NAK", noPack},
 		"v0 not ready":         {false, "want <2> multi_ack_detailed no-done|0000|have <5>|0000", "ACK <5> common|NAK", noPack},
 		"v0 no-done": {
-			false, "want <5> multi_ack_detailed no-done side-band-64k|0000|have <?>|have <3>|0000",
+			false, "want <5> multi_ack_detailed no-done side-band-64k|0000|have <3>|0000",
 			"ACK <3> common|ACK <3> ready|NAK|ACK <3>", 6,
+		},
+		"v0 unknown have before the common one": {
+			false, "want <5> multi_ack_detailed no-done|0000|have <?>|have <3>|0000", "ACK <3> common|NAK", noPack,
+		},
+		"v0 unknown have after the common one": {
+			false, "want <5> multi_ack_detailed no-done side-band-64k|0000|have <3>|have <?>|0000",
+			"ACK <3> common|ACK <3> ready|NAK|ACK <3>", 6,
+		},
+		"v0 haves without a flush packet": {
+			true, "want <5> multi_ack_detailed|0000|have <3>|" + strings.Repeat("have <?>|", 255) + "done",
+			"ACK <3> common|ACK <3> ready|ACK <3>", 6,
 		},
 		"v0 single ack": {true, "want <5>|0000|have <?>|0000|have <3>|have <2>|0000|done", "NAK|ACK <3>", 6},
 		"v0 multi_ack": {

@@ -55,8 +55,7 @@ func (f *fetch) dropPrunedShallowCommits(ctx context.Context) error {
 		return err
 	}
 	f.query.ClientShallow = present
-	f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)
-	return err
+	return f.removeAbsentHaves(ctx)
 }
 
 // resolveExcludedRefs returns the commits of the deepen-not lines. It reads refs, and so needs fresh state.

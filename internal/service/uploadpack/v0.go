@@ -125,34 +125,50 @@ func (s *session) negotiateV0(ctx context.Context, acknowledger *acknowledger, r
 			}
 		}
 		round, err := readRound()
-		if err != nil || round.isEndOfInput {
+		if err != nil || round.end == endedByEndOfInput {
 			return false, err
 		}
 		if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
 			return false, err
 		}
-		isComplete, err := acknowledger.answerRound(ctx, round.haves, round.isDone)
+		isComplete, err := acknowledger.answerRound(ctx, round)
 		if err != nil || isComplete || s.isStateless {
 			return isComplete, err
 		}
 	}
 }
 
-// haveRound is one round of negotiation, or the end of the input in its place.
+// maxUnansweredHaveCount is the number of haves that a stateful session answers without a flush packet.
+// Git sends one after every 32 haves. Dulwich sends none, and stops only at acknowledgments.
+const maxUnansweredHaveCount = 256
+
+// roundEnd is what follows the haves of a round.
+type roundEnd uint8
+
+const (
+	endedByFlush roundEnd = iota
+	endedByDone
+	endedByHaveCount
+	endedByEndOfInput
+)
+
+// haveRound is one round of negotiation.
 type haveRound struct {
-	haves                []object.ID
-	isDone, isEndOfInput bool
+	haves []object.ID
+	end   roundEnd
 }
 
-// readHaves reads have lines up to a flush packet or "done".
+// readHaves reads the have lines of one round.
 func (s *session) readHaves(request *fetchRequest) (round haveRound, _ error) {
 	if s.input.isAtEnd() {
-		return haveRound{isEndOfInput: true}, nil
+		return haveRound{end: endedByEndOfInput}, nil
 	}
-	for {
+	for s.isStateless || len(round.haves) < maxUnansweredHaveCount {
 		kind, line, err := s.input.readLine()
-		if err != nil || kind == pktline.Flush || line == "done" {
-			round.isDone = line == "done"
+		if line == "done" {
+			round.end = endedByDone
+		}
+		if err != nil || kind == pktline.Flush || round.end == endedByDone {
 			return round, err
 		}
 		id, isHave := strings.CutPrefix(line, "have ")
@@ -163,4 +179,6 @@ func (s *session) readHaves(request *fetchRequest) (round haveRound, _ error) {
 			return round, err
 		}
 	}
+	round.end = endedByHaveCount
+	return round, nil
 }
