@@ -57,6 +57,8 @@ func (s objectSelector) chooseDeltaHints(ctx context.Context, query *Query, hist
 	if !needsNewDeltas {
 		hints.MaxEncodedBytes = maxEncodedBytes
 	}
+	// A pusher has compared the files of one push, but not those of different pushes.
+	hints.MatchesNames = len(history.commits) > 1 && len(history.clientCommits) > 0
 	hints.ForwardDeltas = forwardDeltas
 	return hints, err
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// maxRebaseDistance limits the stored deltas that the search for one base follows.
 	maxRebaseDistance = 64
-	// maxVersionCount limits the versions of one path among which a base is chosen.
-	maxVersionCount = 32
 	// A stored delta is large if it has minLargeDeltaBytes and 1/largeDeltaRatio of its object's size.
 	minLargeDeltaBytes = 512
 	largeDeltaRatio    = 64
@@ -23,36 +21,12 @@ const (
 	smallGainRatio = 8
 )
 
-// plannedVersion is an object that precedes the current one in the output.
-type plannedVersion struct {
-	id   object.ID
-	size int64
-}
-
-// addVersion records an object under its path. It returns the earlier version
-// of that path that is nearest in size, or the zero ID.
-func (p *packPlanner) addVersion(at packlist.Location, row *storedpack.Row) (nearest object.ID) {
-	id := row.GetID()
-	path, isFound := p.hints.Paths[id]
-	if !isFound {
-		return nearest
-	}
-	versions, minDifference := p.versions[path], int64(math.MaxInt64)
-	for _, version := range versions {
-		if difference := max(version.size-row.Size, row.Size-version.size); difference <= minDifference {
-			nearest, minDifference = version.id, difference
-		}
-	}
-	p.versions[path] = append(versions[max(0, len(versions)+1-maxVersionCount):], plannedVersion{p.addKnownObject(at, row), row.Size})
-	return nearest
-}
-
 // mayEncodeAgain reports whether a smaller delta is worth its CPU time for an object whose stored entry can be sent.
 func (p *packPlanner) mayEncodeAgain(row *storedpack.Row) bool {
 	limit := p.hints.MaxEncodedBytes
 	// A new incompressible version rarely resembles the old one. If it did, its pusher or a forward delta would have used that.
-	mayBeSimilar := p.isInLaterSegment || row.Length <= row.Size/8*7
-	if row.Base == storedpack.NoBase && mayBeSimilar && !p.hints.ClientVersions[row.GetID()].IsZero() {
+	mayBeSimilar := p.isInLaterSegment || isCompressible(row)
+	if row.Base == storedpack.NoBase && mayBeSimilar && (p.isNameMatch || !p.hints.ClientVersions[row.GetID()].IsZero()) {
 		limit = math.MaxInt64
 	}
 	if row.Base != storedpack.NoBase && row.Length < row.Size/smallGainRatio {

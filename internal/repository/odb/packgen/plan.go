@@ -29,8 +29,10 @@ type DeltaHints struct {
 	ClientVersions map[object.ID]object.ID
 	// Paths maps trees and blobs to one of their paths.
 	Paths map[object.ID]string
+	// MatchesNames offers, for a file at a new path, a sent file with a similar name and size.
+	MatchesNames bool
 	// MaxEncodedBytes, unless zero, is the total size of the objects that are encoded
-	// again from which every stored entry that can be sent is sent, except a whole one that may resemble its client version.
+	// again from which every stored entry that can be sent is sent, except a whole one that may resemble its client version or has a match by name.
 	MaxEncodedBytes int64
 	// ForwardDeltas is a result of reach.Set.SplitForwardDeltas. They replace the stored entries.
 	ForwardDeltas []storedpack.ForwardDelta

@@ -49,7 +49,7 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 	reader.Blocks.SetExpectedBytes(int64(set.Len()) * storedpack.GetRowSize(reader.Packs.Format))
 	planner := packPlanner{
 		reader: reader, access: reader.Blocks.NewAccess(ctx), hints: options.DeltaHints,
-		descendants: map[packlist.Location]object.ID{}, versions: map[string][]plannedVersion{}, knownObjects: map[object.ID]knownObject{},
+		descendants: map[packlist.Location]object.ID{}, versionsByPath: versionTable{}, versionsByName: versionTable{}, knownObjects: map[object.ID]knownObject{},
 		members: selection.Members, clientObjects: selection.Others, depths: depthTable{}, maxEncodedSize: getMaxEncodedSize(ctx),
 		Plan: &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas},
 	}
@@ -84,10 +84,12 @@ type packPlanner struct {
 	maxEncodedSize int64
 	// knownObjects holds the objects that may become delta bases.
 	knownObjects map[object.ID]knownObject
-	// versions maps a path of hints to its last planned objects.
-	versions map[string][]plannedVersion
-	// similarVersion is the member of versions that is most like the current object, or the zero ID.
+	// versionsByPath and versionsByName group the planned objects that have a path in hints.
+	versionsByPath, versionsByName versionTable
+	// similarVersion is the planned object that is most like the current one, or the zero ID.
 	similarVersion object.ID
+	// isNameMatch means that similarVersion is at another path.
+	isNameMatch bool
 	// descendants maps an unsent delta base to the first planned object that depends on it.
 	descendants map[packlist.Location]object.ID
 	// forwardSteps maps the objects of the first steps, which are not in location order, to their indexes.
@@ -134,7 +136,7 @@ func (p *packPlanner) extendRunByBatch(rows packreader.RowRange) (bool, error) {
 func (p *packPlanner) addObject(at packlist.Location, row *storedpack.Row) error {
 	p.byteCount += row.Length
 	if len(p.hints.Paths) > 0 {
-		p.similarVersion = p.addVersion(at, row)
+		p.findSimilarVersion(at, row)
 	}
 	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
 	if p.extendRun(&step, row) {
