@@ -132,3 +132,22 @@ On the uncompacted import of git.git, on a cold instance, the CPU time did not c
 
 Two attempts at the copied file failed. Grouping by file name as well as by path saved 74 bytes, and was removed.
 Comparing a directory again, once a path with an earlier version is found, saved nothing on that command.
+
+## Rewritten histories, trees as haves, and new paths
+
+Public bug reports of other servers named fetches that the random histories never generate. Each change was measured on its own case, once, against git 2.39.
+
+| Case | Cause | Change | Bytes before | After | Git |
+|---|---|---|---:|---:|---:|
+| 2,000 files; the history is squashed | No missing commit had a parent at the client, so the search for its objects did not start | A missing root makes the first 64 haves the commits to compare | 3,117,662 | 106 | 144 |
+| The same, with one changed file | | | about 3.1 million | 1,708 | 4,045 |
+| The haves are the 51 trees of a snapshot | Only commits were kept | Trees, blobs and tags are subtracted, with all below them | 3,117,492 | 4,004 | 4,000 |
+| 40 pushes of a growing transcript, each in a new directory | Bases came only from the same path | A sent file with the same name, apart from its numbers, and a size within a third | 6,756,518 | 196,436 | 197,383 |
+| dulwich's request over SSH, 30,000 commits | Haves were answered only at a flush packet, which it never sends | A stateful session also answers after 256 haves | 1,500,184 | 13,034 | 784-3,134 |
+
+- Grouping by file name had been tried above, and saved 74 bytes, because that history has no such files. The random generator decided the result, not the idea.
+- The match by name is exempt from the limit of 1 MiB of speculative encoding, which would have ended after 6 of the 40 files. To keep that cheap, it skips incompressible files, files of a repack, and fetches of one commit, whose pusher has compared its files.
+- Grouping by extension, as git's name hash roughly does, was not built: nearly every new source file would then be inflated and compared with an unrelated one.
+- Protocol 0 said `ready` after a round whose unknown haves preceded the common ones, which saved a request. Git does not, and gitoxide hangs on it. The request is now spent.
+
+Not done: a full clone before the first repack sends such files whole, and so does a fetch of more than 256 commits.
