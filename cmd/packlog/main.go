@@ -36,6 +36,7 @@ type commandLine struct {
 	Key       keyCommand       `cmd:"" help:"Manage the keys that sign and verify tokens."`
 
 	Doctor      doctorCommand      `cmd:"" help:"Test a bucket's permissions, conditional writes and latency."`
+	ShowVersion versionCommand     `cmd:"" name:"version" help:"Print the version."`
 	Dev         devCommand         `cmd:"" help:"Run a local cluster with an embedded store."`
 	DevStore    devStoreCommand    `cmd:"" hidden:"" help:"Run only the development cluster's S3 store."`
 	DevProxy    devProxyCommand    `cmd:"" hidden:"" help:"Run only the development cluster's fault proxy."`

@@ -176,7 +176,7 @@ func TestEveryFlagOfServeIsDocumented(t *testing.T) {
 
 func TestHelpAndVersionNeedNoRequiredFlag(t *testing.T) {
 	for line, expected := range map[string]string{
-		"": "Usage: packlog <command>", "serve --help": "--memory-cache-size", "repo -h": "repo fork", "--version": "packlog ",
+		"": "Usage: packlog <command>", "serve --help": "--memory-cache-size", "repo -h": "repo fork", "--version": "packlog ", "version": "packlog ",
 	} {
 		exitCode, stdout, _ := runCommandLine(t, line)
 		assert.Equal(t, exitcode.Success, exitCode, line)

@@ -51,7 +51,7 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 	case len(arguments) == 0 || hasFlag(parsed, "help"):
 		return commandFunc(func(*console) error { return parsed.PrintUsage(false) }), nil
 	case hasFlag(parsed, "version"):
-		return commandFunc(func(output *console) error { return output.printf("packlog %s\n", getVersion()) }), nil
+		return &versionCommand{}, nil
 	}
 	for _, step := range []func(*kong.Context) error{
 		(*kong.Context).Reset, addConfigResolver, addNegationResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,

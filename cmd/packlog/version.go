@@ -1,9 +1,18 @@
 package main
 
-import "runtime/debug"
+import (
+	"context"
+	"runtime/debug"
+)
 
 // version is set in a release build with -ldflags "-X main.version=VERSION".
 var version string
+
+type versionCommand struct{}
+
+func (*versionCommand) Run(_ context.Context, output *console) error {
+	return output.printf("packlog %s\n", getVersion())
+}
 
 func getVersion() string {
 	if version != "" {
