@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -243,6 +245,109 @@ func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing
 			})
 		})
 	}
+}
+
+func TestPartialPruningDropsALongBranchInBatchesWithoutCopyingIt(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const commitCount = 40 // Ten segments.
+		tip, parent := noCommit, baseCommit
+		for index := range commitCount {
+			parent = maintenancetest.NewCommit(fmt.Sprint("version ", index), parent)
+			c.Push(project, "long", tip, parent)
+			tip = parent
+		}
+		c.Push(project, "long", tip, noCommit)
+		time.Sleep(pruningDelay)
+		pushRecentBranches(c, project, "recent")
+
+		c.prunePartially(project)
+
+		c.assertNoDuplicates(project)
+		assert.Empty(t, c.listKeys(keys.PacksRoot))
+		assert.Len(t, c.listKeys(keys.PurgesRoot), 3)
+	})
+}
+
+func TestPartialPruningKeepsAnObjectThatARecentPushHasOmitted(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		large := make([]byte, 2<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(large)
+		expired, resending := maintenancetest.NewCommit(string(large), baseCommit), maintenancetest.NewCommitWithFiles(map[string]string{"moved": string(large)})
+		pushAndDeleteBranch(c, expired)
+		time.Sleep(pruningDelay + maintenance.DefaultRetention)
+		require.Less(t, c.Push(project, "resending", noCommit, resending).Pack.Size, int64(len(large)))
+		pushRecentBranches(c, project, "recent")
+
+		c.prunePartially(project)
+
+		assert.False(t, c.HasObject(project, expired.ID))
+		c.assertNoDuplicates(project)
+	})
+}
+
+// Earlier releases condemn packs of any age, and record nothing of their plan.
+func TestSweepRetiresThePacksOfAnyCondemnWithoutSurveyingTheRecentOnes(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		preparePartialPruning(c)
+		packs := c.Sync(project).Packs
+		c.Submit(project, repostate.Operation{Condemn: &repostate.Condemn{Inputs: []string{packs[1].Key, packs[2].Key, packs[len(packs)-1].Key}}})
+		pushRecentBranches(c, project, "later")
+
+		c.prunePartially(project)
+
+		assert.False(t, c.Sync(project).HasCondemnedPacks())
+		assert.False(t, c.HasObject(project, topicCommit.BlobID))
+		assert.NotEmpty(t, c.listReferenceLists())
+		c.requireIntact(project)
+	})
+}
+
+func TestPartialPruningInAForkDropsInheritedPacksOnlyAsTheirSoleUser(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", topicCommit, noCommit)
+		for _, isSoleUser := range []bool{false, true} {
+			if isSoleUser {
+				deleteRepository(c, project)
+				c.RequireCollect(project, purgePolicy)
+			}
+			time.Sleep(pruningDelay)
+			pushRecentBranches(c, fork, fmt.Sprint("sole-", isSoleUser))
+
+			c.prunePartially(fork)
+
+			assert.Equal(t, isSoleUser, !c.HasObject(fork, topicCommit.BlobID))
+			c.requireIntact(fork)
+		}
+	})
+}
+
+func TestOnlyOneSweepPrunesABusyRepository(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		preparePartialPruning(c)
+		var searchCount atomic.Int64
+		observer := maintenance.Observer{OnProgress: func(_ reponame.Name, message string) {
+			searchCount.Add(int64(strings.Count(message, "for unreachable objects")))
+		}}
+		var sweeps sync.WaitGroup
+		for range 4 {
+			sweeper := newBacklogMaintainer(t, c.startInstance())
+			sweeps.Go(func() {
+				_, err := sweeper.Collect(t.Context(), project, defaultPolicy, observer)
+				assert.NoError(t, err)
+			})
+		}
+		sweeps.Wait()
+
+		assert.EqualValues(t, 1, searchCount.Load())
+		assert.False(t, c.HasObject(project, topicCommit.BlobID))
+	})
 }
 
 // mergeAndDeleteRecentPacks replaces the recent packs, and deletes them at once.

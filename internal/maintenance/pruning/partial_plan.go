@@ -16,9 +16,14 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// minDroppedRatio is the least number of objects that a partial pruning drops from a pack for each that it copies,
-// until the pack has been live for two retention periods. See journal/partial-pruning.md.
-const minDroppedRatio = 3
+// The constants are derived in journal/partial-pruning.md.
+const (
+	// minDroppedRatio is the least number of objects that a partial pruning drops from a pack for each that it copies,
+	// until the pack has been live for two retention periods.
+	minDroppedRatio = 3
+	// maxInputSegmentCount times the objects of a segment bounds the inputs of one Condemn, whose IDs are in memory.
+	maxInputSegmentCount = 4
+)
 
 // planPartialPrune drops the objects of surveyed packs that no ref, no retained value and no object of a remaining pack reaches.
 func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, error) {
@@ -36,40 +41,62 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 		return prunePlan{}, err
 	}
 	plan := prunePlan{isPartial: true, prunedThroughSlot: values.prunedThroughSlot}
-	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) (err error) {
+	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) error {
 		plan.objects, plan.searchedPacks = objects, state.Packs
 		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
 		if err := survey.AddRoots(ctx, roots); err != nil {
 			return err
 		}
-		if plan.inputs, err = p.choosePartialInputs(ctx, s, survey, deferrableSlot); err != nil {
+		if err := p.choosePartialInputs(ctx, s, survey, deferrableSlot, &plan); err != nil {
 			return err
 		}
 		return p.dividePartialInputs(ctx, state, survey, &plan)
 	})
+	if plan.hasFurtherBatch {
+		plan.prunedThroughSlot = s.state.PrunedThroughSlot
+	}
 	return plan, err
 }
 
-// choosePartialInputs also adds to survey.Reachable all that the remaining packs refer to.
-func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey inventory.Survey, deferrableSlot uint64) ([]*repostate.Pack, error) {
+// choosePartialInputs sets the inputs and hasFurtherBatch of plan. It adds to survey.Reachable all that the remaining packs refer to.
+func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey inventory.Survey, deferrableSlot uint64, plan *prunePlan) error {
 	inherited, own := job.SplitPacks(s.surveyed, s.state.IsInherited)
 	dropsInherited, err := p.shouldDropInherited(ctx, s.state, survey, inherited)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	candidates, deferred, err := splitByGarbageShare(ctx, survey, own, deferrableSlot)
+	if err != nil {
+		return err
+	}
+	batch, remaining := cutBatch(candidates, maxInputSegmentCount*p.queues.MaxSize.ObjectCount)
+	if plan.inputs = nil; dropsInherited {
+		plan.inputs = inherited
+	}
+	roots, err := p.selectRoots(ctx, scope{state: s.state, surveyed: s.surveyed}, nil, remaining)
 	if err == nil {
-		err = survey.AddClosures(ctx, deferred)
+		err = cmp.Or(survey.AddRoots(ctx, roots), survey.AddClosures(ctx, deferred))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// The share is not tested again: each pack refers to its predecessor, so none would ever be an input.
-	inputs, err := listPacksWithGarbage(ctx, survey, candidates)
-	if dropsInherited {
-		inputs = append(inputs, inherited...)
+	batch, err = listPacksWithGarbage(ctx, survey, batch)
+	plan.inputs, plan.hasFurtherBatch = append(plan.inputs, batch...), len(batch) > 0 && len(remaining) > 0
+	return err
+}
+
+// cutBatch returns the packs with the newest content, until they have maxObjectCount objects. Older packs rarely refer to those.
+func cutBatch(packs []*repostate.Pack, maxObjectCount int) (batch, remaining []*repostate.Pack) {
+	getLastSequence := func(pack *repostate.Pack) uint64 { return cmp.Or(pack.Contents.Last, pack.AddedAt) }
+	slices.SortStableFunc(packs, func(left, right *repostate.Pack) int {
+		return cmp.Compare(getLastSequence(right), getLastSequence(left))
+	})
+	count := 0
+	for ; count < len(packs) && maxObjectCount > 0; count++ {
+		maxObjectCount -= int(packs[count].ObjectCount)
 	}
-	return inputs, err
+	return packs[:count], packs[count:]
 }
 
 // splitByGarbageShare omits the packs without unreachable objects. A reachable object that a larger segment holds too, such as a thin base, counts as neither dropped nor copied.

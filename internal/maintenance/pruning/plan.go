@@ -20,6 +20,8 @@ type prunePlan struct {
 	// keptObjects is a set of objects.
 	keptObjects *reach.Set
 	objects     *odb.View
+	// hasFurtherBatch means that inputs omits packs only to bound the memory.
+	hasFurtherBatch bool
 	// isPartial is that of the Condemn. searchedPacks then holds the packs of objects.
 	isPartial         bool
 	searchedPacks     []*repostate.Pack
