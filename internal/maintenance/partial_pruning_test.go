@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -215,8 +216,8 @@ func TestPartialPruningDefersAPackThatIsMostlyReachable(t *testing.T) {
 
 func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing.T) {
 	t.Parallel()
-	for _, isDamaged := range []bool{false, true} {
-		t.Run(fmt.Sprint("damaged ", isDamaged), func(t *testing.T) {
+	for _, test := range []struct{ isDamaged, isResumed bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				large := make([]byte, 100<<10) // Its first block holds no index.
 				_, _ = rand.NewChaCha8([32]byte{}).Read(large)
@@ -228,7 +229,10 @@ func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing
 				pushAndDeleteBranch(c, copying)
 				time.Sleep(pruningDelay)
 				pushRecentBranches(c, project, "recent")
-				if isDamaged {
+				if test.isResumed {
+					c.Submit(project, repostate.Operation{Condemn: &repostate.Condemn{Inputs: []string{c.Sync(project).Packs[1].Key}}})
+				}
+				if test.isDamaged {
 					data, err := c.store.Get(t.Context(), segment.Key, objstore.Range{})
 					require.NoError(t, err)
 					data = slices.Clone(data)
@@ -239,7 +243,7 @@ func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing
 				c.prunePartially(project)
 
 				assert.False(t, c.HasObject(project, copying.BlobID))
-				assert.Equal(t, isDamaged, job.SumSizes(c.Sync(project).Packs) > 2*int64(len(large)))
+				assert.Equal(t, test.isDamaged, job.SumSizes(c.Sync(project).Packs) > 2*int64(len(large)))
 				_, _, err := c.startInstance().Open(project).OpenObjects(c.Sync(project)).ReadObject(t.Context(), head.BlobID)
 				assert.NoError(t, err)
 			})
@@ -359,6 +363,7 @@ func mergeAndDeleteRecentPacks(c *cluster) {
 }
 
 func TestPartialPruningIsSafeAtEveryPause(t *testing.T) {
+	t.Parallel()
 	// A push on topicCommit is rejected once that is gone.
 	tryPush := func(c *cluster, commit maintenancetest.Commit) bool {
 		result, err := c.TryPush(c.t.Context(), project, "revived", noCommit, commit)
@@ -389,7 +394,7 @@ func TestPartialPruningIsSafeAtEveryPause(t *testing.T) {
 		}},
 		"deletion and restore": {run: func(c *cluster) { deleteRepository(c, project); restoreRepository(c, project) }},
 	} {
-		t.Run(name, interleaving{
+		steps := interleaving{
 			prepare: preparePartialPruning,
 			runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
 				if err := pruneLikeSweep(ctx, paused, project, backlogSegmentLimit); ctx.Err() == nil {
@@ -411,7 +416,14 @@ func TestPartialPruningIsSafeAtEveryPause(t *testing.T) {
 				})
 				assert.True(t, !wasRevived || c.HasObject(project, topicCommit.BlobID))
 			},
-		}.runAtEveryPause)
+		}
+		if replay.HasRandomScheduler { // The race detector makes each run ten times slower, so each change gets one pause.
+			t.Run(name, func(t *testing.T) {
+				runOnCluster(t, func(t *testing.T, c *cluster) { steps.runOnce(t, c, 2*len(name)) })
+			})
+		} else {
+			t.Run(name, steps.runAtEveryPause)
+		}
 	}
 }
 

@@ -2,12 +2,15 @@ package pruning
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -18,6 +21,8 @@ type uncheckedObjects struct {
 	packs []*repostate.Pack
 	// isPlanned means that this run has planned the Condemn, so ids holds all objects of readable packs that it has left without a copy.
 	isPlanned bool
+	// isPartial is that of the scope in which they are checked.
+	isPartial bool
 }
 
 // selectReachable returns the reachable ones among the objects. A pack with an unreadable index contributes none.
@@ -59,6 +64,9 @@ func (p *Pruner) subtractIntactCopies(ctx context.Context, state *repostate.Stat
 		return nil, err
 	}
 	_, uncondemned := job.SplitPacks(state.Packs, job.IsCondemned)
+	if unchecked.isPartial {
+		return remaining, p.subtractIntactEntries(ctx, withPacks(state, uncondemned), survey.Objects, remaining)
+	}
 	// The newest packs hold what the pruning has copied, so a large old pack is rarely read.
 	for _, pack := range slices.Backward(slices.SortedFunc(slices.Values(uncondemned), job.CompareAges)) {
 		if remaining.Len() == 0 {
@@ -77,6 +85,38 @@ func (p *Pruner) subtractIntactCopies(ctx context.Context, state *repostate.Stat
 func (p *Pruner) subtractIfIntact(ctx context.Context, state *repostate.State, pack *repostate.Pack, needed, members *reach.Set) {
 	if needed.Intersect(members).Len() > 0 && p.checkStoredPack(ctx, state, pack) == nil {
 		needed.Subtract(members)
+	}
+}
+
+// subtractIntactEntries removes from needed, a set of objects, the members whose entries it can read from the packs of holders.
+// Unlike subtractIfIntact it reads no pack whole: the thin bases of a busy repository lie in nearly every segment.
+func (p *Pruner) subtractIntactEntries(ctx context.Context, holders *repostate.State, objects *odb.View, needed *reach.Set) error {
+	ids, err := needed.ListIDs(ctx)
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: repository.MaxReadMemory / 2}) // The shared one may hold an intact copy of a damaged pack.
+	if err != nil {
+		return err
+	}
+	defer cache.Close()
+	for {
+		_, copiedIDs, err := packgen.VerifyCopies(ctx, cache.OpenView(holders, nil), ids)
+		if err == nil {
+			copied := reach.NewSet(objects)
+			err = copied.Add(ctx, copiedIDs...)
+			needed.Subtract(copied)
+			return err
+		}
+		key, _ := odb.FindUnreadablePack(err)
+		unreadable, others := job.SplitPacks(holders.Packs, func(pack *repostate.Pack) bool { return pack.Key == key })
+		if len(unreadable) == 0 {
+			return err
+		}
+		if !errors.Is(err, odb.ErrPackMissing) {
+			p.Logger.WarnContext(ctx, "a pruning keeps the objects of a damaged pack", "repository", p.Repository.Name, "error", err)
+		}
+		holders = withPacks(holders, others)
 	}
 }
 

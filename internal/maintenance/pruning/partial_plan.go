@@ -3,15 +3,11 @@ package pruning
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
-	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -135,40 +131,10 @@ func (p *Pruner) dividePartialInputs(ctx context.Context, state *repostate.State
 	holders, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
 		return !isInput(pack) && (odb.IsOptimized(pack) || state.IsInherited(pack))
 	})
-	copiedIDs, err := p.listIntactCopies(ctx, withPacks(state, holders), kept)
-	if err != nil {
+	if err := p.subtractIntactEntries(ctx, withPacks(state, holders), survey.Objects, kept); err != nil {
 		return err
 	}
-	copied := reach.NewSet(survey.Objects)
-	err = copied.Add(ctx, copiedIDs...)
-	kept.Subtract(copied)
-	var listErr error
 	plan.keptObjects = kept
-	plan.prunedObjects, listErr = pruned.ListIDs(ctx)
-	return cmp.Or(err, listErr)
-}
-
-// listIntactCopies returns the members of objects whose entries it has read from the packs of holders. It omits a holder that is deleted or damaged.
-func (p *Pruner) listIntactCopies(ctx context.Context, holders *repostate.State, objects *reach.Set) ([]object.ID, error) {
-	ids, err := objects.ListIDs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: repository.MaxReadMemory / 2}) // The shared one may hold an intact copy of a damaged pack.
-	if err != nil {
-		return nil, err
-	}
-	defer cache.Close()
-	for {
-		_, copiedIDs, err := packgen.VerifyCopies(ctx, cache.OpenView(holders, nil), ids)
-		key, _ := odb.FindUnreadablePack(err)
-		unreadable, others := job.SplitPacks(holders.Packs, func(pack *repostate.Pack) bool { return pack.Key == key })
-		if len(unreadable) == 0 {
-			return copiedIDs, err
-		}
-		if !errors.Is(err, odb.ErrPackMissing) {
-			p.Logger.WarnContext(ctx, "a pruning keeps the objects of a damaged segment", "repository", p.Repository.Name, "error", err)
-		}
-		holders = withPacks(holders, others)
-	}
+	plan.prunedObjects, err = pruned.ListIDs(ctx)
+	return err
 }

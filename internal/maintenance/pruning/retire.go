@@ -50,7 +50,7 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
 	s, err := p.chooseScope(ctx, state)
-	if err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
+	if unchecked.isPartial = s.isPartial(); err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
 		return nil, err
 	}
 	values, err := p.loadRoots(ctx, s, len(unreadablePacks) > 0)
