@@ -273,6 +273,60 @@ func TestPartialPruningDropsALongBranchInBatchesWithoutCopyingIt(t *testing.T) {
 	})
 }
 
+// moveToNewPack leaves the objects of commit, which the pack at index holds, only in a new pack.
+func moveToNewPack(c *cluster, commit maintenancetest.Commit, index int) {
+	pushAndDeleteBranch(c, commit)
+	c.Submit(project, repostate.Operation{Condemn: &repostate.Condemn{Inputs: []string{c.Sync(project).Packs[index].Key}}})
+	c.Submit(project, repostate.Operation{Retire: &repostate.Retire{}})
+}
+
+func TestPartialPruningFollowsAnOldPackIntoARecentOne(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(project, "topic", topicCommit, secondCommit)
+		pushAndDeleteBranch(c, referencedCommit)
+		time.Sleep(pruningDelay)
+		moveToNewPack(c, topicCommit, 1)
+		pushRecentBranches(c, project, "recent")
+
+		c.prunePartially(project)
+
+		c.assertNoDuplicates(project)
+	})
+}
+
+func TestBatchKeepsWhatThePacksOfALaterBatchReferTo(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushAndDeleteBranch(c, topicCommit)
+		pushAndDeleteBranch(c, secondCommit)
+		for index := range 20 {
+			pushAndDeleteBranch(c, maintenancetest.NewCommit(fmt.Sprint("garbage ", index), baseCommit))
+		}
+		moveToNewPack(c, topicCommit, 1)
+		time.Sleep(pruningDelay)
+		pushRecentBranches(c, project, "recent")
+		pruner, recordCount := c.startInstance(), 0
+		pause := pruner.PauseBefore(func(request objstore.Request) bool {
+			recordCount += strings.Count(request.Key, keys.PurgesRoot)
+			return recordCount == 2
+		})
+		running := startTask(t, func(ctx context.Context) {
+			assert.NoError(t, pruneLikeSweep(ctx, pruner, project, backlogSegmentLimit))
+		})
+
+		<-pause.Reached
+		report, err := c.startInstance().Verify(project)
+		pause.Resume()
+		<-running.done
+
+		require.NoError(t, err)
+		assert.Empty(t, report.Problems, "between the batches")
+		c.assertNoDuplicates(project)
+	})
+}
+
 func TestPartialPruningKeepsAnObjectThatARecentPushHasOmitted(t *testing.T) {
 	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -351,6 +405,34 @@ func TestOnlyOneSweepPrunesABusyRepository(t *testing.T) {
 
 		assert.EqualValues(t, 1, searchCount.Load())
 		assert.False(t, c.HasObject(project, topicCommit.BlobID))
+	})
+}
+
+func TestRetireReadsTheReplacementOfADeletedReferrer(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		preparePartialPruning(c)
+		pruner := c.startInstance()
+		beforeCondemn := pruner.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.PurgesRoot) })
+		running := startTask(t, func(ctx context.Context) {
+			assert.NoError(t, pruneLikeSweep(ctx, pruner, project, backlogSegmentLimit))
+		})
+		<-beforeCondemn.Reached
+		referrer := c.Push(project, "revived", noCommit, secondCommit).Pack
+		beforeRead := pruner.PauseBefore(func(request objstore.Request) bool { return strings.Contains(request.Key, string(keys.ReferenceList)) })
+		beforeCondemn.Resume()
+		<-beforeRead.Reached
+		pushBranches(c, 3)
+		time.Sleep(idlePeriod)
+		c.compactBacklog(project)
+		require.False(t, job.AreLive([]*repostate.Pack{referrer}, c.Sync(project).Packs))
+		require.NoError(t, c.store.Delete(t.Context(), referrer.Key))
+
+		beforeRead.Resume()
+		<-running.done
+
+		assert.False(t, c.Sync(project).HasCondemnedPacks())
+		c.requireIntact(project)
 	})
 }
 
