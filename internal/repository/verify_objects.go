@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
@@ -31,7 +32,7 @@ func (r *Repository) VerifyObjects(ctx context.Context, state *repostate.State, 
 	}
 	var totalSize int64
 	for _, holder := range holders {
-		totalSize += holder.Size
+		totalSize += attachment.GetContentSize(holder)
 	}
 	if totalSize > wholePackLimit {
 		return fmt.Errorf("the packs to verify have %d bytes, and wholePackLimit is %d", totalSize, wholePackLimit)
@@ -47,6 +48,9 @@ func verifyPackFile(ctx context.Context, objects *odb.View, pack *repostate.Pack
 	stored, err := packreader.OpenStoredPack(objects.GetReader().Blocks, pack)
 	if err == nil {
 		_, err = io.Copy(io.Discard, blockcache.NewStreamReader(ctx, stored.GetFileSpan()))
+	}
+	if err == nil {
+		err = objects.CheckAttachedEntries(ctx, pack)
 	}
 	return err
 }

@@ -151,10 +151,10 @@ var mutations = []struct {
 	{"repair: replacement before a gap is not found", []patch{{"maintenance/repair/hidden_replacement.go", "if t.matchesDigest(g) ||", "if true ||"}}},
 	{"base-in-name", []patch{
 		{"repository/logwriter/submission.go", "keys.GetPackKey(w.name, base, hash)", "keys.GetPackKey(w.name, 0, hash)"},
-		{"maintenance/collection/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
-				stored.base = c.GetState().Slot
+		{"maintenance/collection/listing.go", "listed = append(listed, stored)", `if !stored.isUpload {
+				stored.base = l.GetState().Slot
 			}
-			objects = append(objects, stored)`},
+			listed = append(listed, stored)`},
 	}},
 	{"floor", []patch{{"repository/repostate/operation.go", "pack.Base < s.Floor", "false"}}},
 	{"floor deletion ignores the state after the fence", []patch{{"maintenance/collection/garbage.go", "deletions, err = listDeletable(", "_, err = listDeletable("}}},

@@ -25,6 +25,8 @@ type Entry struct {
 	ID object.ID
 	// Type is the type of the object, also if the entry is a delta.
 	Type object.Type
+	// IsPointer means that the entry does not hold the blob that ID and Size describe, but its location. Index never sets it.
+	IsPointer bool
 	// Size is the inflated size of the object, also if the entry is a delta.
 	Size int64
 	// Offset and Length locate the entry, with its header, in the pack.

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -123,7 +124,7 @@ func MeasurePacks(packs []*repostate.Pack) Size {
 }
 
 func (s Size) AddPack(pack *repostate.Pack) Size {
-	return Size{s.ObjectCount + int(pack.ObjectCount), s.ByteCount + pack.Size}
+	return Size{s.ObjectCount + int(pack.ObjectCount), s.ByteCount + attachment.GetContentSize(pack)}
 }
 
 func (s Size) IsWithin(limit Size) bool {

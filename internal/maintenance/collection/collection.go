@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/pruning"
 	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -19,6 +20,7 @@ type collection struct {
 	*job.Run
 	collector *Collector
 	links     repository.Links
+	matcher   *protection.Matcher
 	// markedSlot is the slot of the last head marker that this run has stored.
 	markedSlot uint64
 
@@ -33,7 +35,7 @@ type collection struct {
 func (c *Collector) newCollection(repo *repository.Repository, links repository.Links, policy job.Policy, observer job.Observer) *collection {
 	run := &job.Run{Environment: c.Environment, Repository: repo, Policy: policy, Observer: observer, Report: job.Report{Repository: repo.Name}}
 	settlement := c.compactor.NewSettlement(run)
-	created := &collection{Run: run, collector: c, links: links, pruner: settlement.Pruner, settlement: settlement}
+	created := &collection{Run: run, collector: c, links: links, matcher: protection.NewMatcher(c.Store), pruner: settlement.Pruner, settlement: settlement}
 	created.pins, created.consistency = pinReleaser{created}, consistencyChecker{created}
 	created.garbage, created.scheduler = garbageRemover{collection: created}, dueScheduler{collection: created}
 	return created

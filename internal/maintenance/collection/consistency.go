@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
@@ -13,6 +12,8 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -132,10 +133,11 @@ func (c *consistencyChecker) checkDescendants(ctx context.Context, names ...repo
 
 // checkAsDescendant returns the holders of the name's pins, placed or only uploaded.
 func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.Name, error) {
-	objects, _, err := c.garbage.listStoredObjects(ctx)
+	listing, err := c.garbage.listStoredObjects(ctx)
 	if err != nil {
 		return nil, err
 	}
+	objects := listing.objects
 	repo, err := lineage.SyncRepository(ctx, c.Environment, c.Repository.Name)
 	if err != nil {
 		return nil, err
@@ -201,30 +203,42 @@ func (c *consistencyChecker) checkUnheldPin(ctx context.Context, state *repostat
 	return newRecoveryError("%s was renamed to %s, whose log lacks it", c.Repository.Name, pin.Holder)
 }
 
-// checkLivePacks requires that the live packs are stored, since the retired ones may otherwise be the only copy of their
-// objects. It looks for those of the name that the listing of objects lacks, and in an exhaustive run also for the inherited ones.
-func (c *consistencyChecker) checkLivePacks(ctx context.Context, listedState *repostate.State, objects []storedObject) error {
-	isUnlisted := repostate.NewKeySet(listedState.Packs)
-	for _, stored := range objects {
+// checkLivePacks requires that the live packs and their attachments are stored, since the retired ones may otherwise be the only copy of their
+// objects. It looks for those of the name that listing lacks, and in an exhaustive run also for the inherited ones.
+func (c *consistencyChecker) checkLivePacks(ctx context.Context, listing *packListing) error {
+	isSkipped := func(pack *repostate.Pack) bool {
+		name, _ := keys.ParseRepository(pack.Key)
+		return name != c.Repository.Name && !c.Policy.Exhaustive
+	}
+	files, _, err := protection.ListAttachments(ctx, c.Store, slices.DeleteFunc(listing.listIncompleteOwners(), isSkipped))
+	if err != nil {
+		return err
+	}
+	for _, pack := range slices.DeleteFunc(slices.Clone(listing.state.Packs), isSkipped) {
+		files = append(files, protection.File{Key: pack.Key, Pack: pack})
+	}
+	isUnlisted := protection.NewKeySet(files)
+	for _, stored := range listing.objects {
 		delete(isUnlisted, stored.key)
 	}
-	maps.DeleteFunc(isUnlisted, func(key string, _ bool) bool {
-		owner, _ := keys.ParseRepository(key)
-		return owner != c.Repository.Name && !c.Policy.Exhaustive
-	})
-	_, err := job.MapConcurrently(ctx, c.CollectionConcurrency, slices.Sorted(maps.Keys(isUnlisted)), func(ctx context.Context, key string) (any, error) {
-		return nil, c.checkLivePack(ctx, key)
+	files = slices.DeleteFunc(files, func(file protection.File) bool { return !isUnlisted[file.Key] })
+	_, err = job.MapConcurrently(ctx, c.CollectionConcurrency, files, func(ctx context.Context, file protection.File) (any, error) {
+		return nil, c.checkLiveFile(ctx, file)
 	})
 	return err
 }
 
-func (c *consistencyChecker) checkLivePack(ctx context.Context, key string) error {
-	if _, err := c.Store.Get(ctx, key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
+func (c *consistencyChecker) checkLiveFile(ctx context.Context, file protection.File) error {
+	if _, err := c.Store.Get(ctx, file.Key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
 	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil || !repostate.NewKeySet(state.Packs)[key] {
+	if err != nil || !repostate.NewKeySet(state.Packs)[file.Pack.Key] {
 		return err
 	}
-	return fmt.Errorf("%w; if the store has lost only that key, run: packlog verify %s", newRecoveryError("the live pack %s is missing", key), c.Repository.Name)
+	missing := blockcache.MissingError{Key: file.Pack.Key}
+	if file.Key != file.Pack.Key {
+		missing.AttachmentKey = file.Key
+	}
+	return fmt.Errorf("%w; if the store has lost only that key, run: packlog verify %s", newRecoveryError("the live pack %s is missing", missing.DescribeKey()), c.Repository.Name)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -26,71 +27,30 @@ type garbageRemover struct {
 	hasExpiredDetachedRefs bool
 }
 
-// maxListedKeys bounds the unprotected keys of one pass over a repository, and so its memory at about 60 MB.
-const maxListedKeys = 200_000
-
 // collectGarbage deletes what is neither live nor pinned, and releases the pins that nothing needs.
 func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 	for {
-		state := c.GetState()
-		objects, isTruncated, err := c.listStoredObjects(ctx)
+		listing, err := c.listStoredObjects(ctx)
 		if err == nil && !c.toleratesMissingPacks {
-			err = c.consistency.checkLivePacks(ctx, state, objects)
+			err = c.consistency.checkLivePacks(ctx, listing)
 		}
-		if err == nil && !isTruncated {
-			objects, err = c.addUnlistedPacks(ctx, objects)
+		if err == nil && !listing.isTruncated {
+			listing.objects, err = c.addUnlistedPacks(ctx, listing.objects)
 		}
 		if err != nil {
 			return err
 		}
 		deletedCount := c.Report.Deleted.KeyCount
-		if err := c.collectListedObjects(ctx, objects); err != nil {
+		if err := c.collectListedObjects(ctx, listing.objects); err != nil {
 			return err
 		}
-		if !isTruncated && !c.isReleasePostponed || c.Policy.DryRun || c.Report.Deleted.KeyCount == deletedCount {
+		if listing.hasReleasedOmissions(c.GetState()) && !c.Policy.DryRun {
+			continue
+		}
+		if !listing.isTruncated && !c.isReleasePostponed || c.Policy.DryRun || c.Report.Deleted.KeyCount == deletedCount {
 			return nil
 		}
 	}
-}
-
-// listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
-// It omits the uploads that this collection deletes regardless of their age.
-func (c *garbageRemover) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
-	isProtected := repostate.NewKeySet(c.GetState().ListLiveAndPinnedPacks())
-	prefixes := c.listPackPrefixes()
-	for _, prefix := range prefixes {
-		query, limit := objstore.ListQuery{Prefix: prefix}, len(objects)+maxListedKeys/len(prefixes)
-		for page, err := range objstore.ListPages(ctx, c.Store, query) {
-			if err != nil {
-				return nil, false, err
-			}
-			pageStart := len(objects)
-			for _, info := range page.Objects {
-				if stored, ok := parseStoredObject(info, c.Policy, c.Clock.ReadTime()); ok && !slices.Contains(c.ObsoleteManifestKeys, info.Key) {
-					objects = append(objects, stored)
-				}
-				if isProtected[info.Key] { // Otherwise they could hide the garbage behind them from every pass.
-					limit++
-				}
-			}
-			isTruncated = isTruncated || len(objects) >= limit
-			if len(objects) >= limit || len(page.Objects) == objstore.MaxPageKeys && !slices.ContainsFunc(objects[pageStart:], isNotYoungUpload) {
-				break
-			}
-		}
-	}
-	return objects, isTruncated, nil
-}
-
-// listPackPrefixes returns the prefixes under which the repository stores packs: packs/, and its shards of uploads/.
-func (c *garbageRemover) listPackPrefixes() []string {
-	prefixes := []string{keys.GetPrefix(keys.PacksRoot, c.Repository.Name)}
-	for shard := range keys.UploadShardCount {
-		if shard == 0 || c.hasShards || c.GetState().HasUploadShards {
-			prefixes = append(prefixes, keys.GetUploadsPrefix(c.Repository.Name, shard))
-		}
-	}
-	return prefixes
 }
 
 func isYoungUpload(stored storedObject) bool { return stored.isUpload && !stored.isExpired }
@@ -107,7 +67,7 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if err := c.consistency.checkConsistency(ctx, state, objects); err != nil {
 		return err
 	}
-	isLinked, err := c.loadLinkedKeys(ctx)
+	isLinked, err := c.loadLinkedKeys(ctx, objects)
 	if err != nil {
 		return err
 	}
@@ -151,7 +111,7 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 
 func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObject) (garbagePlan, error) {
 	state := c.GetState()
-	unprotected, err := listUnprotected(ctx, c.Store, objects, state)
+	unprotected, err := listUnprotected(ctx, c.matcher, objects, state)
 	if err != nil {
 		return garbagePlan{}, err
 	}
@@ -167,6 +127,9 @@ func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObje
 			retiredKeys[identity] = true
 		}
 	})
+	if err == nil {
+		err = c.addReleasedAttachments(ctx, unprotected, retiredKeys)
+	}
 	return planGarbage(unprotected, state.Floor, retiredKeys), err
 }
 
@@ -178,7 +141,7 @@ func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan)
 				return err
 			}
 		}
-		if deletions, err = listDeletable(ctx, c.Store, deletions, c.GetState()); err != nil {
+		if deletions, err = listDeletable(ctx, c.matcher, deletions, c.GetState()); err != nil {
 			return err
 		}
 	}
@@ -231,8 +194,15 @@ func (c *garbageRemover) deleteBatches(ctx context.Context, objects []storedObje
 
 func (c *garbageRemover) recordUsage(state *repostate.State) {
 	c.Report.Slot = state.Slot
-	c.Report.Live, c.Report.Pinned = job.Usage{KeyCount: len(state.Packs), Bytes: job.SumSizes(state.Packs)}, job.Usage{}
-	for _, retained := range state.Retained {
-		c.Report.Pinned.AddKey(retained.Pack.Size)
+	c.Report.Live, c.Report.Pinned = job.Usage{}, job.Usage{}
+	for _, pack := range state.Packs {
+		c.Report.Live.Add(measurePack(pack))
 	}
+	for _, retained := range state.Retained {
+		c.Report.Pinned.Add(measurePack(retained.Pack))
+	}
+}
+
+func measurePack(pack *repostate.Pack) job.Usage {
+	return job.Usage{KeyCount: 1 + int(attachment.Count(pack)), Bytes: attachment.GetStoredSize(pack)}
 }

@@ -52,12 +52,11 @@ type garbagePlan struct {
 }
 
 // listUnprotected returns the objects that state does not protect, and that are no layer or routing run in it.
-func listUnprotected(ctx context.Context, store protection.Reader, objects []storedObject, state *repostate.State) ([]storedObject, error) {
-	files, err := protection.ListFiles(ctx, store, state)
+func listUnprotected(ctx context.Context, matcher *protection.Matcher, objects []storedObject, state *repostate.State) ([]storedObject, error) {
+	isProtected, err := matcher.SelectProtected(ctx, state, listStoreKeys(objects))
 	if err != nil {
 		return nil, err
 	}
-	isProtected := protection.NewKeySet(files)
 	maps.Copy(isProtected, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
 	maps.Copy(isProtected, repostate.NewKeySet(state.RoutingRuns.ListParts()))
 	var unprotected []storedObject
@@ -98,7 +97,7 @@ func planGarbage(unprotected []storedObject, currentFloor uint64, retiredKeys ma
 // listDeletable applies the safety rule of collection: a pack may be deleted
 // only if, in one state, it is unprotected and its base is below the floor.
 // No later state can then make it live.
-func listDeletable(ctx context.Context, store protection.Reader, deletions []storedObject, state *repostate.State) ([]storedObject, error) {
-	unprotected, err := listUnprotected(ctx, store, deletions, state)
+func listDeletable(ctx context.Context, matcher *protection.Matcher, deletions []storedObject, state *repostate.State) ([]storedObject, error) {
+	unprotected, err := listUnprotected(ctx, matcher, deletions, state)
 	return slices.DeleteFunc(unprotected, func(stored storedObject) bool { return !stored.isManifest && stored.base >= state.Floor }), err
 }

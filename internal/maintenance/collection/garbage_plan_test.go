@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -23,7 +24,7 @@ func TestOnlyUnprotectedPacksBelowFloorAreDeletable(t *testing.T) {
 		Floor: 5, Packs: []*repostate.Pack{{Key: "live"}}, Retained: []repostate.RetainedPack{{Pack: &repostate.Pack{Key: "pinned"}}},
 	}}
 	objects := []storedObject{{key: "garbage", base: 4}, {key: "live"}, {key: "pinned"}, {key: "unfenced", base: 5}}
-	deletable, err := listDeletable(t.Context(), nil, objects, state)
+	deletable, err := listDeletable(t.Context(), protection.NewMatcher(nil), objects, state)
 	require.NoError(t, err)
 	assert.Equal(t, objects[:1], deletable)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// loadLinkedKeys returns the keys and LFS prefixes that the holders of the name's links protect. A holder
-// gains such a key only from another name that protects it, so their states may be read in any order.
-func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error) {
+// loadLinkedKeys returns the LFS prefixes, and at least those keys of objects, that the holders of the name's links protect.
+// A holder gains such a key only from another name that protects it, so their states may be read in any order.
+func (c *collection) loadLinkedKeys(ctx context.Context, objects []storedObject) (map[string]bool, error) {
 	isLinked := make(map[string]bool)
 	for _, link := range c.links[c.Repository.Name] {
 		if link.Holder == c.Repository.Name || link.IsUnchecked {
@@ -24,12 +24,14 @@ func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error
 		if err != nil {
 			return nil, fmt.Errorf("read what %s has inherited: %w", link.Holder, err)
 		}
-		files, err := protection.ListFiles(ctx, c.Store, holder.State)
-		if err != nil {
-			return nil, fmt.Errorf("list what %s has inherited: %w", link.Holder, err)
+		addKey := func(key string, owner *repostate.Pack) {
+			isLinked[key] = isLinked[key] || owner.AddedAt == link.AddedAt
 		}
-		for _, file := range files {
-			isLinked[file.Key] = isLinked[file.Key] || file.Pack.AddedAt == link.AddedAt
+		for _, file := range protection.ListNamedFiles(holder.State) {
+			addKey(file.Key, file.Pack)
+		}
+		if err := c.matcher.VisitAttachments(ctx, holder.State.ListLiveAndPinnedPacks(), listStoreKeys(objects), addKey); err != nil {
+			return nil, fmt.Errorf("list what %s has inherited: %w", link.Holder, err)
 		}
 	}
 	return isLinked, nil

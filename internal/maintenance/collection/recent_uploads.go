@@ -21,7 +21,7 @@ func (c *garbageRemover) omitUnselectedUploads(ctx context.Context, objects []st
 	if err != nil {
 		return nil, err
 	}
-	unprotected, err := listUnprotected(ctx, c.Store, objects, c.GetState())
+	unprotected, err := listUnprotected(ctx, c.matcher, objects, c.GetState())
 	if err != nil {
 		return nil, err
 	}

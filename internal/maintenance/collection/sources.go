@@ -26,7 +26,7 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []stored
 	isOfDeletedRepository := func(stored storedObject) bool {
 		return !stored.isManifest && stored.size > 0 && stored.base < state.DeletedSlot
 	}
-	unprotected, err := listUnprotected(ctx, c.Store, objects, state)
+	unprotected, err := listUnprotected(ctx, c.matcher, objects, state)
 	if err != nil {
 		return false, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -58,7 +59,7 @@ func (g mergeGroup) getCause() trace.Cause {
 	if g.optimize {
 		return trace.CauseRepack
 	}
-	return trace.GetPackMergeCause(getSizeClass(g.packs[0].Size))
+	return trace.GetPackMergeCause(getSizeClass(attachment.GetContentSize(g.packs[0])))
 }
 
 func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, replace *repostate.Replace, output *repack.Result) error {
@@ -107,7 +108,7 @@ func (c *Compactor) buildMergedPack(
 		}
 		build, options.KeptIDs = repack.OptimizePacks, plan.keptIDs
 	} else {
-		visible.Packs = listParentPacks(state.Packs, group.packs)
+		visible.Packs, options.KeepsPointers = listParentPacks(state.Packs, group.packs), group.isTemporary
 	}
 	if output, err = build(ctx, repo.OpenObjects(&visible), group.packs, options); err != nil {
 		return nil, nil, job.ClassifyReadError(ctx, repo, state, group.packs, err)

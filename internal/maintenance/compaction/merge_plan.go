@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -119,7 +120,7 @@ func (p *partition) addPack(pack *repostate.Pack) {
 	case isUnmergeable(pack, p.maxSize):
 		p.unmergeable = append(p.unmergeable, pack)
 	case !odb.IsOptimized(pack):
-		class := getSizeClass(pack.Size)
+		class := getSizeClass(attachment.GetContentSize(pack))
 		p.pending[class] = append(p.pending[class], pack)
 	}
 }

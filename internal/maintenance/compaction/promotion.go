@@ -193,7 +193,7 @@ func measureObjects(ctx context.Context, objects *reach.Set) (storedBytes, infla
 		return 0, 0, err
 	}
 	err = selection.Reader.VisitRows(ctx, selection.Members, func(_ packlist.Location, row *storedpack.Row) error {
-		storedBytes, inflatedBytes = storedBytes+row.Length, inflatedBytes+row.Size
+		storedBytes, inflatedBytes = storedBytes+row.EstimateLength(), inflatedBytes+row.Size
 		return nil
 	})
 	return storedBytes, inflatedBytes, err

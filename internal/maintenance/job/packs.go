@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -24,11 +25,11 @@ func SplitPacks(packs []*repostate.Pack, matches func(*repostate.Pack) bool) (ma
 	return matching, others
 }
 
-// SumSizes returns the stored bytes of packs.
+// SumSizes returns the bytes of packs, with the entries that their pointers locate.
 func SumSizes(packs []*repostate.Pack) int64 {
 	var size int64
 	for _, pack := range packs {
-		size += pack.Size
+		size += attachment.GetContentSize(pack)
 	}
 	return size
 }

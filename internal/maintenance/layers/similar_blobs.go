@@ -75,7 +75,7 @@ func findRelatedDeltas(ctx context.Context, source *odb.View, ids []object.ID) (
 		for distance, base := 0, *row; distance < maxBaseDistance && base.Base != storedpack.NoBase; distance++ {
 			baseAt := at - position + base.Base
 			if !visited.CheckedAdd(baseAt) {
-				lengths[row.GetID()] = row.Length
+				lengths[row.GetID()] = row.EstimateLength()
 				break
 			}
 			if err := reader.ReadRow(access, baseAt, &base); err != nil {

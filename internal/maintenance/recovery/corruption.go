@@ -75,7 +75,7 @@ func (c *fileChecker) reportUnreadableFiles(ctx context.Context, names []reponam
 		if err != nil {
 			return err
 		}
-		isLive := repostate.NewKeySet(d.state.Packs)
+		isLive := d.attachments.getProtectedKeys(&repostate.State{Metadata: repostate.Metadata{Packs: d.state.Packs}})
 		for lfsObject := range d.state.LFSObjects.All() {
 			isLive[lfsObject.LFSPrefix+lfsObject.OID] = true
 		}
@@ -102,11 +102,14 @@ func (c *fileChecker) listRecentFiles(ctx context.Context, name reponame.Name) (
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[string]int64)
+	var recentKeys []string
 	for key, added := range replayed.additions {
-		if c.lag.isExceeded(added.time.ToTime()) {
-			continue
+		if !c.lag.isExceeded(added.time.ToTime()) {
+			recentKeys = append(recentKeys, key)
 		}
+	}
+	sizes := make(map[string]int64)
+	for _, key := range listed.attachments.appendAttachmentKeys(recentKeys) {
 		if info, isListed, err := c.reader.inventory.findContent(ctx, listed, key); err != nil {
 			return nil, err
 		} else if isListed {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -46,6 +47,8 @@ type draft struct {
 	links        []keys.Link
 	// releasedKeys holds the packs and Git LFS prefixes of the states that the plan drops. Other states may still protect them.
 	releasedKeys []string
+	// releasedOwners holds those of the packs whose attachment lists may not have been read.
+	releasedOwners []*repostate.Pack
 	// savedFiles holds the keys to copy to keys.LostRoot, and garbageKeys the content keys to delete afterwards.
 	savedFiles  []objstore.ObjectInfo
 	garbageKeys []string
@@ -63,7 +66,9 @@ func (d *draft) addUndoneCreations(record *repostate.SlotRecord) {
 
 func (d *draft) releasePacks(packs []*repostate.Pack) {
 	for _, pack := range packs {
-		d.releasedKeys = append(d.releasedKeys, pack.Key)
+		if d.releasedKeys = append(d.releasedKeys, pack.Key); attachment.IsOwner(pack) {
+			d.releasedOwners = append(d.releasedOwners, pack)
+		}
 	}
 }
 
@@ -214,7 +219,7 @@ func (d *draft) isSettled() bool {
 
 // needsCollection reports whether a due marker, which the copy may lack, must lead a sweep to the name.
 func (d *draft) needsCollection() bool {
-	state, isProtected := d.state, repostate.NewKeySet(d.state.ListLiveAndPinnedPacks())
+	state, isProtected := d.state, d.attachments.getProtectedKeys(d.state)
 	for key := range d.content {
 		if !isProtected[getProtectionKey(key)] {
 			return true

@@ -107,12 +107,15 @@ func (s *draftSet) listUndamagedDrafts() []*draft {
 }
 
 // listProtectedKeys returns the set of the keys that any draft protects.
-func (s *draftSet) listProtectedKeys() map[string]bool {
+func (s *draftSet) listProtectedKeys(ctx context.Context) (map[string]bool, error) {
 	isProtected := make(map[string]bool)
 	for _, d := range s.byName {
-		maps.Copy(isProtected, repostate.NewKeySet(d.state.ListLiveAndPinnedPacks()))
+		if err := s.scanner.reader.inventory.loadAttachments(ctx, d.listing, d.state.ListLiveAndPinnedPacks()...); err != nil {
+			return nil, err
+		}
+		maps.Copy(isProtected, d.attachments.getProtectedKeys(d.state))
 	}
-	return isProtected
+	return isProtected, nil
 }
 
 // findUnknownState returns the draft with an unknown state that has the fewest slots, which a repair is least likely to resolve, or nil.

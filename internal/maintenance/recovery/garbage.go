@@ -22,8 +22,11 @@ func (g *garbagePlanner) planGarbage(ctx context.Context) error {
 	if err := g.loadOwners(ctx); err != nil {
 		return err
 	}
-	isProtected, hasUnknownState := g.drafts.listProtectedKeys(), g.drafts.findUnknownState() != nil
-	isSaved := make(map[string]bool)
+	isProtected, err := g.drafts.listProtectedKeys(ctx)
+	if err != nil {
+		return err
+	}
+	isSaved, hasUnknownState := make(map[string]bool), g.drafts.findUnknownState() != nil
 	for _, d := range g.drafts.listUndamagedDrafts() {
 		// A name with an unknown state may have inherited any object. A run that finds the log of that fork links them.
 		isKept := func(key string) bool {
@@ -52,6 +55,10 @@ func (g *garbagePlanner) loadOwners(ctx context.Context) error {
 		if d.lastValidSlot < d.head.state.Slot || len(d.substitutedKeys) > 0 {
 			d.releasePacks(d.head.state.ListLiveAndPinnedPacks())
 		}
+		if err := g.drafts.scanner.reader.inventory.loadAttachments(ctx, d.listing, d.releasedOwners...); err != nil {
+			return err
+		}
+		d.releasedKeys = d.attachments.appendAttachmentKeys(d.releasedKeys)
 		for _, key := range d.releasedKeys {
 			if _, err := g.drafts.loadOwner(ctx, key); err != nil {
 				return err

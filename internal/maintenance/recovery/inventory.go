@@ -31,6 +31,7 @@ type inventory struct {
 	ownerReads    singleflight.Group
 	// damagedKeys holds the listed files that are truncated or corrupt, which count as missing.
 	damagedKeys sync.Map
+	attachments attachmentLists
 }
 
 // listing holds the keys of one name.
@@ -45,6 +46,8 @@ type listing struct {
 	// reset is the last one that the copy has, or nil. Only logReader.listLog sets it.
 	reset        *repostate.Reset
 	resetSummary repostate.ResetSummary
+	// attachments is that of the inventory.
+	attachments *attachmentLists
 }
 
 func listInventory(ctx context.Context, store objstore.Store) (*inventory, error) {
@@ -62,7 +65,7 @@ func listInventory(ctx context.Context, store objstore.Store) (*inventory, error
 }
 
 func (i *inventory) listName(ctx context.Context, name reponame.Name) (*listing, error) {
-	result := &listing{name: name, content: make(map[string]objstore.ObjectInfo)}
+	result := &listing{name: name, content: make(map[string]objstore.ObjectInfo), attachments: &i.attachments}
 	for _, prefix := range i.prefixes[name] {
 		for info, err := range objstore.ListAll(ctx, i.store, objstore.ListQuery{Prefix: prefix}) {
 			if err != nil {
@@ -132,7 +135,7 @@ func parseBaseSlot(key string) uint64 {
 	return lfsKey.Base
 }
 
-// getProtectionKey returns the element of protection.ListFiles that would protect key.
+// getProtectionKey returns the key of the protection.File that would protect key.
 func getProtectionKey(key string) string {
 	if strings.HasPrefix(key, keys.LFSRoot) {
 		return path.Dir(key) + "/"
@@ -146,7 +149,7 @@ func mayHoldObjects(key string) bool {
 	return !isUpload || upload.HasPack
 }
 
-// listMissingKeys returns the live packs and Git LFS objects of state, a state of own.name, that the copy lacks.
+// listMissingKeys returns the live packs, their attachments and the Git LFS objects of state, a state of own.name, that the copy lacks.
 func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *repostate.State) (missingKeys []string, _ error) {
 	addIfMissing := func(key string, size int64) error {
 		isStored, err := i.hasContent(ctx, own, key, size)
@@ -156,7 +159,8 @@ func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *re
 		return err
 	}
 	for _, pack := range state.Packs {
-		if err := addIfMissing(pack.Key, pack.Size); err != nil {
+		missingFiles, err := i.listMissingFiles(ctx, own, pack)
+		if missingKeys = append(missingKeys, missingFiles...); err != nil {
 			return nil, err
 		}
 	}
@@ -179,7 +183,7 @@ func (i *inventory) findContent(ctx context.Context, own *listing, key string) (
 	return info, isListed, nil
 }
 
-// listFiles returns the stored files that the element protectionKey of protection.ListFiles covers.
+// listFiles returns the stored files that the protection.File with protectionKey covers.
 func (l *listing) listFiles(protectionKey string) (files []objstore.ObjectInfo) {
 	if info, isListed := l.content[protectionKey]; isListed {
 		return append(files, info)

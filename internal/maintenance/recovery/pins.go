@@ -66,9 +66,9 @@ func (p *pinPlanner) fenceUnlessHeld(ctx context.Context, owner *draft, pin repo
 func (p *pinPlanner) releaseIncompletePins(ctx context.Context, d *draft) error {
 	var missing []repostate.RetainedPack
 	for _, retained := range d.state.Retained {
-		if isStored, err := p.reader.inventory.hasContent(ctx, d.listing, retained.Pack.Key, retained.Pack.Size); err != nil {
+		if missingKeys, err := p.reader.inventory.listMissingFiles(ctx, d.listing, retained.Pack); err != nil {
 			return err
-		} else if !isStored && !retained.Pack.IsLFSPrefix() {
+		} else if len(missingKeys) > 0 && !retained.Pack.IsLFSPrefix() {
 			missing = append(missing, retained)
 		}
 	}
@@ -94,7 +94,7 @@ func (d *draft) appendUnpin(pinIDs []uint64, keepsLFSPrefixes bool) error {
 		return nil
 	}
 	for _, retained := range d.state.Retained {
-		d.releasedKeys = append(d.releasedKeys, retained.Pack.Key)
+		d.releasePacks([]*repostate.Pack{retained.Pack})
 	}
 	return d.appendOperation(repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}})
 }

@@ -59,7 +59,10 @@ func (c *reportedSlotChecker) describeReportedSlot(ctx context.Context, d *draft
 	} else if record == nil || uint64(record.Time) > link.ReportedAt {
 		return fmt.Sprintf("that slot was written after the report; copy %s, which loses the changes since then", logPrefix), nil
 	}
-	isProtected := repostate.NewKeySet(d.head.state.ListLiveAndPinnedPacks())
+	if err := c.reader.inventory.loadAttachments(ctx, d.listing, d.head.state.ListLiveAndPinnedPacks()...); err != nil {
+		return "", err
+	}
+	isProtected := d.attachments.getProtectedKeys(d.head.state)
 	for _, key := range (&draft{listing: d.listing, history: d.head}).listUndecidedKeys() {
 		if isProtected[getProtectionKey(key)] {
 			continue

@@ -34,7 +34,7 @@ func (s *substituter) substitutePacks(ctx context.Context, d *draft) (isComplete
 		return false, err
 	}
 	for _, substitutes := range candidateSets {
-		operations := listSubstitutions(d.state, missingKeys, substitutes)
+		operations := listSubstitutions(d.state, d.attachments.appendOwnerKeys(missingKeys, d.state), substitutes)
 		trial := &draft{listing: d.listing, history: newHistory(d.state), clock: d.clock}
 		if err := trial.appendOperations(operations); err != nil {
 			return false, err

@@ -111,7 +111,10 @@ func (v *versionFinder) dropUndoneRanges(ctx context.Context, undone []undoneRan
 
 // keepFormerPacks marks the owners of the packs that no pin protects, and that a later run would restore or save for the damaged target of a rename.
 func (v *versionFinder) keepFormerPacks(ctx context.Context) error {
-	isProtected := v.drafts.listProtectedKeys()
+	isProtected, err := v.drafts.listProtectedKeys(ctx)
+	if err != nil {
+		return err
+	}
 	for _, source := range v.drafts.listDrafts() {
 		for _, rename := range source.head.listUnresolvedDepartures() {
 			target, err := v.drafts.loadDraft(ctx, rename.Target)
@@ -142,7 +145,7 @@ func (v *versionFinder) markUnprotectedOwners(ctx context.Context, source *draft
 	for _, dropped := range undone {
 		neededKeys = append(neededKeys, dropped.listKeys()...)
 	}
-	for _, key := range neededKeys {
+	for _, key := range source.attachments.appendAttachmentKeys(neededKeys) {
 		if owner, err := v.drafts.loadOwner(ctx, key); err != nil {
 			return err
 		} else if !isProtected[key] && len(owner.listFiles(key)) > 0 {

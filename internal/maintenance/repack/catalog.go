@@ -42,6 +42,8 @@ type catalog struct {
 	staging *stagingArea
 	nodes   []node
 	indexes map[object.ID]int32
+	// pointers is the result of stagingArea.readPointers.
+	pointers map[object.ID][]inputPointer
 }
 
 // newCatalog takes each object from the first input that has it. A delta's base
@@ -52,8 +54,12 @@ func newCatalog(staging *stagingArea, inputs []stagedPack, options Options) (*ca
 	for _, input := range inputs {
 		entryCount += len(input.entries)
 	}
+	pointers, err := staging.readPointers(options.Format, inputs)
+	if err != nil {
+		return nil, err
+	}
 	c := &catalog{
-		options: options, format: options.Format, staging: staging,
+		options: options, format: options.Format, staging: staging, pointers: pointers,
 		nodes: make([]node, 0, entryCount), indexes: make(map[object.ID]int32, entryCount),
 	}
 	for _, input := range inputs {
@@ -67,6 +73,9 @@ func newCatalog(staging *stagingArea, inputs []stagedPack, options Options) (*ca
 func (c *catalog) addPack(input stagedPack) (err error) {
 	firstNewIndex, owner := len(c.nodes), int32(noNode)
 	for _, entry := range input.entries {
+		if entry.IsPointer && c.pointers[entry.ID] == nil { // Another input has a copy.
+			continue
+		}
 		index, isDuplicate := c.indexes[entry.ID]
 		if !isDuplicate {
 			index = int32(len(c.nodes))

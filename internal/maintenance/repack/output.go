@@ -42,6 +42,7 @@ func (c *catalog) writeVerifiedPack(ctx context.Context, order []int32) (*pack.I
 	if err != nil {
 		return nil, err
 	}
+	c.describePointers(indexed.Entries, order)
 	for position, index := range order {
 		if position >= len(indexed.Entries) || indexed.Entries[position].ID != c.nodes[index].ID {
 			err := fmt.Errorf("verify repacked objects: the entry of %s holds an object that is not among the inputs, or is repeated", c.nodes[index].ID)

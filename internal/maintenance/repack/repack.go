@@ -1,6 +1,6 @@
 // Package repack builds one stored pack from several, or from a set of objects.
-// The output is self-contained, holds each object once, has bounded delta
-// chains, and has been verified by rebuilding and hashing every object.
+// The output holds each object once, has bounded delta chains, and has been verified by
+// rebuilding and hashing every object. Only that of a merge may have pointers in place of blobs.
 package repack
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -47,6 +48,10 @@ type Options struct {
 	Tips []object.ID
 	// KeptIDs, unless nil, limits the output to those objects of the input packs.
 	KeptIDs []object.ID
+	// KeepsPointers lets the output of MergePacks have attachments, so it must be stored under uploads/. Otherwise it copies their blobs.
+	KeepsPointers bool
+	// Detachment adds pointers, and needs KeepsPointers.
+	Detachment Detachment
 	Regrouping
 }
 
@@ -87,6 +92,7 @@ func MergePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack,
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
 // complete commit graph and bitmaps. packs need not be closed.
 func OptimizePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack, options Options) (*Result, error) {
+	options.KeepsPointers, options.Detachment = false, Detachment{}
 	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsSegment: true, Objects: objects})
 }
 
@@ -112,7 +118,7 @@ func repackStoredPacks(ctx context.Context, objects *odb.View, packs []*repostat
 	options.applyDefaults()
 	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
 	defer staging.spool.Close()
-	inputs, err := staging.stagePacks(ctx, objects, packs)
+	inputs, err := staging.stagePacks(ctx, objects, packs, options.Detachment)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +143,11 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	if err != nil {
 		return nil, err
 	}
-	c.largeDeltas = graph.KnownDeltas
+	pointers, err := c.resolvePointers(ctx, graph.Objects)
+	if err != nil {
+		return nil, err
+	}
+	c.largeDeltas, c.pointers, graph.Attachments = graph.KnownDeltas, nil, attachment.EncodeList(pointers)
 	indexed, err := c.buildPack(ctx, graph.IsMerge)
 	if err != nil {
 		return nil, err

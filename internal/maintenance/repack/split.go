@@ -161,6 +161,6 @@ func (s *splitter) startSegment() error {
 
 func (s *splitter) visitEntries(ctx context.Context, locations *roaring.Bitmap, visit func(entryEstimate) error) error {
 	return s.reader.VisitRows(ctx, locations, func(at packlist.Location, row *storedpack.Row) error {
-		return visit(entryEstimate{at: at, root: packlist.Location(s.roots.findRoot(int32(at))), length: row.Length, size: row.Size})
+		return visit(entryEstimate{at: at, root: packlist.Location(s.roots.findRoot(int32(at))), length: row.EstimateLength(), size: row.Size})
 	})
 }

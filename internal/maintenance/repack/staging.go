@@ -47,22 +47,32 @@ func (s *stagingArea) appendBytes(data []byte) (offset int64, err error) {
 
 // stagedPack is an input that starts at offset in the staging area.
 type stagedPack struct {
+	// key is that of the stored pack, if there is one.
+	key     string
 	offset  int64
 	entries []pack.Entry
 	// wasSearched reports that the input is the output of a delta search.
 	wasSearched bool
+	// isStaged is false until offset is set.
+	isStaged bool
 }
 
 // stagePacks downloads packs, and returns them in the same order.
-func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack) ([]stagedPack, error) {
+func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.View, packs []*repostate.Pack, detachment Detachment) ([]stagedPack, error) {
 	inputs := make([]stagedPack, len(packs))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(DownloadConcurrency)
 	for i, stored := range packs {
 		input := &inputs[i]
-		input.wasSearched = odb.IsOptimized(stored)
+		input.key, input.wasSearched = stored.Key, odb.IsOptimized(stored)
 		group.Go(panicguard.Wrap(func() (err error) {
-			if input.entries, err = objects.ReadEntries(groupContext, stored); err == nil && stored.Size <= smallPackSize {
+			if detachment.mayDetach(stored) {
+				input.isStaged, err = s.stageWithoutBlobs(groupContext, objects, stored, detachment, input)
+			} else {
+				input.entries, err = objects.ReadEntries(groupContext, stored)
+			}
+			if err == nil && !input.isStaged && stored.Size <= smallPackSize {
+				input.isStaged = true
 				input.offset, err = s.stageSmallPack(groupContext, objects, stored)
 			}
 			return wrapReadError(stored, err)
@@ -70,7 +80,7 @@ func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.View, packs [
 	}
 	err := group.Wait()
 	for i, stored := range packs {
-		if err == nil && stored.Size > smallPackSize {
+		if err == nil && !inputs[i].isStaged {
 			inputs[i].offset, err = s.stageLargePack(ctx, objects, stored)
 			err = wrapReadError(stored, err)
 		}

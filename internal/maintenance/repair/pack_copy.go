@@ -13,12 +13,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/process/tempfile"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const maxConcurrentCopies = 16
+const (
+	maxConcurrentCopies = 16
+	// maxConcurrentAttachmentCopies applies to each pack.
+	maxConcurrentAttachmentCopies = 4
+)
 
 var errHashMismatch = errors.New("the SHA-256 of the content differs from the key")
 
@@ -60,27 +66,43 @@ func (p *Plan) copyRevivedPacks(ctx context.Context, reset *repostate.Reset) (co
 	return len(packs), nil
 }
 
-// copyPack stores pack under a key whose base is the head, which no floor of the lost history exceeds.
-func (p *Plan) copyPack(ctx context.Context, pack *repostate.Pack) (result repostate.PackCopy, _ error) {
+// copyPack also copies the attachments of pack, whose new keys attachment.ResolveKey derives from that of the copy.
+func (p *Plan) copyPack(ctx context.Context, pack *repostate.Pack) (repostate.PackCopy, error) {
+	key, err := p.copyFile(ctx, pack.Key)
+	if err != nil {
+		return repostate.PackCopy{}, err
+	}
+	attachments, err := attachment.ReadList(ctx, p.store, pack)
+	if err == nil {
+		err = parallel.ForEach(ctx, parallel.NewPool(maxConcurrentAttachmentCopies), attachments, func(ctx context.Context, attached attachment.Attachment) error {
+			_, err := p.copyFile(ctx, attached.Key)
+			return err
+		})
+	}
+	return repostate.PackCopy{SourceKey: pack.Key, Key: key, Base: p.state.Slot}, err
+}
+
+// copyFile stores the content of sourceKey under a key whose base is the head, which no floor of the lost history exceeds.
+func (p *Plan) copyFile(ctx context.Context, sourceKey string) (key string, _ error) {
 	file, err := tempfile.CreateUnlinked("", "packlog-repair-")
 	if err != nil {
-		return result, err
+		return "", err
 	}
 	defer file.Close()
 	hasher, size := sha256.New(), int64(0)
 	for isComplete := false; !isComplete; {
-		chunk, err := p.store.Get(ctx, pack.Key, objstore.Range{Offset: size, Length: readChunkSize})
+		chunk, err := p.store.Get(ctx, sourceKey, objstore.Range{Offset: size, Length: readChunkSize})
 		if err == nil {
 			_, err = io.MultiWriter(file, hasher).Write(chunk)
 		}
 		if err != nil {
-			return result, err
+			return "", err
 		}
 		size, isComplete = size+int64(len(chunk)), len(chunk) < readChunkSize
 	}
-	if !strings.Contains(pack.Key, hex.EncodeToString(hasher.Sum(nil))) {
-		return result, errHashMismatch
+	if !strings.Contains(sourceKey, hex.EncodeToString(hasher.Sum(nil))) {
+		return "", errHashMismatch
 	}
-	key := keys.GetPackKey(p.name, p.state.Slot, [sha256.Size]byte(hasher.Sum(nil)))
-	return repostate.PackCopy{SourceKey: pack.Key, Key: key, Base: p.state.Slot}, p.store.Put(ctx, key, io.NewSectionReader(file, 0, size))
+	key = keys.GetPackKey(p.name, p.state.Slot, [sha256.Size]byte(hasher.Sum(nil)))
+	return key, p.store.Put(ctx, key, io.NewSectionReader(file, 0, size))
 }

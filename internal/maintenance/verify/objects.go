@@ -25,14 +25,19 @@ func (c *checker) checkObjects(ctx context.Context) error {
 	objects, graph := c.Objects.OpenView(c.state, nil), newObjectGraph(maxObjectCount, c.SpoolDirectory)
 	defer graph.references.Close()
 	problemCount := len(c.report.Problems)
-	digests, err := c.readIndexes(ctx, objects, graph)
+	indexes, err := c.readIndexes(ctx, objects, graph)
 	c.report.PackCount, c.report.ObjectCount = len(c.state.Packs), graph.objectCount
 	if err != nil || len(c.report.Problems) > problemCount {
 		return err
 	}
 	for index, stored := range c.state.Packs {
 		c.reportProgress("checking pack %d of %d, with %d objects", index+1, len(c.state.Packs), stored.ObjectCount)
-		if err := c.checkLivePack(ctx, stored, digests[index], graph); err != nil {
+		earlierProblemCount := len(c.report.Problems)
+		err := c.checkLivePack(ctx, stored, indexes[index], graph)
+		if err == nil && len(c.report.Problems) == earlierProblemCount {
+			err = c.checkAttachments(ctx, objects, stored)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -49,15 +54,25 @@ func (c *checker) checkRetainedPacks(ctx context.Context) error {
 	group.SetLimit(maxConcurrentPacks)
 	for _, retained := range c.state.Retained {
 		if !retained.Pack.IsLFSPrefix() {
-			group.Go(func() error { return c.checkContentHash(c.newKeyReader(ctx, retained.Pack.Key)) })
+			group.Go(func() error { return c.checkRetainedPack(ctx, retained.Pack) })
 		}
 	}
 	return group.Wait()
 }
 
-// readIndexes adds the live objects to graph, and returns the hashEntries of each pack.
-func (c *checker) readIndexes(ctx context.Context, objects *odb.View, graph *objectGraph) ([]uint64, error) {
-	digests := make([]uint64, len(c.state.Packs))
+func (c *checker) checkRetainedPack(ctx context.Context, retained *repostate.Pack) error {
+	problem, err := c.findContentProblem(c.newKeyReader(ctx, retained.Key))
+	if problem != "" {
+		c.addProblem("pack", retained.Key, "%s", problem)
+	} else if err == nil {
+		_, err = c.checkAttachmentHashes(ctx, retained)
+	}
+	return err
+}
+
+// readIndexes adds the live objects to graph, and returns the index of each pack.
+func (c *checker) readIndexes(ctx context.Context, objects *odb.View, graph *objectGraph) ([]packIndex, error) {
+	indexes := make([]packIndex, len(c.state.Packs))
 	for index, stored := range c.state.Packs {
 		entries, err := objects.ReadEntries(ctx, stored)
 		if isDamage(err) {
@@ -68,9 +83,9 @@ func (c *checker) readIndexes(ctx context.Context, objects *odb.View, graph *obj
 		for _, entry := range entries {
 			graph.addObject(entry.ID, entry.Type)
 		}
-		digests[index] = hashEntries(entries)
+		indexes[index] = newPackIndex(entries)
 	}
-	return digests, nil
+	return indexes, nil
 }
 
 func isDamage(err error) bool {

@@ -14,9 +14,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// checkLivePack indexes the pack again, compares the result with storedDigest,
+// checkLivePack indexes the pack again, compares the result with index,
 // and adds the references of its objects to graph.
-func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, storedDigest uint64, graph *objectGraph) error {
+func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, index packIndex, graph *objectGraph) error {
 	reader := c.newKeyReader(ctx, stored.Key)
 	visit := func(parsed pack.ParsedObject) error {
 		return graph.addReferences(c.state.Format, parsed, func(id object.ID, expectedType object.Type) {
@@ -32,7 +32,12 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 		return errors.Join(err, ctx.Err())
 	case err == nil:
 		defer indexed.Spool.Close()
-		if hashEntries(indexed.Entries) != storedDigest {
+		for _, position := range index.pointerPositions {
+			if position < len(indexed.Entries) {
+				indexed.Entries[position].IsPointer = true
+			}
+		}
+		if hashEntries(indexed.Entries) != index.digest {
 			c.addProblem("pack", stored.Key, "the index does not match the objects")
 		}
 	case reader.storeErr == nil:
@@ -43,26 +48,55 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 
 // checkContentHash reads the rest of a stored object, and compares the hash of all its bytes with its key.
 func (c *checker) checkContentHash(reader *keyReader) error {
-	_, err := io.Copy(io.Discard, reader)
-	switch {
-	case errors.Is(err, objstore.ErrNotFound):
-		c.addProblem("pack", reader.key, "missing")
-	case c.DetectsCorruption && errors.Is(err, objstore.ErrCorrupt):
-		c.addProblem("pack", reader.key, "%v", err)
-	case err != nil:
-		return err
-	case !strings.Contains(reader.key, hex.EncodeToString(reader.hasher.Sum(nil))):
-		c.addProblem("pack", reader.key, "the SHA-256 of the content differs from the key")
+	problem, err := c.findContentProblem(reader)
+	if problem != "" {
+		c.addProblem("pack", reader.key, "%s", problem)
 	}
-	return nil
+	return err
+}
+
+// findContentProblem returns the message of the problem that checkContentHash adds, or "".
+func (c *checker) findContentProblem(reader *keyReader) (string, error) {
+	switch _, err := io.Copy(io.Discard, reader); {
+	case errors.Is(err, objstore.ErrNotFound):
+		return "missing", nil
+	case c.DetectsCorruption && errors.Is(err, objstore.ErrCorrupt):
+		return err.Error(), nil
+	case err != nil:
+		return "", err
+	case !strings.Contains(reader.key, hex.EncodeToString(reader.hasher.Sum(nil))):
+		return "the SHA-256 of the content differs from the key", nil
+	}
+	return "", nil
+}
+
+// packIndex is what checkLivePack needs of the stored index of a pack.
+type packIndex struct {
+	// digest is the result of hashEntries.
+	digest           uint64
+	pointerPositions []int
+}
+
+func newPackIndex(entries []pack.Entry) packIndex {
+	index := packIndex{digest: hashEntries(entries)}
+	for position := range entries {
+		if entries[position].IsPointer {
+			index.pointerPositions = append(index.pointerPositions, position)
+		}
+	}
+	return index
 }
 
 var entrySeed = maphash.MakeSeed()
 
+// hashEntries omits the ID and the size of the blob of a pointer, which checkAttachments checks.
 func hashEntries(entries []pack.Entry) uint64 {
 	var hash maphash.Hash
 	hash.SetSeed(entrySeed)
 	for _, entry := range entries {
+		if entry.IsPointer {
+			entry.ID, entry.Size = object.ID{}, 0
+		}
 		maphash.WriteComparable(&hash, entry)
 	}
 	return hash.Sum64()

@@ -5,6 +5,7 @@ package odb_test
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,12 +18,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/pathindex"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // callSiteSet collects the calls of RunBatch in which a read was deferred, as "file:line".
@@ -88,6 +95,7 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 		}
 	}
 	checkJoinedLookup(newDeferringFixture(0))
+	checkPointers(newDeferringFixture(0))
 	for _, site := range listBatchCallSites(t) {
 		_, wasDeferred := deferred.sites.Load(site)
 		assert.True(t, wasDeferred, "no check repeated the batch at %s", site)
@@ -119,6 +127,25 @@ func checkPathIndex(f *odbtest.Fixture) {
 	f.OnForcedDeferral = nil
 	require.Greater(f.T, len(actual), 1)
 	require.Equal(f.T, listStops(), actual)
+}
+
+// checkPointers requires that a merged pack with pointers yields the objects of its attachment.
+func checkPointers(f *odbtest.Fixture) {
+	store := func(stored *repostate.Pack, content *io.SectionReader) {
+		stored.Key = keys.Upload{Base: uint64(stored.Size), HasPack: true}.GetKey("team/project")
+		require.NoError(f.T, f.Bucket.Put(f.Context, stored.Key, content))
+		f.SetPacks(stored)
+	}
+	tips := []object.ID{f.AddRootCommit(10, 100)}
+	upload := f.AddPack(f.ListReachable(tips), nil)
+	store(upload, objstore.NewBody(f.ReadStored(upload)))
+	options := repack.Options{KeepsPointers: true, Detachment: repack.Detachment{MinBlobBytes: 1}}
+	merged, err := repack.MergePacks(f.Context, f.OpenColdView(), []*repostate.Pack{upload}, options)
+	require.NoError(f.T, err)
+	defer merged.Close()
+	require.True(f.T, attachment.IsOwner(merged.Pack))
+	store(merged.Pack, merged.NewReader())
+	f.RequirePack(f.ListReachable(tips), f.WritePack(f.SelectHistory(f.OpenColdView(), tips, nil), packgen.Options{OffsetDeltas: true}))
 }
 
 // checkJoinedLookup needs lookup tables that are large enough to be joined.

@@ -155,8 +155,10 @@ func readWholeEntry(reader *packreader.Reader, access *blockcache.Access, at pac
 	if err != nil {
 		return nil, err
 	}
-	if row.Base == storedpack.NoBase && row.Length <= packreader.MaxBufferedEntryBytes {
-		return access.Read(stored.GetEntrySpan(&row))
+	if entry, err := reader.FindEntrySpan(access, stored, &row); err != nil {
+		return nil, err
+	} else if row.Base == storedpack.NoBase && entry.Length <= packreader.MaxBufferedEntryBytes {
+		return access.Read(entry)
 	}
 	content, err := reader.Contents.Read(access, at)
 	if err != nil {

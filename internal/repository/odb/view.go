@@ -122,7 +122,7 @@ func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause er
 		return nil, cause
 	}
 	unreadableKeys := used.UnreadableKeys
-	if errors.Is(cause, ErrPackMissing) {
+	if missing, isMissing := errors.AsType[*blockcache.MissingError](cause); isMissing {
 		state, err := s.refresh(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("find the replacement of pack %s: %w", key, err)
@@ -130,7 +130,7 @@ func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause er
 		if !containsPack(state.Packs, key) {
 			return used.Reopen(state.Format, state.Packs, state.RoutingRuns, unreadableKeys), nil
 		}
-		cause = &blockcache.DamageError{Key: key, Description: fmt.Sprintf("live pack %s is not in the store", key)}
+		cause = &blockcache.DamageError{Key: key, Description: fmt.Sprintf("live pack %s is not in the store", missing.DescribeKey())}
 	}
 	if slices.Contains(unreadableKeys, key) {
 		return nil, cause

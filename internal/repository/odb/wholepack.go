@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
@@ -38,7 +39,7 @@ func (s *View) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]pack.
 	entries := make([]pack.Entry, 0, listed.ObjectCount)
 	bases := make([]uint32, 0, listed.ObjectCount)
 	err := reader.VisitRows(ctx, members, func(_ packlist.Location, row *storedpack.Row) error {
-		entries = append(entries, pack.Entry{ID: row.GetID(), Type: row.Type, Size: row.Size, Offset: row.Offset, Length: row.Length})
+		entries = append(entries, pack.Entry{ID: row.GetID(), Type: row.Type, Size: row.Size, Offset: row.Offset, Length: row.Length, IsPointer: row.IsPointer()})
 		bases = append(bases, row.Base)
 		return nil
 	})
@@ -88,7 +89,7 @@ func HasTreeInPrefix(stored *repostate.Pack, head object.ID) bool {
 func SumUnoptimizedSizes(state *repostate.State) (size int64) {
 	for _, stored := range state.Packs {
 		if !IsOptimized(stored) && !state.IsInherited(stored) {
-			size += stored.Size
+			size += attachment.GetContentSize(stored)
 		}
 	}
 	return size

@@ -3,16 +3,18 @@
 package protection
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 
-	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Reader is the part of objstore.Store through which the files are read.
-type Reader interface {
-	Get(ctx context.Context, key string, byteRange objstore.Range) ([]byte, error)
-}
+type Reader = attachment.Reader
 
 // File is a stored key, or a prefix of Git LFS objects.
 type File struct {
@@ -25,12 +27,16 @@ type File struct {
 
 // ListFiles returns the files that state protects, or an error: never a partial list. A key may repeat.
 // Among keys whose base is below State.Floor, the list never gains one that the repository could have deleted.
-func ListFiles(_ context.Context, _ Reader, state *repostate.State) ([]File, error) {
-	return listNamedFiles(state), nil
+func ListFiles(ctx context.Context, reader Reader, state *repostate.State) ([]File, error) {
+	attachments, lostLists, err := ListAttachments(ctx, reader, state.ListLiveAndPinnedPacks())
+	if err = cmp.Or(err, errors.Join(slices.Collect(maps.Values(lostLists))...)); err != nil {
+		return nil, err
+	}
+	return append(ListNamedFiles(state), attachments...), nil
 }
 
-// listNamedFiles returns the files whose keys are in state.
-func listNamedFiles(state *repostate.State) (files []File) {
+// ListNamedFiles returns the files whose keys are in state. It omits the attachments.
+func ListNamedFiles(state *repostate.State) (files []File) {
 	for _, pack := range state.ListLiveAndPinnedPacks() {
 		files = append(files, File{Key: pack.Key, Size: pack.Size, Pack: pack})
 	}

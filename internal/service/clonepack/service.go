@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -101,7 +102,7 @@ type Clone struct {
 
 func (c Clone) getRepositorySize() (size int64) {
 	for _, pack := range c.State.Packs {
-		size += pack.Size
+		size += attachment.GetContentSize(pack)
 	}
 	return size
 }

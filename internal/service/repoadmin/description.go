@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -119,7 +120,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		description.MissingLFSObjects = state.MissingLFSObjects.String()
 	}
 	for _, pack := range state.Packs {
-		description.Size += pack.Size
+		description.Size += attachment.GetStoredSize(pack)
 	}
 	return description, nil
 }

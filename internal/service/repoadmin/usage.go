@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -19,9 +20,9 @@ func measureUsage(state *repostate.State) (usage Usage) {
 	isShared := func(pack *repostate.Pack) bool { return state.ForkedFrom != "" && state.IsInherited(pack) } // A rename inherits too.
 	for _, pack := range state.Packs {
 		if isShared(pack) {
-			usage.SharedBytes += pack.Size
+			usage.SharedBytes += attachment.GetStoredSize(pack)
 		} else {
-			usage.OwnedBytes += pack.Size
+			usage.OwnedBytes += attachment.GetStoredSize(pack)
 		}
 	}
 	isSharedPrefix := make(map[string]bool, len(state.LFSPrefixes))

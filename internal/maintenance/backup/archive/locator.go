@@ -132,7 +132,7 @@ func (l *Locator) CheckCompleteness(ctx context.Context, repo Repository) error 
 	if repo.Entry.Problem != "" {
 		return nil
 	}
-	fileKeys, err := repo.ListProtectedKeys(ctx)
+	fileKeys, err := l.listProtectedKeys(ctx, repo)
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (l *Locator) findUncopiedKey(ctx context.Context, name reponame.Name, fileK
 	if err != nil {
 		return repo, "", err
 	}
-	protectedKeys, err := repo.ListProtectedKeys(ctx)
+	protectedKeys, err := l.listProtectedKeys(ctx, repo)
 	blobs := newAncestor(repo).blobs
 	for _, key := range fileKeys {
 		_, isProtected := slices.BinarySearch(protectedKeys, key)

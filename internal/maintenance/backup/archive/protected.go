@@ -121,7 +121,7 @@ func (a Archive) LoadRepository(ctx context.Context, entry Entry) (Repository, e
 	return Repository{entry, directory, manifest, state}, err
 }
 
-// ListLiveKeys returns the keys of the live packs and Git LFS objects.
+// ListLiveKeys returns the keys of the live packs and Git LFS objects, without attachments.
 func (r Repository) ListLiveKeys() (fileKeys []string) {
 	for _, pack := range r.State.Packs {
 		fileKeys = append(fileKeys, pack.Key)
@@ -132,7 +132,7 @@ func (r Repository) ListLiveKeys() (fileKeys []string) {
 	return fileKeys
 }
 
-// ListProtectedKeys returns the keys of the live and the pinned files. It reads the whole log only if a Git LFS prefix is retained.
+// ListProtectedKeys returns the keys of the live and the pinned files, without attachments. It reads the whole log only if a Git LFS prefix is retained.
 func (r Repository) ListProtectedKeys(ctx context.Context) (_ []string, err error) {
 	var sizes LFSObjectSizes
 	if slices.ContainsFunc(r.State.Retained, func(retained repostate.RetainedPack) bool { return retained.Pack.IsLFSPrefix() }) {

@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -42,6 +43,8 @@ type fileSet struct {
 	missingPins []sourcePin
 	// lfsObjectSizes has, by key, each Git LFS object that the log has registered. A state omits those of deleted repositories.
 	lfsObjectSizes archive.LFSObjectSizes
+	// attachments has, by the key of its owner, each attachment list that has been read.
+	attachments map[string][]attachment.Attachment
 	// required is the result of the last copyFiles.
 	required []archive.File
 
@@ -58,6 +61,7 @@ func newFileSet(
 	s := &fileSet{
 		engine: engine, source: source, writer: writer, name: name,
 		lfsObjectSizes: archive.LFSObjectSizes{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
+		attachments: map[string][]attachment.Attachment{},
 	}
 	for _, file := range files {
 		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
@@ -70,6 +74,7 @@ func newFileSet(
 // copyFiles copies the files of state that the backup lacks. Unless isComplete, one of them was
 // absent or damaged, and the caller must call it again with a state that it reads afterwards.
 func (s *fileSet) copyFiles(ctx context.Context, state *repostate.State) (isComplete bool, _ error) {
+	lossCount := len(s.losses)
 	objects, err := s.listRequiredObjects(ctx, state)
 	if err != nil {
 		return false, err
@@ -77,7 +82,6 @@ func (s *fileSet) copyFiles(ctx context.Context, state *repostate.State) (isComp
 	if err := s.adoptWrittenBlobs(ctx, s.listUncopied(objects)); err != nil {
 		return false, err
 	}
-	lossCount := len(s.losses)
 	if lossCount == 0 {
 		err = s.copyEach(ctx, s.listUncopied(objects))
 	} else {
@@ -97,9 +101,18 @@ func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return nil, err
 	}
+	var packs []*repostate.Pack
 	for _, file := range s.lfsObjectSizes.ListProtectedFiles(state) {
 		if _, isKnown := s.blobs[file.Key]; isKnown || !s.isCapturedBySource(state, file.Pack) {
-			sizes[file.Key] = file.Size
+			sizes[file.Key], packs = file.Size, append(packs, file.Pack)
+		}
+	}
+	if err := s.loadAttachments(ctx, packs); err != nil {
+		return nil, err
+	}
+	for _, owner := range packs {
+		for _, attached := range s.attachments[owner.Key] {
+			sizes[attached.Key] = attached.Size
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(sizes)) {

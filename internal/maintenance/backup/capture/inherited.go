@@ -35,9 +35,9 @@ func (a *attempt) copyInheritedFiles(ctx context.Context, entry archive.Entry, r
 		return c.captureHead(ctx)
 	}
 	isComplete, err := c.files.copyFiles(ctx, c.replay.State)
-	if err == nil && !isComplete {
+	for err == nil && !isComplete { // The copy of an owner reveals its attachments, which the source may have lost too.
 		if err = c.copyFromParent(ctx); err == nil {
-			_, err = c.files.copyFiles(ctx, c.replay.State)
+			isComplete, err = c.files.copyFiles(ctx, c.replay.State)
 		}
 	}
 	if err != nil {

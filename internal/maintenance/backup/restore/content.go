@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -21,7 +24,9 @@ type content struct {
 	snapshotNumber uint64
 	entry          archive.Entry
 	state          *repostate.State
-	// blobs locates each live pack, and each Git LFS object that the snapshot has, by its key in the source.
+	// attachments has the attachments of the live packs by the key of their owner.
+	attachments map[string][]attachment.Attachment
+	// blobs locates each live pack and attachment, and each Git LFS object that the snapshot has, by its key in the source.
 	blobs map[string]transfer.Object
 }
 
@@ -43,12 +48,17 @@ func loadContent(ctx context.Context, backup archive.Archive, snapshotNumber uin
 	case state.Exists() && state.IsImporting:
 		return nil, fmt.Errorf("%w: in snapshot %d, the first import of %s is unfinished", ErrNoRepository, snapshot.Number, name)
 	case state.Exists():
-		blobs, err := locator.LocateFiles(ctx, repo, repo.ListLiveKeys())
+		attachments, err := locator.ListAttachments(ctx, repo, state.Packs)
+		if err != nil {
+			return nil, backup.ExplainLoss(ctx, snapshot.Number, err)
+		}
+		fileKeys := archive.AppendAttachmentKeys(repo.ListLiveKeys(), attachments)
+		blobs, err := locator.LocateFiles(ctx, repo, fileKeys)
 		err = backup.ExplainLoss(ctx, snapshot.Number, err)
-		if transfer.IsLost(err) && !slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return blobs[pack.Key].Key == "" }) {
+		if transfer.IsLost(err) && !slices.ContainsFunc(fileKeys, func(key string) bool { return blobs[key].Key == "" && !strings.HasPrefix(key, keys.LFSRoot) }) {
 			err = nil
 		}
-		return &content{snapshot.Number, entry, state, blobs}, err
+		return &content{snapshot.Number, entry, state, attachments, blobs}, err
 	case state.Slot == 0 && entry.Problem != "":
 		return nil, fmt.Errorf("%s is %w: %s", name, repostate.ErrDamaged, entry.DescribeSourceDamage())
 	case state.Status == repostate.Redirected:

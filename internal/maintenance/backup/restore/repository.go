@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -174,12 +175,15 @@ func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[s
 		RemovedLFSObjects: state.RemovedLFSObjects,
 	}
 	create.Settings.ForkedFrom, create.Settings.RenamedFrom, create.Settings.OriginSlot = "", "", 0
-	blobs := make(map[string]transfer.Object)
+	blobs, isCreated := make(map[string]transfer.Object), make(map[string]bool)
 	for _, pack := range state.Packs {
 		blob := i.content.blobs[pack.Key]
 		key := keys.GetPackKey(name, free.Slot, blob.Hash)
-		if _, isCopied := blobs[key]; !isCopied {
-			blobs[key] = blob
+		if !isCreated[key] {
+			blobs[key], isCreated[key] = blob, true
+			for _, attached := range i.content.attachments[pack.Key] {
+				blobs[attachment.ResolveKey(key, attached.Key)] = i.content.blobs[attached.Key]
+			}
 			copied := &repostate.Pack{Key: key, Base: free.Slot, Size: pack.Size, ObjectCount: pack.ObjectCount, Summary: pack.Summary}
 			create.Packs = append(create.Packs, copied)
 		}

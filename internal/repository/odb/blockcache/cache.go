@@ -29,10 +29,18 @@ var ErrDamaged = errors.New("stored pack is damaged")
 // ErrMissing is wrapped by every MissingError.
 var ErrMissing = errors.New("pack is not in the store")
 
-// MissingError reports that the store no longer has Key.
-type MissingError struct{ Key string }
+// MissingError reports that the store no longer has Key, or else its attachment with AttachmentKey.
+type MissingError struct{ Key, AttachmentKey string }
 
-func (e *MissingError) Error() string { return ErrMissing.Error() + ": " + e.Key }
+func (e *MissingError) Error() string { return ErrMissing.Error() + ": " + e.DescribeKey() }
+
+// DescribeKey returns Key, and AttachmentKey if that is set.
+func (e *MissingError) DescribeKey() string {
+	if e.AttachmentKey == "" {
+		return e.Key
+	}
+	return e.AttachmentKey + " (an attachment of " + e.Key + ")"
+}
 
 // Unwrap returns ErrMissing.
 func (e *MissingError) Unwrap() error { return ErrMissing }

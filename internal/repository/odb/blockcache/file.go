@@ -9,6 +9,8 @@ import (
 type File struct {
 	// Tag identifies the file to the Reader's ReadAheadFunc.
 	Tag int
+	// OwnerKey is set for an attachment. The errors of its reads then have that key, and nothing is read ahead in it.
+	OwnerKey string
 
 	reader    *Reader
 	key       string

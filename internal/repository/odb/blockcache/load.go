@@ -201,7 +201,7 @@ func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byt
 			return nil, context.Cause(ctx)
 		}
 		if pending.err != nil && target.getBlock(index) == nil {
-			return nil, pending.err
+			return nil, f.attributeError(pending.err)
 		}
 	}
 }

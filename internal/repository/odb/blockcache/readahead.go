@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 )
 
@@ -54,6 +55,9 @@ func (r *Reader) planReadAhead(ctx context.Context, misses []Span, roundIndex in
 	planned := requestSet{}
 	for _, miss := range misses {
 		planned.addSpan(miss)
+	}
+	if misses = slices.DeleteFunc(slices.Clone(misses), isInAttachment); len(misses) == 0 {
+		return nil
 	}
 	for _, span := range r.readAhead.plan(ctx, Round{Misses: misses, Index: roundIndex, Budget: budget}) {
 		if byteCount := planned.countNewBytes(span); byteCount > 0 && byteCount <= budget {

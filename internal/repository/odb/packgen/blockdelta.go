@@ -97,7 +97,7 @@ func (w *packWriter) compressBlockDelta(ctx context.Context, output *pack.Spool,
 	} else {
 		err = pack.DeflateOutput(output, writeDelta)
 	}
-	if err == nil && row.Base == storedpack.NoBase && output.Size() >= row.Length {
+	if err == nil && row.Base == storedpack.NoBase && output.Size() >= row.EstimateLength() {
 		err = pack.ErrDeltaTooLarge
 	}
 	return delta.byteCount, err

@@ -61,7 +61,7 @@ func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (e
 		return encoding, nil
 	}
 	if row.Base == storedpack.NoBase && row.Length <= maxComparedEntryBytes {
-		encoding.storedOffset, encoding.storedLength = row.Offset, row.Length
+		encoding.storedLength = row.Length
 	}
 	relative, err := p.findRelatedBase(at, row)
 	if err != nil {

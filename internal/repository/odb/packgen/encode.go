@@ -78,17 +78,17 @@ func (e *entryEncoder) encodeEntry(ctx context.Context, access *blockcache.Acces
 
 // readStoredEntry requires that encoding has a storedLength.
 func (e *entryEncoder) readStoredEntry(access *blockcache.Access, encoding *encodingPlan) (encodedEntry, error) {
-	stored, _, err := e.reader.OpenLocation(encoding.at)
+	entry, err := e.reader.FindEntryAt(access, encoding.at)
 	if err != nil {
 		return encodedEntry{}, err
 	}
-	data, err := access.Read(stored.File.GetSpan(encoding.storedOffset, encoding.storedLength))
+	data, err := access.Read(entry)
 	if err != nil {
 		return encodedEntry{}, err
 	}
 	header, headerLength, err := pack.ParseEntryHeader(e.reader.Packs.Format, data)
 	if err != nil {
-		return encodedEntry{}, fmt.Errorf("%w: %s at offset %d: %w", odb.ErrDamaged, stored.File.GetKey(), encoding.storedOffset, err)
+		return encodedEntry{}, fmt.Errorf("%w: %s at offset %d: %w", odb.ErrDamaged, entry.File.GetKey(), entry.Offset, err)
 	}
 	return encodedEntry{header, bytes.Clone(data[headerLength:])}, nil
 }

@@ -27,9 +27,9 @@ func CanGainFromHints(ctx context.Context, set, clientObjects *reach.Set) (bool,
 		case row.Base != storedpack.NoBase && !selection.Members.Contains(base) && !selection.Others.Contains(base):
 			replaceableBytes += row.Size
 		case row.Base == storedpack.NoBase || isLargeDelta(row):
-			replaceableBytes += row.Length
+			replaceableBytes += row.EstimateLength()
 		}
-		totalBytes += row.Length
+		totalBytes += row.EstimateLength()
 		return nil
 	})
 	return replaceableBytes*minGainShare > totalBytes, err

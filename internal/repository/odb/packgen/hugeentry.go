@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -63,10 +64,10 @@ func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header
 		byteCount, err = streamOrCopy(ctx, output, body.Slice(writtenBytes, body.Length-writtenBytes), w.reader.Blocks.GetTemporaryDirectory())
 		writtenBytes += byteCount
 	}
-	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && row.Length == body.Length {
+	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && step.count == 1 {
 		view := w.plan.source.OpenView()
 		err = view.Retry(ctx, func() error {
-			suffix, err := openEntrySuffix(ctx, view.GetReader(), &row, writtenBytes, digest.Sum(nil))
+			suffix, err := openEntrySuffix(ctx, view.GetReader(), row.GetID(), body.Length, writtenBytes, digest.Sum(nil))
 			if err != nil {
 				return err
 			}
@@ -81,23 +82,25 @@ func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header
 	return err
 }
 
-// openEntrySuffix returns the entry of original's object from offset. It fails with errNoIdenticalEntry unless
-// the entry has the length of original, and its bytes before offset have the SHA-256 hash prefixDigest.
-func openEntrySuffix(ctx context.Context, reader *packreader.Reader, original *storedpack.Row, offset int64, prefixDigest []byte) (io.Reader, error) {
+// openEntrySuffix returns the entry of the object id from offset. It fails with errNoIdenticalEntry unless
+// the entry has length bytes, and its bytes before offset have the SHA-256 hash prefixDigest.
+func openEntrySuffix(ctx context.Context, reader *packreader.Reader, id object.ID, length, offset int64, prefixDigest []byte) (io.Reader, error) {
 	var row storedpack.Row
-	id := original.GetID()
-	location, err := reader.Locator.Locate(reader.Blocks.NewAccess(ctx), &id, &row)
+	access := reader.Blocks.NewAccess(ctx)
+	location, err := reader.Locator.Locate(access, &id, &row)
 	if err != nil {
 		return nil, err
 	}
-	if location == packlist.NoLocation || row.Base != storedpack.NoBase || row.Length != original.Length {
+	if location == packlist.NoLocation || row.Base != storedpack.NoBase {
 		return nil, errNoIdenticalEntry
 	}
-	stored, _, err := reader.OpenLocation(location)
+	span, err := reader.FindEntryAt(access, location)
 	if err != nil {
 		return nil, err
+	} else if span.Length != length {
+		return nil, errNoIdenticalEntry
 	}
-	entry, digest := blockcache.NewStreamReader(ctx, stored.GetEntrySpan(&row)), sha256.New()
+	entry, digest := blockcache.NewStreamReader(ctx, span), sha256.New()
 	if _, err := io.CopyN(digest, entry, offset); err != nil {
 		return nil, err
 	}

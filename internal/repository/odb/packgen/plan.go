@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
@@ -49,6 +50,8 @@ type Plan struct {
 	encodings []encodingPlan
 	// blockDeltaBases is indexed by packStep.base for a stepBlockDelta.
 	blockDeltaBases []packlist.Location
+	// pointers locates the entries of the objects whose rows are pointers. A step with such an object has no other.
+	pointers map[packlist.Location]*attachment.Pointer
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
@@ -101,8 +104,8 @@ type encodingPlan struct {
 	baseLocations [candidateCount]packlist.Location
 	// positions is parallel to bases. It is set for the bases that are named by offset.
 	positions [candidateCount]outputPosition
-	// storedOffset and storedLength locate the stored entry. They are zero unless it is whole, and within maxComparedEntryBytes.
-	storedOffset, storedLength int64
+	// storedLength is that of the stored entry. It is zero unless that is whole, and within maxComparedEntryBytes.
+	storedLength int64
 }
 
 // outputPosition is an offset in the output of one step.
@@ -120,5 +123,8 @@ func (p *Plan) EstimateSize() int64 { return p.byteCount }
 // GetMemorySize returns an upper bound of the bytes that the plan keeps in memory.
 func (p *Plan) GetMemorySize() int64 {
 	stepBytes := cap(p.steps)*int(unsafe.Sizeof(packStep{})) + cap(p.encodings)*int(unsafe.Sizeof(encodingPlan{}))
+	for _, pointer := range p.pointers {
+		stepBytes += 2*int(unsafe.Sizeof(*pointer)) + 2*len(pointer.Key)
+	}
 	return p.rows.retainedBytes + p.getRecordedBytesLimit() + int64(stepBytes+cap(p.baseIDs)*packreader.IDBytes+p.source.Packs.GetMemorySize())
 }

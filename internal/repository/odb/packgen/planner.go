@@ -3,6 +3,7 @@ package packgen
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -56,6 +57,9 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 	// The first pack is mostly copied in long runs, and the others entry by entry.
 	planner.steps = make([]packStep, 0, min(reader.Packs.RemoveFirstPack(selection.Members).GetCardinality(), maxInitialSteps))
 	if err := planner.locateBases(ctx); err != nil {
+		return nil, err
+	}
+	if planner.pointers, err = reader.ReadPointers(ctx, selection.Members); err != nil {
 		return nil, err
 	}
 	others, err := planner.addForwardDeltas(ctx)
@@ -134,6 +138,12 @@ func (p *packPlanner) extendRunByBatch(rows packreader.RowRange) (bool, error) {
 }
 
 func (p *packPlanner) addObject(at packlist.Location, row *storedpack.Row) error {
+	if pointer := p.pointers[at]; pointer != nil {
+		resolved := *row
+		resolved.Offset, resolved.Length, row = pointer.Offset, pointer.Length, &resolved
+	} else if row.IsPointer() {
+		return fmt.Errorf("%w: the row of %s is a pointer, but its pack has no attachments", odb.ErrDamaged, row.GetID())
+	}
 	p.byteCount += row.Length
 	if len(p.hints.Paths) > 0 {
 		p.findSimilarVersion(at, row)
@@ -165,7 +175,7 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 		return false
 	}
 	run := &p.steps[len(p.steps)-1]
-	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
+	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset || row.IsPointer() || p.pointers[run.first] != nil {
 		return false
 	}
 	if len(p.hints.Paths) > 0 && !p.getOfferedBase(row).IsZero() {
@@ -222,7 +232,9 @@ func (p *packPlanner) findOutputPosition(at packlist.Location, row *storedpack.R
 		return outputPosition{step: index}
 	}
 	index, _ := slices.BinarySearchFunc(p.steps[len(p.forwardSteps):], at+1, func(step packStep, at packlist.Location) int { return cmp.Compare(step.first, at) })
-	index += len(p.forwardSteps)
+	if index += len(p.forwardSteps); row.IsPointer() {
+		return outputPosition{step: int32(index - 1)}
+	}
 	return outputPosition{step: int32(index - 1), offset: row.Offset - p.steps[index-1].offset}
 }
 

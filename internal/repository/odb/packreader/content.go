@@ -33,7 +33,7 @@ type ContentReader struct {
 // Load loads the entries that Read needs for the same location.
 func (c *ContentReader) Load(access *blockcache.Access, at packlist.Location) error {
 	buffers := chainBufferPool.Get().(*chainBuffers)
-	defer chainBufferPool.Put(buffers)
+	defer buffers.release()
 	_, err := c.loadChain(access, at, buffers)
 	return err
 }
@@ -46,6 +46,12 @@ type chainBuffers struct {
 }
 
 var chainBufferPool = sync.Pool{New: func() any { return new(chainBuffers) }}
+
+// release returns b to the pool, which must not keep the files of a request in memory.
+func (b *chainBuffers) release() {
+	clear(b.links)
+	chainBufferPool.Put(b)
+}
 
 // deltaChain is the entries that an object is computed from.
 type deltaChain struct {
@@ -60,6 +66,8 @@ type deltaChain struct {
 type chainLink struct {
 	at  packlist.Location
 	row storedpack.Row
+	// entry is the result of Index.FindEntrySpan.
+	entry blockcache.Span
 }
 
 // loadChain loads all entries of a chain at once, unless it has a large blob.
@@ -71,7 +79,7 @@ func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Locatio
 	}
 	var spans []blockcache.Span
 	for index := range chain.links {
-		if span := chain.stored.GetEntrySpan(&chain.links[index].row); !span.IsLoaded() {
+		if span := chain.links[index].entry; !span.IsLoaded() {
 			spans = append(spans, span)
 		}
 	}
@@ -93,6 +101,9 @@ func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Locatio
 		if err := chain.stored.ReadRow(access, position, &link.row); err != nil {
 			return chain, err
 		}
+		if link.entry, err = c.index.FindEntrySpan(access, chain.stored, &link.row); err != nil {
+			return chain, err
+		}
 		if len(chain.links) >= int(chain.stored.ObjectCount) {
 			return chain, chain.stored.NewDamageError("delta cycle at position %d", position)
 		}
@@ -104,14 +115,14 @@ func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Locatio
 // Read returns an object's content, which callers must not modify.
 func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([]byte, error) {
 	buffers := chainBufferPool.Get().(*chainBuffers)
-	defer chainBufferPool.Put(buffers)
+	defer buffers.release()
 	return c.readChain(access, at, buffers, false)
 }
 
 // Visit is Read for a caller that does not retain the content.
 func (c *ContentReader) Visit(access *blockcache.Access, at packlist.Location, visit func(content []byte) error) error {
 	buffers := chainBufferPool.Get().(*chainBuffers)
-	defer chainBufferPool.Put(buffers)
+	defer buffers.release()
 	content, err := c.readChain(access, at, buffers, true)
 	if err != nil {
 		return err
@@ -134,7 +145,7 @@ func (c *ContentReader) readChain(access *blockcache.Access, at packlist.Locatio
 	content := chain.base
 	for index := len(chain.links) - 1; index >= 0; index-- {
 		link := &chain.links[index]
-		entry, err := access.Read(chain.stored.GetEntrySpan(&link.row))
+		entry, err := access.Read(link.entry)
 		if err != nil {
 			return nil, err
 		}

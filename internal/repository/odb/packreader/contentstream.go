@@ -58,7 +58,7 @@ func (c *ContentReader) openChain(ctx context.Context, chain deltaChain) (io.Rea
 	newSpool := func() *pack.Spool { return pack.NewRequestSpool(ctx, c.index.Blocks.GetTemporaryDirectory()) }
 	content := pack.NewChainReader(chain.stored.Format, chain.base, newSpool)
 	for _, link := range slices.Backward(chain.links) {
-		if err := content.AppendEntry(ctx, blockcache.NewStreamReader(ctx, chain.stored.GetEntrySpan(&link.row))); err != nil {
+		if err := content.AppendEntry(ctx, blockcache.NewStreamReader(ctx, link.entry)); err != nil {
 			_ = content.Close() // The first error is the cause.
 			return nil, err
 		}

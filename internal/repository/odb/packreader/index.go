@@ -2,6 +2,7 @@ package packreader
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -14,6 +15,8 @@ type Index struct {
 	Packs  *packlist.List
 	Blocks *blockcache.Reader
 	opened openedPacks
+	// attachmentFiles maps an attachmentFileKey to a *blockcache.File.
+	attachmentFiles sync.Map
 }
 
 func (x *Index) OpenPack(ordinal int) (*storedpack.Pack, error) {

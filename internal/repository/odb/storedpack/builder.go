@@ -74,7 +74,7 @@ func (b *Builder) encodeRows(isRefDelta []bool) error {
 	b.rows = make([]byte, 0, b.summary.getLayout().rows.length)
 	for position := range b.entries {
 		entry := &b.entries[position]
-		row := Row{RawID: entry.ID.Bytes(), Offset: entry.Offset, Size: entry.Size, Base: NoBase, Type: entry.Type}
+		row := Row{RawID: entry.ID.Bytes(), Offset: entry.Offset, Size: entry.Size, Base: NoBase, Type: entry.Type, IsRefDelta: entry.IsPointer}
 		if len(row.RawID) != b.summary.Format.Size() || entry.Size > maxObjectSize {
 			return fmt.Errorf("cannot index the %s object %q of %d bytes", b.summary.Format, entry.ID, entry.Size)
 		}
@@ -136,7 +136,8 @@ func (b *Builder) WriteTrailer(output io.Writer, graph *Graph) (summary []byte, 
 		if err != nil {
 			return nil, 0, err
 		}
-		sections = slices.Concat([][]byte{graph.PathIndex, graph.ForwardEntries, encodeForwardTable(graph.ForwardDeltas)}, sections, graphSections)
+		b.summary.Attachments = graph.Attachments.Summary
+		sections = slices.Concat([][]byte{graph.Attachments.List, graph.PathIndex, graph.ForwardEntries, encodeForwardTable(graph.ForwardDeltas)}, sections, graphSections)
 	}
 	sections = append(sections, b.lookup)
 	for _, encoded := range sections {

@@ -52,6 +52,8 @@ type Graph struct {
 	ForwardEntries []byte
 	// PathIndex is a result of pathindex.Build.
 	PathIndex []byte
+	// Attachments covers the pointer entries, which only a merged pack may have.
+	Attachments Attachments
 }
 
 func (c *Commit) encode() []byte {

@@ -5,14 +5,14 @@ type section struct{ offset, length int64 }
 
 func (s section) getEnd() int64 { return s.offset + s.length }
 
-// layout lists the sections of a trailer in stored order.
+// layout lists the sections of a trailer in stored order, after the attachment list.
 type layout struct {
 	pathIndex, forwardEntries, forwardTable                                           section
 	rows, commitTable, commits, externals, bitmapTable, bitmaps, prefixLookup, lookup section
 }
 
 func (s *Summary) getLayout() (sections layout) {
-	offset := s.PackSize
+	offset := s.PackSize + s.Attachments.ListBytes
 	appendSection := func(length int64) section {
 		offset += length
 		return section{offset - length, length}

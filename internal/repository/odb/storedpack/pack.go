@@ -109,7 +109,7 @@ func (p *Pack) GetTrailerSpan() blockcache.Span {
 	return p.GetFileSpan().Slice(p.sections.rows.offset, maxFileSize)
 }
 
-// GetEntrySpan returns the entry that row describes.
+// GetEntrySpan returns the entry that row describes, which may be a pointer.
 func (p *Pack) GetEntrySpan(row *Row) blockcache.Span { return p.File.GetSpan(row.Offset, row.Length) }
 
 // GetRowsSpan returns the bytes that count rows from position first are read from.

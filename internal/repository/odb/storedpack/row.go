@@ -33,8 +33,19 @@ type Row struct {
 	// Base is the position of the delta base, or NoBase.
 	Base uint32
 	Type object.Type
-	// IsRefDelta reports that the entry's header names the base by ID, not by offset.
+	// IsRefDelta reports that the entry's header names the base by ID, not by offset. Without a base, it marks a pointer.
 	IsRefDelta bool
+}
+
+// IsPointer reports whether the entry holds the location of the blob in an attachment. Offset and Length are those of the pointer.
+func (r *Row) IsPointer() bool { return r.IsRefDelta && r.Base == NoBase }
+
+// EstimateLength returns the length of the entry that holds the object. That of a blob in an attachment is about Size at most.
+func (r *Row) EstimateLength() int64 {
+	if r.IsPointer() {
+		return r.Size
+	}
+	return r.Length
 }
 
 // GetID returns the object's ID.

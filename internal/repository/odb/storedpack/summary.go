@@ -42,8 +42,10 @@ type Summary struct {
 	// PackSize is the length of the git pack, and so the offset of the trailer.
 	PackSize int64
 	// Graph is nil if the pack has no commit graph and no bitmaps.
-	Graph     *GraphSummary
-	Checksums blockcache.Checksums
+	Graph *GraphSummary
+	// Attachments is the zero value if the pack has no pointer entry.
+	Attachments AttachmentSummary
+	Checksums   blockcache.Checksums
 	// Filter holds the first KeySize bytes of every ID, and is nil if the pack is large.
 	Filter []byte
 }
@@ -115,9 +117,17 @@ func GetKey(id *object.ID) uint32 {
 	return binary.BigEndian.Uint32(id.Bytes())
 }
 
-// hasHeader reports whether encoded starts with a known version, which is also the number of bytes that follow it in the header.
+// hasHeader reports whether encoded starts with the header of a known version.
 func hasHeader(encoded []byte) bool {
-	return len(encoded) > 0 && (encoded[0] == version || encoded[0] == versionWithRole) && len(encoded) > int(encoded[0])
+	return len(encoded) > 0 && version <= encoded[0] && encoded[0] <= versionWithAttachments && len(encoded) >= getHeaderLength(encoded[0])
+}
+
+// getHeaderLength returns the length of the version, the flags and the role.
+func getHeaderLength(summaryVersion byte) int {
+	if summaryVersion == versionWithRole {
+		return 3
+	}
+	return 2
 }
 
 func hasFlag(encoded []byte, flag byte) bool {
@@ -127,7 +137,9 @@ func hasFlag(encoded []byte, flag byte) bool {
 // Encode returns the bytes that ParseSummary accepts.
 func (s *Summary) Encode() []byte {
 	encoded := []byte{version, 0}
-	if s.Graph != nil && s.Graph.Role != RoleNone {
+	if s.Attachments.Count > 0 { // Only a segment has a role, and it has no attachments.
+		encoded = s.Attachments.appendFields([]byte{versionWithAttachments, 0})
+	} else if s.Graph != nil && s.Graph.Role != RoleNone {
 		encoded = []byte{versionWithRole, 0, byte(s.Graph.Role)}
 	}
 	if s.Format == object.SHA256 {
@@ -167,9 +179,12 @@ func (s *Summary) Encode() []byte {
 func ParseSummary(encoded []byte) (*Summary, error) {
 	if !hasHeader(encoded) {
 		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads up to version %d",
-			encoded[:min(len(encoded), 2)], versionWithRole)
+			encoded[:min(len(encoded), 2)], versionWithAttachments)
 	}
-	summary, input := &Summary{}, decoder{data: encoded[1+encoded[0]:]}
+	summary, input := &Summary{}, decoder{data: encoded[getHeaderLength(encoded[0]):]}
+	if HasAttachments(encoded) {
+		summary.Attachments.readFields(&input)
+	}
 	if hasFlag(encoded, flagSHA256) {
 		summary.Format = object.SHA256
 	}

@@ -57,6 +57,8 @@ type GraphInput struct {
 	// IsSegment and Role are those of storedpack.Graph.
 	IsSegment bool
 	Role      storedpack.Role
+	// Attachments is that of storedpack.Graph.
+	Attachments storedpack.Attachments
 }
 
 // Write writes what follows the git pack in a stored pack, and returns
@@ -72,6 +74,7 @@ func Write(ctx context.Context, output io.Writer, input Input) (*repostate.Pack,
 		if graph, err = buildGraph(ctx, builder, input.Graph); err != nil {
 			return nil, fmt.Errorf("build the commit graph: %w", err)
 		}
+		graph.Attachments = input.Graph.Attachments
 	}
 	summary, size, err := builder.WriteTrailer(output, graph)
 	if err != nil {

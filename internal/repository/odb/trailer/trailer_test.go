@@ -41,7 +41,7 @@ func TestDamageIsAnError(t *testing.T) {
 
 func TestUnknownVersionIsAnError(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
-		f.AddCompactedPack(f.AddRootCommit(1, 1)).Summary[0] = 3
+		f.AddCompactedPack(f.AddRootCommit(1, 1)).Summary[0] = 4
 		_, err := f.OpenColdView().Lookup(f.Context, f.Commits)
 		require.ErrorContains(t, err, "unsupported stored pack version")
 	})
