@@ -40,6 +40,7 @@ type commandLine struct {
 	Mixed           bench.Mixed           `cmd:"" help:"All traffic of a fleet at once: 2,750 pushes per second, merges, fetches, checkouts and event streams."`
 	Trunk           bench.Trunk           `cmd:"" help:"16 agents rebase and race for the default branch."`
 	Land            bench.Land            `cmd:"" help:"300 agents merge their branches into the default branch at once, through the API."`
+	Queue           bench.Queue           `cmd:"" help:"Agents land through a merge queue of 300 entries, while a CI of 2 s tests each candidate."`
 	LatePush        bench.LatePush        `cmd:"" help:"Stock git pushes one file from a clone that is 1,040 updates behind."`
 	Forks           bench.Forks           `cmd:"" help:"A fork for each of 60 agents, of a source with 100,000 branches."`
 	Duplicates      bench.Duplicates      `cmd:"" help:"150 agents push the same 8,000 files."`

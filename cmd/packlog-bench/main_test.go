@@ -78,6 +78,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
 		{"trunk --agents 4 --duration 1ns", 1, "push, won", 1},
 		{"land --agents 4", 1, "merge", 4},
+		{"queue --entries 8 --depth 4 --failure-rate 0.25 --ci-duration 10ms", 1, "last check to landing", 6},
 		{"late-push --updates 3 --kinds full,sparse", 2, "push", 1},
 		{"forks --forks 3 --rate 30 --idle-branches 20 --main-rate 30", 1, "fork", 3},
 		{"duplicates --agents 3 --rate 100 --dependency-files 30", 1, "push", 3},
