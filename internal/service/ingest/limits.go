@@ -76,7 +76,11 @@ func (l *Limits) checkRequest(request *Request) repostate.Verdict {
 	if len(request.Updates) == 0 && request.Pack == nil {
 		return newInvalidVerdict("", "push has no ref update")
 	}
-	if err := cmp.Or(l.CheckCommandCount(len(request.Updates)), l.CheckOptions(request.Options), l.CheckReservedOptions(request.Options...)); err != nil {
+	commandCount := len(request.Updates)
+	if request.QueueChange != nil { // The length of the queue bounds it.
+		commandCount = 0
+	}
+	if err := cmp.Or(l.CheckCommandCount(commandCount), l.CheckOptions(request.Options), l.CheckReservedOptions(request.Options...)); err != nil {
 		return newInvalidVerdict("", "%v", err)
 	}
 	for _, update := range request.Updates {

@@ -7,18 +7,32 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // commitOutcomes ends the leading entries whose outcome is final, and moves the branch to the last merged one.
+// An entry whose landing keeps failing, as for a damaged fork, delays no earlier one, and the later ones only until its timeout.
 func commitOutcomes(ctx context.Context, s *step) error {
-	ended := s.plan.Ended[:min(len(s.plan.Ended), merge.MaxSourceCount)]
-	if len(ended) == 0 && s.getTimeUntilTimeout() <= 0 {
-		reason := fmt.Sprintf("timed out: the required checks had no result after %s", s.branch.GetState().GetCheckTimeout(s.plan.Ref))
-		return s.commitEnded(ctx, s.plan.Entries[0].NewEnded(repostate.EntryFailed, reason))
+	first, timeout := s.plan.Entries[0], s.branch.GetState().GetCheckTimeout(s.plan.Ref)
+	outcome := first.NewEnded(repostate.EntryFailed, fmt.Sprintf("timed out: the required checks had no result after %s", timeout))
+	var err error
+	for endedCount := min(len(s.plan.Ended), merge.MaxSourceCount); endedCount > 0; endedCount /= 2 {
+		if err = s.commitLanding(ctx, s.plan.Ended[:endedCount]); ignoreLostRace(err) == nil || errors.Is(err, repolog.ErrOutcomeUnknown) {
+			return err
+		}
+		outcome = first.NewEnded(repostate.EntryCanceled, fmt.Sprintf("timed out: the entry could not be landed within %s; the server's log has the error", timeout))
 	}
+	if s.getTimeUntilTimeout() > 0 {
+		return err
+	}
+	return errors.Join(err, s.commitEnded(ctx, outcome))
+}
+
+// commitLanding commits ended, a prefix of the plan's outcomes. If one of the merged entries must not land, it cancels those instead.
+func (s *step) commitLanding(ctx context.Context, ended []repostate.QueueStatus) error {
 	var merged []*repostate.QueueEntry
 	for index, outcome := range ended {
 		if outcome.State == repostate.EntryMerged {
