@@ -35,9 +35,9 @@ func TestCommandsOfTheGuideWork(t *testing.T) {
 	user.WriteFile("cluster.json", string(description))
 
 	output := user.Run("", "bash", "-o", "pipefail", "-ec", script.String(), "guide", filepath.Dir(GetBinary(t)))
-	require.Contains(t, output, "\n+notes of agent-1\n")
-	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: merged\nagent-3/work: blocked")
-	require.Contains(t, output, `"text":"notes of agent-2"`)
+	require.Contains(t, output, "\n+port 8001\n")
+	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: failed\nagent-3/work: merged")
+	require.Contains(t, output, `"text":"port 8003"`)
 	// A push continues after a failed negotiation, and no other command of the guide sends a have line.
 	require.Regexp(t, `< ACK [0-9a-f]{40}`, user.ReadFile("packets.log"), "no push has negotiated")
 }

@@ -57,7 +57,9 @@ func (r *faultRun) drawInteger(limit int) int {
 	return r.random.IntN(limit)
 }
 
-func (r *faultRun) sleepUpTo(limit time.Duration) { time.Sleep(time.Duration(r.drawInteger(int(limit)))) }
+func (r *faultRun) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(r.drawInteger(int(limit))))
+}
 
 func (r *faultRun) getServer(index int) *server {
 	r.mutex.Lock()
