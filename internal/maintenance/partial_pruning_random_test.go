@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -68,7 +69,8 @@ func (r *randomBranches) requireRetainedValues() {
 
 func TestSweepsPruneRandomHistoriesPartially(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	const firstSeedWithAttachments = 4
+	for seed := range uint64(5) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -85,7 +87,9 @@ func TestSweepsPruneRandomHistoriesPartially(t *testing.T) {
 					for range 12 {
 						r.changeBranch()
 					}
-					if r.random.IntN(2) == 0 {
+					if isCompacting := r.random.IntN(2) == 0; isCompacting && seed >= firstSeedWithAttachments {
+						require.NoError(t, c.TryMergeWithAttachments(t.Context(), project))
+					} else if isCompacting {
 						require.NoError(t, sweeper.Compact(t.Context(), project))
 					}
 					time.Sleep(maintenance.DefaultRetention / 3 * time.Duration(r.random.IntN(3)))
@@ -97,6 +101,9 @@ func TestSweepsPruneRandomHistoriesPartially(t *testing.T) {
 				}
 				assert.True(t, c.hasOperation(func(operation *repostate.Operation) bool {
 					return operation.Condemn != nil && operation.Condemn.IsPartial && len(operation.Condemn.Inputs) > 0
+				}))
+				assert.Equal(t, seed >= firstSeedWithAttachments, c.hasOperation(func(operation *repostate.Operation) bool {
+					return operation.Pack != nil && attachment.IsOwner(operation.Pack)
 				}))
 
 				for range 3 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -80,7 +81,7 @@ func (w *PackMergeWaiter) countWantedPacks(state *repostate.State, wantedKeys []
 			break
 		}
 		isMergeOutput := pack.Contents != repostate.SequenceRange{}
-		if pack.Size >= maxAwaitedPushSize || pack.Size >= SmallPackSize && isMergeOutput || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
+		if size := attachment.GetContentSize(pack); size >= maxAwaitedPushSize || size >= SmallPackSize && isMergeOutput || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
 			continue
 		}
 		filter, _ := storedpack.GetFilter(pack.Summary, pack.ObjectCount)

@@ -125,7 +125,7 @@ func (c *client) fetchInto(ctx context.Context, localRefs refMap) {
 	c.recorder.incrementCount("reply: pack")
 	_, _, headerErr := packets.ReadLine()
 	data, readErr := io.ReadAll(protocol.NewSidebandReader(packets, io.Discard))
-	content, parseErr := c.objects.parsePack(data, local)
+	content, parseErr := c.objects.parsePack(data, local, nil)
 	if err := errors.Join(headerErr, readErr, parseErr); err != nil {
 		c.recorder.reportViolation(checkSelfContained, "%s returned an invalid pack: %v", request.description, err)
 	} else if missing := c.objects.listObjects(expected.subtract(local).subtract(content.objects)); len(missing) > 0 {

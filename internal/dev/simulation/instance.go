@@ -66,7 +66,7 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 		Objects:      odb.CacheOptions{IdleTimeout: idleTimeout},
 		Logs:         i.getLogOptions(random),
 		Repositories: repository.Options{IdleTimeout: idleTimeout + 1},
-		Maintenance:  maintenance.Options{ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount)},
+		Maintenance:  maintenance.Options{ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount), Attachments: s.scenario.attachments},
 		UploadPack:   uploadpack.Options{KeepaliveInterval: 400 * day},
 	})
 	i.largeFiles = lfs.NewHandler(lfs.Options{Store: i.Store, MaxObjectSize: 1 << 20})

@@ -145,6 +145,11 @@ func (m *model) checkVersion(log *logModel) {
 		}
 		m.requireLive(log, m.packs[key].closure, checkClosure, key)
 	}
+	for _, key := range current.attachmentKeys {
+		if !m.isStored[key] {
+			m.reportViolation(checkLiveDataStored, "%s is an attachment of a live pack of %s, but not in the bucket", key, log.name)
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(current.packs)) {
 		if _, isParsed := m.packs[key]; m.isStored[key] && strings.HasSuffix(key, ".pack") && !isParsed {
 			m.reportViolation(checkSelfContained, "%s is live in %s, but is empty", key, log.name)

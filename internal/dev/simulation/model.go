@@ -7,7 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -107,11 +110,21 @@ func (m *model) observeNewObject(key string, data []byte) {
 		return // An upload marker. It holds no object, so a state that relied on it would fail the other checks.
 	}
 	if strings.HasSuffix(key, ".pack") {
-		content, err := m.objects.parsePack(data, objectSet{})
+		content, err := m.objects.parsePack(data, objectSet{}, func(entry packEntry) (string, *gitObject) { return m.followPointer(key, entry) })
 		if m.packs[key] = content; err != nil {
 			m.reportViolation(checkSelfContained, "%s: %v", key, err)
 		}
 	}
+}
+
+// followPointer returns the attachment and the blob that entry, an entry of the pack with ownerKey, locates, or a nil blob.
+func (m *model) followPointer(ownerKey string, entry packEntry) (attachmentKey string, blob *gitObject) {
+	encoded := pack.Deflate(pack.AppendEntryHeader(nil, entry.EntryHeader), entry.payload)
+	original, err := attachment.ParseEntry(object.SHA1, "", encoded) // A repair stores the copy of an owner before those of its attachments.
+	if err != nil {
+		return "", nil
+	}
+	return attachment.ResolveKey(ownerKey, original.Key), m.packs[original.Key].objectsByOffset[original.Offset]
 }
 
 func (m *model) observeDeletion(key string) {

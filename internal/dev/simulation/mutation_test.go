@@ -86,6 +86,7 @@ var mutations = []struct {
 		"state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot", "state.PrunedThroughSlot = state.Slot"}}},
 	{"invariant 9 collection ignores pins", []patch{{"maintenance/collection/garbage_plan.go",
 		"maps.Copy(isProtected, ", "for _, retained := range state.Retained {\ndelete(isProtected, retained.Pack.Key)\n}\nmaps.Copy(isProtected, repostate.NewKeySet(state.Packs))\nmaps.Copy(isProtected, "}}},
+	{"invariant 9 collection ignores attachments", []patch{{"repository/protection/attachments.go", "{ isProtected[key] = true }", "{ _ = key }"}}},
 	{"invariant 9 pin is released without a fence", []patch{{"maintenance/collection/pins.go", "c.Policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
 	{"invariant 9 frozen repository accepts pushes", []patch{{"repository/repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
 	{"invariant 10 deletion applies to the next repository", []patch{{"repository/repostate/precondition.go",

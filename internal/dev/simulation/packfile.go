@@ -16,6 +16,10 @@ import (
 // packContent is the objects in a pack, and those together with all that they reach.
 type packContent struct {
 	objects, closure objectSet
+	// objectsByOffset has the object of each entry, or of the entry that a pointer locates.
+	objectsByOffset map[int64]*gitObject
+	// attachmentKeys has the stored pack into which each pointer leads.
+	attachmentKeys []string
 }
 
 type packEntry struct {
@@ -25,13 +29,14 @@ type packEntry struct {
 }
 
 // parsePack reads the git pack at the start of data, without the server's indexer
-// or trailer. Its deltas may be based on its own objects and on thinBases.
-func (t *objectTable) parsePack(data []byte, thinBases objectSet) (content packContent, err error) {
+// or trailer. Its deltas may be based on its own objects and on thinBases. followPointer is nil unless the pack may have pointers.
+func (t *objectTable) parsePack(data []byte, thinBases objectSet, followPointer func(packEntry) (string, *gitObject)) (content packContent, err error) {
 	entries, err := scanEntries(data)
 	if err != nil {
 		return content, err
 	}
 	resolvedByOffset := map[int64]*gitObject{}
+	content.objectsByOffset = resolvedByOffset
 	for len(entries) > 0 {
 		var unresolved []packEntry
 		for _, entry := range entries {
@@ -44,11 +49,16 @@ func (t *objectTable) parsePack(data []byte, thinBases objectSet) (content packC
 				continue
 			}
 			resolved, err := t.resolveEntry(entry, base)
+			if err != nil && followPointer != nil {
+				if key, blob := followPointer(entry); blob != nil {
+					resolved, content.attachmentKeys, err = blob, append(content.attachmentKeys, key), nil
+				}
+			}
 			if err != nil {
 				return content, fmt.Errorf("entry at offset %d: %w", entry.offset, err)
 			}
 			resolvedByOffset[entry.offset] = resolved
-			content = packContent{content.objects.add(resolved), content.closure.unite(resolved.closure)}
+			content.objects, content.closure = content.objects.add(resolved), content.closure.unite(resolved.closure)
 		}
 		if len(unresolved) == len(entries) {
 			return content, fmt.Errorf("%d deltas have no base or form a cycle", len(unresolved))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -45,6 +46,8 @@ type scenario struct {
 	hasManyRefs, hasLargeBlobs bool
 	// segmentObjectCount is the object limit of a segment, or 0 for the default.
 	segmentObjectCount int64
+	// attachments is the zero value for the default, which no scenario reaches.
+	attachments job.AttachmentPolicy
 }
 
 func newScenario(random *rand.Rand) scenario {

@@ -80,6 +80,7 @@ func Run(t *testing.T, seed uint64, options Options) (result Result) {
 			if options.HasSmallSegments {
 				s.scenario.segmentObjectCount = drawElement[int64](s.newRandom("segments"), 12, 20, 40)
 			}
+			s.scenario.attachments.MinBlobBytes = drawElement[int64](s.newRandom("attachments"), 0, 1)
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
 			if options.HasStoreClockStep {

@@ -26,6 +26,8 @@ type version struct {
 	protected   []string
 	// packs tells of each live pack whether it is condemned.
 	packs map[string]bool
+	// attachmentKeys holds the attachments of the live packs.
+	attachmentKeys []string
 	// inheritedPacks holds the packs with which a fork or a renamed repository began.
 	inheritedPacks map[string]bool
 	// lfsObjectKeys holds the key of each Git LFS object.
@@ -45,7 +47,7 @@ func (v *version) exists() bool { return v.status == repostate.Active || v.statu
 
 func (v *version) usesKey(key string) bool {
 	_, isLivePack := v.packs[key]
-	return isLivePack || slices.Contains(slices.Collect(maps.Values(v.lfsObjectKeys)), key)
+	return isLivePack || slices.Contains(v.attachmentKeys, key) || slices.Contains(slices.Collect(maps.Values(v.lfsObjectKeys)), key)
 }
 
 // applyOperation returns the version after an accepted operation.
@@ -89,10 +91,11 @@ func (m *model) applyOperation(log *logModel, record *repostate.SlotRecord, oper
 	if operation.Pack != nil {
 		next.packs[operation.Pack.Key] = false
 	}
-	next.live = objectSet{}
+	next.live, next.attachmentKeys = objectSet{}, nil
 	for key := range next.packs {
-		next.live = next.live.unite(m.packs[key].objects)
+		next.live, next.attachmentKeys = next.live.unite(m.packs[key].objects), append(next.attachmentKeys, m.packs[key].attachmentKeys...)
 	}
+	slices.Sort(next.attachmentKeys)
 	return next
 }
 

@@ -109,6 +109,9 @@ func (c *Compactor) buildMergedPack(
 		build, options.KeptIDs = repack.OptimizePacks, plan.keptIDs
 	} else {
 		visible.Packs, options.KeepsPointers = listParentPacks(state.Packs, group.packs), group.isTemporary
+		if options.KeepsPointers && odb.SumUnoptimizedSizes(state) >= c.Attachments.MinUnoptimizedBytes {
+			options.Detachment = c.Attachments.Detachment
+		}
 	}
 	if output, err = build(ctx, repo.OpenObjects(&visible), group.packs, options); err != nil {
 		return nil, nil, job.ClassifyReadError(ctx, repo, state, group.packs, err)

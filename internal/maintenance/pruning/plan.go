@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -116,7 +117,7 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 			continue
 		}
 		remaining.AddSet(members)
-		if pack.Size <= buildqueue.MaxSmallRepackSize || kept.Intersect(members).Len() >= members.Len()/minSharedDivisor {
+		if attachment.GetContentSize(pack) <= buildqueue.MaxSmallRepackSize || kept.Intersect(members).Len() >= members.Len()/minSharedDivisor {
 			run.subtractIfIntact(ctx, state, pack, kept, members)
 		}
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // recoveredCopy compares the result of recovering a copy with the randomHistory from which it was taken.
@@ -122,7 +122,9 @@ func (c *recoveredCopy) recoverWithInterruption(options recovery.Options) (damag
 	require.Equal(c.t, expectedNames, listDamagedNames(finished))
 	for _, name := range c.listNames() {
 		if !slices.Contains(expectedNames, name) {
-			maps.Copy(c.wasProtected, repostate.NewKeySet(c.Sync(name).ListLiveAndPinnedPacks()))
+			files, err := protection.ListFiles(c.t.Context(), c.store, c.Sync(name))
+			require.NoError(c.t, err)
+			maps.Copy(c.wasProtected, protection.NewKeySet(files))
 		}
 	}
 	return expectedNames

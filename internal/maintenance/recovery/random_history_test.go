@@ -133,6 +133,8 @@ func (h *randomHistory) runRandomStep(step int) {
 		if _, err := h.Node.Admin.Restore(ctx, "tester", freeName, repoadmin.RestoreOptions{}); err == nil { // It may have expired.
 			repository.isDeleted, repository.restores = false, append(repository.restores, recordedRestore{freeName, deletedSlot, h.Sync(freeName).CreatedSlot})
 		}
+	case "attach":
+		h.pushAttachments(name, step)
 	case "repack":
 		h.repackRepository(name)
 	case "sweep":
@@ -168,7 +170,7 @@ func (h *randomHistory) recordStep(step int) {
 	for name, repository := range h.byName {
 		if repository != nil && !repository.isDeleted {
 			version := newRecordedVersion(name, h.loadState(name))
-			version.step = step
+			version.step, version.fileKeys = step, append(version.fileKeys, h.ListAttachmentKeys(name)...)
 			repository.versions = append(repository.versions, version)
 		}
 	}

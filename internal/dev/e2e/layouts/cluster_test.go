@@ -37,6 +37,8 @@ type cluster struct {
 	instances          [2]atomic.Pointer[instance]
 	requestCount       atomic.Int64
 	cacheBytes         int64
+	// minAttachedBytes, unless 0, is the entry length from which every pack merge leaves a blob in its upload.
+	minAttachedBytes int64
 	// beforePackRead, unless nil, is called before each read of a pack by an instance.
 	beforePackRead atomic.Pointer[func()]
 }
@@ -46,8 +48,8 @@ type instance struct {
 	http.Handler
 }
 
-func startCluster(t *testing.T, store objstore.Store, segmentObjectCount int, cacheBytes int64) *cluster {
-	c := &cluster{t: t, store: store, segmentObjectCount: segmentObjectCount, cacheBytes: cacheBytes}
+func startCluster(t *testing.T, store objstore.Store, segmentObjectCount int, cacheBytes, minAttachedBytes int64) *cluster {
+	c := &cluster{t: t, store: store, segmentObjectCount: segmentObjectCount, cacheBytes: cacheBytes, minAttachedBytes: minAttachedBytes}
 	storeServer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		content, _ := store.Get(request.Context(), request.URL.Query().Get("key"), objstore.Range{})
 		_, _ = response.Write(content) // Git reports an empty or truncated pack.
@@ -89,6 +91,7 @@ func (c *cluster) newLogger() *slog.Logger {
 func (c *cluster) newNode(store objstore.Store, hasCompaction bool) *node.Node {
 	options := node.Options{Logger: c.newLogger(), Compaction: hasCompaction, ClonePacks: clonepack.Options{Signer: c, MinRepositorySize: 1}}
 	options.Maintenance.MemoryLimit = buildqueue.GetMemoryLimit(int64(c.segmentObjectCount))
+	options.Maintenance.Attachments.MinBlobBytes = c.minAttachedBytes
 	options.Objects.MemoryBytes, options.UploadPack.KeepaliveInterval = c.cacheBytes, 20*time.Millisecond
 	created, err := node.New(store, options)
 	require.NoError(c.t, err)

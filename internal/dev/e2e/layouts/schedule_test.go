@@ -111,7 +111,7 @@ func startSchedule(t *testing.T, seed uint64) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	reference := startHistory(t, random, seed%2 == 1)
 	s := &schedule{
-		cluster: startCluster(t, objstore.NewMemory(), pickSegmentObjectCount(random), pickElement[int64](random, 0, 1)),
+		cluster: startCluster(t, objstore.NewMemory(), pickSegmentObjectCount(random), pickElement[int64](random, 0, 1), []int64{0, 1, 0, 100, 0}[seed%5]),
 		history: reference, random: random, name: "acme/app", secrets: map[string][]byte{},
 	}
 	var minorVersion int
