@@ -23,6 +23,8 @@ const (
 	logDelay = 200 * time.Millisecond
 	// otherGeneratorsDelay keeps the store's trace running for the last pushes of the other generators.
 	otherGeneratorsDelay = 3 * time.Second
+	// traceLeadTime lets all proxies start their traces before Options.TraceAfter has passed.
+	traceLeadTime = time.Second
 )
 
 // measureRun runs load against server, and adds a run to the report, with a breakdown if the options ask for it.
@@ -36,21 +38,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	}
 	defer stopMonitor()
 	trace := &timetable.Trace{RunID: fmt.Sprint(h.runID, "-", len(h.Report.Runs)), ClockOffset: h.cluster.MeasureProxyClockOffset(ctx)}
-	measure := func() (err error) {
-		run, err = h.measureUntraced(ctx, server, label, func(results *recorder) {
-			h.pushTracer.takePushes()
-			trace.Start = results.startedAt
-			load(results)
-		})
-		trace.Pushes = h.pushTracer.takePushes()
-		return err
-	}
-	if _, isUnmetered := server.(unmeteredTarget); isUnmetered {
-		err = measure()
-	} else {
-		err = h.traceStore(ctx, trace, measure)
-	}
-	if err != nil {
+	if run, err = h.measureTraced(ctx, server, label, load, trace); err != nil {
 		return nil, err
 	}
 	if len(trace.Pushes) > 0 && ctxtime.Sleep(ctx, logDelay) {
@@ -64,15 +52,39 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	return run, h.writeTrace(trace)
 }
 
-// traceStore adds to trace the store requests that arrive after trace.Start, which measure sets.
-func (h *Harness) traceStore(ctx context.Context, trace *timetable.Trace, measure func() error) error {
-	requests, err := h.cluster.TraceStore(ctx, func() error {
-		err := measure()
-		if !h.options.StartAt.IsZero() {
-			ctxtime.Sleep(ctx, otherGeneratorsDelay)
+// measureTraced is measureUntraced, and adds to trace the pushes and the store requests from Options.TraceAfter on.
+func (h *Harness) measureTraced(ctx context.Context, server target.Target, label string, load func(*recorder), trace *timetable.Trace) (*report.Run, error) {
+	_, isUnmetered := server.(unmeteredTarget)
+	isDelayed := h.options.TraceAfter > traceLeadTime && h.cluster.HasProxies()
+	if !isUnmetered && !isDelayed {
+		if err := h.cluster.StartStoreTrace(ctx); err != nil {
+			return nil, err
 		}
-		return err
+	}
+	var startErr error
+	run, err := h.measureUntraced(ctx, server, label, func(results *recorder) {
+		trace.Start = results.startedAt.Add(h.options.TraceAfter)
+		if !isUnmetered && isDelayed {
+			results.pendingOperations.Go(func() {
+				ctxtime.SleepUntil(ctx, trace.Start.Add(-traceLeadTime))
+				startErr = h.cluster.StartStoreTrace(ctx)
+			})
+		}
+		load(results)
 	})
+	trace.Pushes = slices.DeleteFunc(h.pushTracer.takePushes(), func(push timetable.Push) bool { return push.Due.Before(trace.Start) })
+	if err = errors.Join(err, startErr); isUnmetered {
+		return run, err
+	}
+	return run, errors.Join(err, h.addStoreRequests(ctx, trace))
+}
+
+// addStoreRequests stops the store's trace, and adds to trace the requests that arrived after trace.Start.
+func (h *Harness) addStoreRequests(ctx context.Context, trace *timetable.Trace) error {
+	if !h.options.StartAt.IsZero() {
+		ctxtime.Sleep(ctx, otherGeneratorsDelay)
+	}
+	requests, err := h.cluster.StopStoreTrace(ctx)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ type Options struct {
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
 	Breakdown   bool          `help:"Also report where the time of the pushes went, beside its limit, and the store requests by kind of key."`
 	Trace       string        `help:"Write every push and store request of the last run to this JSON file, for the command time-table. Implies --breakdown." placeholder:"FILE"`
+	TraceAfter  time.Duration `help:"Omit this much of the start of each run from --breakdown and --trace. A trace holds every store request in memory."`
 	MonitorURLs []string      `help:"URL of the command monitor on each machine of a running cluster, for --breakdown. By default, only this machine is measured." name:"monitor-url" placeholder:"URL"`
 	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m" positive:""`
 	StartAt     time.Time     `help:"Start the measured run at this RFC 3339 time, together with other processes." placeholder:"TIME"`

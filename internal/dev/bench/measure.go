@@ -121,6 +121,7 @@ func (h *Harness) measureUntraced(ctx context.Context, server target.Target, lab
 	results.addOperations(elapsed)
 	if after.Store != nil {
 		run.Store = summarizeStore(after.Store.Subtract(*before.Store), countPushes(run))
+		run.Store.ProxyRoundTrips = after.ListRoundTripsSince(before)
 		run.Store.InjectedLatency = report.ToMilliseconds(after.Faults.GetMeanLatency(run.Store.Requests))
 	}
 	h.Report.Runs = append(h.Report.Runs, run)

@@ -76,6 +76,9 @@ func addResourceUse(timeline *report.Timeline, index int, previous, current targ
 		setRate("store MB/s written", float64(store.BytesWritten)/1e6)
 		timeline.SetValue("R, ms", index, store.RoundTrip)
 	}
+	if roundTrips := current.ListRoundTripsSince(previous); roundTrips != nil {
+		timeline.SetValue("R of the slowest proxy, ms", index, slices.Max(roundTrips))
+	}
 }
 
 // addTimeline adds the p99 of each operation to timeline, and timeline to the run.

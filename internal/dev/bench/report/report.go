@@ -67,6 +67,8 @@ type Operation struct {
 type Store struct {
 	// RoundTrip is R, the mean duration of a store request in milliseconds.
 	RoundTrip float64 `json:"round_trip_ms"`
+	// ProxyRoundTrips holds R for each fault proxy in the order of --stats-url, if there are several.
+	ProxyRoundTrips []float64 `json:"proxy_round_trips_ms,omitempty"`
 	// InjectedLatency is the part of RoundTrip that the fault proxy adds on purpose.
 	InjectedLatency         float64          `json:"injected_latency_ms"`
 	Requests                map[string]int64 `json:"requests"`

@@ -76,6 +76,9 @@ func (s *Store) appendSummary(text *bytes.Buffer) {
 		fmt.Fprintf(text, ", $%.2f per million pushes", s.DollarsPerMillionPushes)
 	}
 	text.WriteString("\n")
+	if len(s.ProxyRoundTrips) > 0 {
+		fmt.Fprintf(text, "  R of each proxy, ms: %.0f\n", s.ProxyRoundTrips)
+	}
 	if s.InjectedLatency > 0 && s.RoundTrip > maxRoundTripInflation*s.InjectedLatency {
 		fmt.Fprintf(text, "  WARNING: R is %.1f times the injected %.0f ms, so the figures in R understate the latency\n",
 			s.RoundTrip/s.InjectedLatency, s.InjectedLatency)

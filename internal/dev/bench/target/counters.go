@@ -19,15 +19,9 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		ComponentServer: {}, ComponentGenerator: getGeneratorCPUSeconds(),
 	}}
 	if len(c.proxies) > 0 {
-		stats, err := c.sumProxyStats(ctx)
-		if err != nil {
+		if err := c.addProxyCounters(ctx, &counters); err != nil {
 			return Counters{}, err
 		}
-		faults, err := c.proxies[0].GetFaults(ctx)
-		if err != nil {
-			return Counters{}, err
-		}
-		counters.Store, counters.Faults = &stats, faults
 	}
 	usages := readInstanceUsages(ctx, description)
 	for process, usage := range usages {
@@ -47,16 +41,18 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 	return counters, nil
 }
 
-func (c *Cluster) sumProxyStats(ctx context.Context) (faultproxy.Stats, error) {
+func (c *Cluster) addProxyCounters(ctx context.Context, counters *Counters) (err error) {
 	var total faultproxy.Stats
 	for _, proxy := range c.proxies {
 		stats, err := proxy.GetStats(ctx)
 		if err != nil {
-			return total, err
+			return err
 		}
-		total = total.Add(stats)
+		total, counters.Proxies = total.Add(stats), append(counters.Proxies, stats)
 	}
-	return total, nil
+	counters.Store = &total
+	counters.Faults, err = c.proxies[0].GetFaults(ctx)
+	return err
 }
 
 // readInstanceUsages reads /proc for the instances on this machine, and /metrics for the others.

@@ -57,6 +57,19 @@ type Counters struct {
 	// Store and Memory are nil if they are unknown.
 	Store  *faultproxy.Stats
 	Memory *report.Memory
+	// Proxies holds the parts of Store, one for each fault proxy.
+	Proxies []faultproxy.Stats
+}
+
+// ListRoundTripsSince returns R in milliseconds for each fault proxy, or nil unless there are several.
+func (c Counters) ListRoundTripsSince(earlier Counters) (roundTrips []float64) {
+	if len(c.Proxies) < 2 || len(c.Proxies) != len(earlier.Proxies) {
+		return nil
+	}
+	for index, stats := range c.Proxies {
+		roundTrips = append(roundTrips, report.ToMilliseconds(stats.Subtract(earlier.Proxies[index]).GetMeanRoundTrip()))
+	}
+	return roundTrips
 }
 
 // GetCPUSecondsSince returns each component's CPU time since earlier. A process

@@ -47,15 +47,29 @@ func (c *Cluster) measureClockOffset(ctx context.Context, proxy *faultproxy.Clie
 
 // TraceStore returns the store requests that completed on all proxies while work ran, in the time of this machine.
 func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultproxy.TraceEntry, error) {
+	if err := c.StartStoreTrace(ctx); err != nil {
+		return nil, err
+	}
+	workErr := work()
+	requests, err := c.StopStoreTrace(ctx)
+	return requests, errors.Join(workErr, err)
+}
+
+// StartStoreTrace starts a new trace on all proxies.
+func (c *Cluster) StartStoreTrace(ctx context.Context) error {
 	if !c.HasProxies() {
-		return nil, errors.New("this workload or option traces the fault proxies; set --stats-url")
+		return errors.New("this workload or option traces the fault proxies; set --stats-url")
 	}
 	for _, proxy := range c.proxies {
 		if err := proxy.StartTrace(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	workErr := work()
+	return nil
+}
+
+// StopStoreTrace returns the store requests that completed since StartStoreTrace, in the time of this machine.
+func (c *Cluster) StopStoreTrace(ctx context.Context) ([]faultproxy.TraceEntry, error) {
 	traces := make([][]faultproxy.TraceEntry, len(c.proxies))
 	var readers errgroup.Group
 	for index, proxy := range c.proxies {
@@ -70,7 +84,7 @@ func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultpro
 		})
 	}
 	err := readers.Wait()
-	return slices.Concat(traces...), errors.Join(workErr, err)
+	return slices.Concat(traces...), err
 }
 
 // ReadStoreLatency returns the latency that the first fault proxy injects.
