@@ -14,6 +14,7 @@ After validation, a large push looks up its objects in the uncondemned live pack
 - **A push that repeats a ref's value, or a whole history, reads the copies' packs whole.** Pruning drops a damaged pack only if the other packs hold every reachable object, so a recovery must not depend on that pack's intact blocks.
   If they exceed 16 times the push, it stores its objects instead. At first there was no such bound, so a root commit of 1 MiB that shared a file with a segment read that whole segment.
 - **The search is bounded:** optimized packs, packs with a filter, and the newest 64 others. An absent object costs a read in every searched pack, and a busy repository has thousands.
+  A push that is searched only for its size gets one of those per 512 KiB, and at least 8, and looks up its dominant files first: see [the measurement](object-layer-on-separate-machines.md#changes-between-the-runs).
 - **A pack of up to 1 MiB is not searched,** unless it has a shallow clone's whole tree or builds on one of the [older heads](former-heads.md#bases-of-every-age). An import never is. A pack is not rebuilt to save less than a seventeenth of it, since that indexes the rest again.
 - The token's limit is a separate lookup in all packs. Otherwise a pruning or a busy repository would change a verdict.
 - **The limit must also bound what is stored.** At first it did not: under a limit of 10 KB, a push stored a resent blob of 128 KiB that was a delta base, or that lay in an unsearched pack. So resent delta bases count,

@@ -35,3 +35,12 @@ func (i *Interruptions) WrapBucket(bucket objstore.Store, onThrottledRead func()
 }
 
 func (i *Interruptions) recordListing() { i.listedCount.Store(new(i.count.Load())) }
+
+// countInterruptions returns 0 if a restart of the store changes no object. A large store fails some
+// request all the time, so every push would read its pack back, and every sync its last slot.
+func (l *guardedLog) countInterruptions() uint64 {
+	if !l.mayLoseSlots() {
+		return 0
+	}
+	return l.interruptions.count.Load()
+}

@@ -5,6 +5,15 @@ import (
 	"sync"
 )
 
+// A tail holds only about 4 slots of a log with 1,000 pushes a second, so event streams and merges would read the preceding ones again.
+// A FrameCache therefore exceeds MaxTailSize for the newest recentFrameCount slots, up to maxRecentFrameBytes.
+const (
+	recentFrameCount    = 32
+	maxRecentFrameBytes = 4 << 20
+	// A slot above maxRecentFrameSize holds a bulk update, which says nothing about the rate of the log.
+	maxRecentFrameSize = 1 << 20
+)
+
 // FrameCache holds the stored bytes of the newest slots that a Reader has seen in the log. It is safe for concurrent use.
 type FrameCache struct {
 	mutex  sync.Mutex
@@ -14,7 +23,7 @@ type FrameCache struct {
 	byteCount int
 }
 
-// AddFrame evicts the oldest slots beyond the size of a tail.
+// AddFrame evicts the oldest slots that are neither recent nor within the size of a tail.
 func (c *FrameCache) AddFrame(slot uint64, frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -26,7 +35,11 @@ func (c *FrameCache) AddFrame(slot uint64, frame []byte) {
 	if index, isCached := slices.BinarySearch(c.slots, slot); !isCached {
 		c.slots = slices.Insert(c.slots, index, slot)
 	}
-	for c.byteCount > MaxTailSize || len(c.frames) > MaxTailSlotCount {
+	maxByteCount := maxRecentFrameBytes
+	if len(frame) > maxRecentFrameSize {
+		maxByteCount = MaxTailSize
+	}
+	for c.byteCount > maxByteCount || c.byteCount > MaxTailSize && len(c.frames) > recentFrameCount || len(c.frames) > MaxTailSlotCount {
 		oldest := c.slots[0]
 		c.slots = c.slots[1:]
 		c.byteCount -= len(c.frames[oldest])
@@ -41,11 +54,14 @@ func (c *FrameCache) GetFrame(slot uint64) []byte {
 	return c.frames[slot]
 }
 
-// ListFramesBefore returns the frames from firstSlot on that directly precede slot, newest first.
+// ListFramesBefore returns the frames from firstSlot on that directly precede slot, newest first, up to MaxTailSize.
 func (c *FrameCache) ListFramesBefore(slot, firstSlot uint64) (frames [][]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for ; slot > firstSlot && c.frames[slot-1] != nil; slot-- {
+	for byteCount := 0; slot > firstSlot && c.frames[slot-1] != nil; slot-- {
+		if byteCount += len(c.frames[slot-1]); byteCount > MaxTailSize {
+			break
+		}
 		frames = append(frames, c.frames[slot-1])
 	}
 	return frames

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestWrittenSlotsAreReadOnlyIfTheProfileMayLoseThem(t *testing.T) {
@@ -31,6 +32,36 @@ func TestWrittenSlotsAreReadOnlyIfTheProfileMayLoseThem(t *testing.T) {
 				require.NoError(t, err)
 			}
 			assert.Equal(t, expectsReads, hasReadSlot.Load(), profile.Name)
+		})
+	}
+}
+
+func TestFailedRequestCausesReadsOnlyIfTheProfileMayLoseWrites(t *testing.T) {
+	for profile, expectsReads := range map[objstore.Profile]bool{objstore.AWSProfile: false, objstore.GenericProfile: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isArmed, hasReadSlot, hasReadPack atomic.Bool
+			observed := objstore.Intercept(objstore.WithProfile(objstore.NewMemory(), profile),
+				func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+					response, err := send(ctx)
+					if request.Kind == objstore.KindGet && err == nil && isArmed.Load() {
+						_, isSlot := keys.ParseSlotKey(request.Key)
+						_, isUpload := keys.ParseUploadKey(request.Key)
+						hasReadSlot.CompareAndSwap(false, isSlot)
+						hasReadPack.CompareAndSwap(false, isUpload)
+					}
+					return response, err
+				})
+			log := openLog(t, newRestartingStore(observed, func(request objstore.Request) bool { return isArmed.Load() && request.Kind == objstore.KindPut }, func() {}), Options{})
+			createBranches(t, log, 1, 2)
+			isArmed.Store(true)
+
+			push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(3, object.ID{}, newID(3))}}
+			result, err := log.Submit(t.Context(), repostate.Operation{Pack: &repostate.Pack{Size: 4}, Push: push}, objstore.NewBody([]byte("pack")))
+
+			require.NoError(t, err)
+			require.True(t, result.Verdict.IsAccepted())
+			assert.Equal(t, expectsReads, hasReadSlot.Load(), profile.Name)
+			assert.Equal(t, expectsReads, hasReadPack.Load(), profile.Name)
 		})
 	}
 }

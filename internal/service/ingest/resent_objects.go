@@ -18,6 +18,8 @@ const (
 	maxUnsearchedSize = 1 << 20
 	// maxSearchedUploadCount bounds the lookup tables of unoptimized packs that this lookup reads.
 	maxSearchedUploadCount = 64
+	// A push that is searched only for its size searches one of those for each bytesPerSearchedUpload, but at least minSearchedUploadCount.
+	bytesPerSearchedUpload, minSearchedUploadCount = 512 << 10, 8
 	// maxKeptRatio times the omitted bytes, or else maxUnsearchedSize, bounds the bytes that are indexed again for an omission.
 	maxKeptRatio = 16
 	// maxVerifiedRatio times the received bytes, or times maxUnsearchedSize, bounds the stored packs that are read whole for an omission.
@@ -77,6 +79,11 @@ func (b *uploadBuilder) planOmission(ctx context.Context, searched *repostate.St
 		return nil, nil, nil
 	}
 	receivedIDs, copies := object.SortIDs(listEntryIDs(b.received.Entries)), reach.NewSet(b.repo.OpenObjects(searched))
+	if dominantIDs := b.listDominantIDs(); len(dominantIDs) > 0 {
+		if err := copies.AddPresent(ctx, dominantIDs); err != nil || copies.Len() == 0 {
+			return nil, nil, err
+		}
+	}
 	if err := copies.AddPresent(ctx, receivedIDs); err != nil || copies.Len() == 0 {
 		return nil, nil, err
 	}
@@ -86,11 +93,26 @@ func (b *uploadBuilder) planOmission(ctx context.Context, searched *repostate.St
 	}
 	_, newIDs := object.SplitSortedIDs(receivedIDs, object.SortIDs(storedIDs))
 	kept = b.received.addDeltaBases(selectEntries(b.received.Entries, newIDs))
-	if keptSize := sumLengths(kept); keptSize > max(maxKeptRatio*(b.received.size-keptSize), maxUnsearchedSize) && !b.exceedsPushSizeLimit() {
+	if b.keepsTooMuch(sumLengths(kept)) {
 		return nil, nil, nil
 	}
 	_, omittedIDs = object.SplitSortedIDs(receivedIDs, object.SortIDs(listEntryIDs(kept)))
 	return kept, omittedIDs, nil
+}
+
+// keepsTooMuch reports whether an omission that leaves keptSize bytes is not worth a new pack.
+func (b *uploadBuilder) keepsTooMuch(keptSize int64) bool {
+	return keptSize > max(maxKeptRatio*(b.received.size-keptSize), maxUnsearchedSize) && !b.exceedsPushSizeLimit()
+}
+
+// listDominantIDs returns the sorted IDs of the large entries, if keeping just those excludes an omission. The usual large push
+// is one new file, and looking it up first spares the reads that would find its thin bases.
+func (b *uploadBuilder) listDominantIDs() []object.ID {
+	large := slices.DeleteFunc(slices.Clone(b.received.Entries), func(entry pack.Entry) bool { return entry.Length < b.received.size/maxKeptRatio })
+	if !b.keepsTooMuch(sumLengths(large)) {
+		return nil
+	}
+	return object.SortIDs(listEntryIDs(large))
 }
 
 // addDeltaBases returns entries and their direct and indirect delta bases, each once, and each after its base.
@@ -128,13 +150,16 @@ func (b *uploadBuilder) mayReplaceDamagedPack(sortedOmittedIDs []object.ID) bool
 
 // selectSearchedPacks returns the uncondemned packs, without the older uploads and merged packs of a busy repository.
 func (b *uploadBuilder) selectSearchedPacks() (selected []*repostate.Pack) {
-	uploadCount, isBounded := 0, !b.exceedsPushSizeLimit()
+	uploadCount, maxUploadCount, isBounded := 0, maxSearchedUploadCount, !b.exceedsPushSizeLimit()
+	if !b.hasResentTree() && !b.buildsOnOlderHead() {
+		maxUploadCount = int(min(max(b.receivedSize/bytesPerSearchedUpload, minSearchedUploadCount), maxSearchedUploadCount))
+	}
 	for _, candidate := range slices.Backward(b.basis.state.Packs) {
 		if candidate.Condemned {
 			continue
 		}
 		if isBounded && !odb.IsOptimized(candidate) && !packlist.IsFiltered(candidate) {
-			if uploadCount++; uploadCount > maxSearchedUploadCount {
+			if uploadCount++; uploadCount > maxUploadCount {
 				continue
 			}
 		}

@@ -279,6 +279,31 @@ func TestSearchForResentObjectsIsBoundedInABusyRepository(t *testing.T) {
 		return count
 	}
 	require.InDelta(t, countGets(64), countGets(256), 8)
+	require.InDelta(t, countGets(8), countGets(64), 8, "a push of 2 MiB is not worth a read of 64 packs")
+}
+
+func TestPushOfOneLargeNewFileLooksUpNoOtherObject(t *testing.T) {
+	runWithDependencies(t, func(t *testing.T, d *dependencies) {
+		work := d.newWork(newRandomBlob(101, 4<<20))[:4]
+		work[1] = newTree(work[2:]...)
+		work[0] = newCommit(work[1], d.root)
+		cold := startInstance(t, d.store, ingest.Options{})
+		require.EqualValues(t, len(work), cold.updateRef(topicBranch, zeroID, work[0].id, work...).Pack.ObjectCount)
+		for _, request := range cold.recorder.GetStats().Requests {
+			require.NotEqual(t, d.firstPack.Key, request.Key, "the resent blob is too small to omit")
+		}
+	})
+}
+
+func TestLargeFileThatIsPushedAgainIsOmitted(t *testing.T) {
+	runWithDependencies(t, func(t *testing.T, d *dependencies) {
+		large := newRandomBlob(101, 2<<20)
+		d.pushUnfilteredPack("large", large)
+		tree := newTree(large)
+		commit := newCommit(tree, d.root)
+		require.EqualValues(t, 2, d.updateRef(topicBranch, zeroID, commit.id, commit, tree, large).Pack.ObjectCount)
+		requireObjects(t, d.store, commit, tree, large)
+	})
 }
 
 func TestSmallPushFromAnOldBaseOmitsTheCommitsThatItSendsAgain(t *testing.T) {
