@@ -66,7 +66,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 		return err
 	}
 	c.advanceQueues(ctx, state)
-	if err := cmp.Or(c.deleteExpiredRefs(ctx, state), c.expireRecords(ctx, state)); err != nil {
+	if err := cmp.Or(c.deleteExpiredRefs(ctx, state), c.expireRecords(ctx, state), c.expireRequestKeys(ctx, state)); err != nil {
 		return err
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.

@@ -17,18 +17,13 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 	if policy.DryRun {
 		return nil
 	}
-	var markers clockMarkers
-	ages := newAgeMarkers(c.Clock)
 	for page, err := range objstore.ListPages(ctx, c.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
 			return err
 		}
 		var expiredKeys []string
 		for _, info := range page.Objects {
-			now := c.Clock.ReadTime()
-			latestTime := markers.getLatestWriteTime(info, now)
-			isExpired := isDerivedKeyExpired(info, policy, now) && !c.mayBeRecentFirstCopy(info, latestTime, now)
-			if ages.confirmExpiry(info, latestTime, now, isExpired) {
+			if isDerivedKeyExpired(info, policy, c.Clock.ReadTime()) {
 				expiredKeys = append(expiredKeys, info.Key)
 			}
 		}
@@ -36,17 +31,7 @@ func (c *Collector) DeleteDerivedKeys(ctx context.Context, prefix string, policy
 			return err
 		}
 	}
-	_, err := job.MapConcurrently(ctx, c.CollectionConcurrency, ages.listMissingKeys(), func(ctx context.Context, key string) (struct{}, error) {
-		return struct{}{}, objstore.PutShared(ctx, c.Store, key, objstore.NewBody(nil))
-	})
-	return err
-}
-
-// mayBeRecentFirstCopy reports whether info is a keys.FirstMergeRequest that may look expired only because the store's clock has stepped forward.
-func (c *Collector) mayBeRecentFirstCopy(info objstore.ObjectInfo, latestWriteTime, now time.Time) bool {
-	kind, _, _ := keys.ParseDerivedKey(info.Key)
-	cutoff := now.Add(-job.DefaultGrace)
-	return kind == keys.FirstMergeRequest && (latestWriteTime.After(cutoff) || !c.Clock.IsBefore(info.ModifiedAt, cutoff))
+	return nil
 }
 
 func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.Time) bool {
@@ -58,7 +43,7 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 		return job.HasElapsed(keys.RateTicketLifetime, info.ModifiedAt, now)
 	}
 	kind, _, isDerived := keys.ParseDerivedKey(info.Key)
-	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
+	if kind == keys.Version3MergeKey { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = job.DefaultGrace
 	}
 	if (kind == keys.ReferenceList || kind == keys.DiscardList) && !policy.IsPurge() && !policy.IsPartOfPurge() && policy.Retention > 0 {

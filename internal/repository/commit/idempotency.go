@@ -78,6 +78,9 @@ func (w *Write) HasVerdict(ctx context.Context, updates []repostate.RefUpdate) (
 	if err != nil {
 		return false, markOutcomeUnknown(err)
 	}
+	if record, err := w.FindKeyedVerdict(ctx, state); err != nil || record != nil {
+		return err == nil, err
+	}
 	operation := repostate.Operation{RequestID: w.request.ID, Refusal: repostate.NewRefusal(repostate.Verdict{}, updates)}
 	if _, err = w.replayEarlierCopy(ctx, state, &operation); errors.Is(err, errNoEarlierCopy) && len(updates) == 0 {
 		w.request.CopyHints.MayLackFingerprint = true // The request may be a push whose updates its handler computes.

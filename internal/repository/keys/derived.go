@@ -3,9 +3,7 @@ package keys
 import (
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -29,8 +27,8 @@ const ClonePack DerivedKind = "clone"
 // MergeRequest is a request that waits to be merged into a ref.
 const MergeRequest DerivedKind = "merge"
 
-// FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message, the claim of one, or which sources it deleted.
-const FirstMergeRequest DerivedKind = "first-merge"
+// Version3MergeKey is how format version 3 stored the idempotency key of a merge. Nothing writes one any more.
+const Version3MergeKey DerivedKind = "first-merge"
 
 // MergeSourceNotice names a repository that is about to merge a commit of this one.
 const MergeSourceNotice DerivedKind = "merge-source"
@@ -64,7 +62,7 @@ const (
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+(-[a-z]+-[0-9a-f]+)?\.(demand|claim|check|pack|tips)$`),
-	FirstMergeRequest:    regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-aged-[0-9a-f]{1,16}|0-clock-[0-9a-f]{1,16}(-[0-9a-f]{16})?)$`),
+	Version3MergeKey:     regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-aged-[0-9a-f]{1,16}|0-clock-[0-9a-f]{1,16}(-[0-9a-f]{16})?)$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
@@ -94,39 +92,6 @@ func ParseLFSWriteKey(key string) (slot uint64, ok bool) {
 	digits, _, _ := strings.Cut(name, "-")
 	slot, ok = parseNumber(digits)
 	return slot, ok && isDerived && kind == LFSWrite
-}
-
-// These prefixes sort before the name of every other FirstMergeRequest key.
-const ageMarkerPrefix, clockMarkerPrefix = "0-aged-", "0-clock-"
-
-// GetAgeMarkerKey returns the key which states that the FirstMergeRequest keys of repository with a time through
-// coveredTime existed when it was written. It rounds coveredTime up to a second.
-func GetAgeMarkerKey(repository reponame.Name, coveredTime time.Time) string {
-	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x", ageMarkerPrefix, coveredTime.Unix()+1))
-}
-
-// ParseAgeMarkerKey returns the rounded coveredTime of a result of GetAgeMarkerKey.
-func ParseAgeMarkerKey(key string) (coveredTime time.Time, ok bool) {
-	return parseMarkerKey(key, ageMarkerPrefix)
-}
-
-// GetClockMarkerKey returns the key which states that the time may have been latestTime when the store dated the FirstMergeRequest keys of repository.
-// It rounds latestTime up to a minute. requestID makes the key distinct, since a store may limit the writes of one key.
-func GetClockMarkerKey(repository reponame.Name, latestTime time.Time, requestID uint64) string {
-	return GetDerivedKey(repository, FirstMergeRequest, fmt.Sprintf("%s%x-%016x", clockMarkerPrefix, latestTime.Truncate(time.Minute).Add(time.Minute).Unix(), requestID))
-}
-
-// ParseClockMarkerKey returns the rounded latestTime of a result of GetClockMarkerKey.
-func ParseClockMarkerKey(key string) (latestTime time.Time, ok bool) {
-	return parseMarkerKey(key, clockMarkerPrefix)
-}
-
-func parseMarkerKey(key, prefix string) (_ time.Time, ok bool) {
-	kind, name, isDerived := ParseDerivedKey(key)
-	digits, isMarker := strings.CutPrefix(name, prefix)
-	digits, _, _ = strings.Cut(digits, "-")
-	seconds, err := strconv.ParseInt(digits, 16, 64)
-	return time.Unix(seconds, 0), isDerived && kind == FirstMergeRequest && isMarker && err == nil
 }
 
 // ParseDerivedKey is the inverse of GetDerivedKey. It returns false for a key that packlog does not write.

@@ -23,9 +23,10 @@ type Checkpoint struct {
 	// RefCount is the number of all refs, and Head is the default branch, if it exists, encoded as a block.
 	RefCount uint32 `cbor:"7,keyasint,omitempty"`
 	Head     []byte `cbor:"8,keyasint,omitempty"`
-	// Checks and RequestIndex hold the records that changed after BaseSlot.
+	// Checks, RequestIndex and RequestKeys hold the records that changed after BaseSlot.
 	Checks       []*Check          `cbor:"160,keyasint,omitempty"`
 	RequestIndex []*IndexedRequest `cbor:"161,keyasint,omitempty"`
+	RequestKeys  []*IndexedRequest `cbor:"180,keyasint,omitempty"`
 	// Version1Refs is how format version 1 stores Refs. Decoding converts it.
 	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
 	// isVersion1 means that RefCount and Head are not set.
@@ -48,6 +49,7 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 		Decided:    s.decided.listUnexpired(s.Slot),
 
 		Checks: listChangedEntries(s.Checks, baseSlot), RequestIndex: listChangedEntries(s.RequestIndex, baseSlot),
+		RequestKeys: listChangedEntries(s.RequestKeys, baseSlot),
 
 		hasEarlierVersion: s.hasEarlierVersion,
 	}
@@ -70,7 +72,8 @@ type DeltaSize struct{ RefCount, DeletionCount, LFSObjectCount, ExpiringRecordCo
 
 // GetDeltaSize returns the size of c, which must be a delta.
 func (c *Checkpoint) GetDeltaSize() DeltaSize {
-	return DeltaSize{RefCount: c.Refs.Len(), DeletionCount: len(c.Deletions), LFSObjectCount: len(c.LFSObjects), ExpiringRecordCount: len(c.Checks) + len(c.RequestIndex)}
+	recordCount := len(c.Checks) + len(c.RequestIndex) + len(c.RequestKeys)
+	return DeltaSize{RefCount: c.Refs.Len(), DeletionCount: len(c.Deletions), LFSObjectCount: len(c.LFSObjects), ExpiringRecordCount: recordCount}
 }
 
 // MeasureTableDelta counts the refs and deletions of a delta against the detached table of s, if s can produce one. It needs no block.

@@ -40,6 +40,7 @@ func (s draftState) applyDecision(decision Decision) {
 	spared := s.getSparedCopies(decision.Operation, inputs)
 	change.apply(s, decision.Operation)
 	s.dropUnusedRuns(decision.Operation, inputs)
+	s.addRequestKeys(decision.Operation)
 	s.Spared = spared
 	if pack := decision.Operation.Pack; pack != nil {
 		// Two instances may build the same bytes on the same base, and so under one key.

@@ -156,7 +156,8 @@ func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
-		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) && slices.IsSorted(c.RemovedLFSObjects)
+		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) &&
+		!slices.Contains(c.RequestKeys, nil) && slices.IsSorted(c.RemovedLFSObjects)
 }
 
 // DecodeManifest parses the stored form of a manifest.

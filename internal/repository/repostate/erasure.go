@@ -12,7 +12,9 @@ func (s *State) IsErasable() bool {
 
 // NewErasure returns the erasure for the slot after s, which must be erasable.
 func (s *State) NewErasure(stamp Stamp) *SlotRecord {
-	return s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot), s.Receipts)
+	record := s.newErasure(s.Slot+1, stamp, s.decided.listUnexpired(s.Slot), s.Receipts)
+	record.GetReset().State.RequestKeys = listChangedEntries(s.RequestKeys, 0)
+	return record
 }
 
 // EraseRecord returns the erasure that replaces record, an earlier slot of the log of s. It keeps the stamp and the IDs of

@@ -1,6 +1,11 @@
 package repostate
 
-import "github.com/veltrane/packlog/internal/git/object"
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
 
 // MergeStatus is what became of one source of a merge request.
 type MergeStatus uint8
@@ -22,8 +27,26 @@ func (s MergeStatus) String() string {
 	return [...]string{"merged", "up_to_date", "conflict", "blocked"}[s]
 }
 
-// MergeRequestID identifies a merge request and its copies.
+// MergeRequestID identifies a merge request and its copies. It is random unless the request has a key.
 type MergeRequestID [16]byte
+
+// keyedIDSuffix follows the key in a MergeRequestID.
+const keyedIDSuffix = math.MaxUint64
+
+// NewKeyedMergeRequestID returns the ID of every request with key.
+func NewKeyedMergeRequestID(key RequestID) (id MergeRequestID) {
+	binary.BigEndian.PutUint64(id[:8], uint64(key))
+	binary.BigEndian.PutUint64(id[8:], keyedIDSuffix)
+	return id
+}
+
+// GetKey is the inverse of NewKeyedMergeRequestID. It returns 0 for any other ID.
+func (id MergeRequestID) GetKey() RequestID {
+	if binary.BigEndian.Uint64(id[8:]) != keyedIDSuffix {
+		return 0
+	}
+	return RequestID(binary.BigEndian.Uint64(id[:8]))
+}
 
 // MergeBatch holds the answers to the merge requests that one push decides.
 type MergeBatch struct {
@@ -42,6 +65,8 @@ type MergeOutcome struct {
 	Refusal Verdict `cbor:"4,keyasint,omitzero"`
 	// Sources is parallel to Results. It is empty in format version 2.
 	Sources []MergedSource `cbor:"5,keyasint,omitempty"`
+	// ObservedSlot is that of the copy that was decided. It is set only if RequestID has a key.
+	ObservedSlot uint64 `cbor:"180,keyasint,omitempty"`
 }
 
 // MergedSource is one source of a decided merge request.

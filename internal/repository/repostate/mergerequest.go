@@ -16,14 +16,13 @@ type MergeRequest struct {
 	Message            string        `cbor:"5,keyasint,omitempty"`
 	// RequiresUnchangedRef makes the request obsolete once the ref moves.
 	RequiresUnchangedRef bool `cbor:"6,keyasint,omitempty"`
-	// Refusal, unless it accepts, is the answer to every copy of the request.
+	// Refusal, unless it accepts, is the outcome that the log must record.
 	Refusal Verdict `cbor:"7,keyasint,omitzero"`
 	// Credential is nil in a request of release 0.2.0, which only its own call may merge.
 	Credential *MergeCredential `cbor:"8,keyasint,omitempty"`
-	// Results, unless empty, is the answer to every copy: no source changes the ref as it was at ObservedSlot.
-	Results []MergeResult `cbor:"9,keyasint,omitempty"`
-	// ResultsSlot, unless 0, replaces ObservedSlot as the slot of the state that gave Results.
-	ResultsSlot uint64 `cbor:"20,keyasint,omitempty"`
+	// Version3Results and Version3ResultsSlot are never read. Only the keys under first-merge/ have them.
+	Version3Results     []MergeResult `cbor:"9,keyasint,omitempty"`
+	Version3ResultsSlot uint64        `cbor:"20,keyasint,omitempty"`
 	// Version2Decided and Version2IsSquash are read only by DecodeMergeRequest. The first replaces the other fields.
 	Version2Decided  *MergeRequest `cbor:"10,keyasint,omitempty"`
 	Version2IsSquash bool          `cbor:"4,keyasint,omitempty"`
@@ -86,6 +85,11 @@ type MergeSourceDetails struct {
 	Author  string `cbor:"3,keyasint,omitempty"`
 	// ForkCreatedSlot is the CreatedSlot of the other repository that has the source. It is 0 in a request of release 0.4.0.
 	ForkCreatedSlot uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// DescribeSource returns the form in which the log holds source, which is one of r.
+func (r *MergeRequest) DescribeSource(source MergeSource) MergedSource {
+	return MergedSource{Commit: source.Commit, Ref: source.Ref}
 }
 
 // Encode returns the stored form of the request.

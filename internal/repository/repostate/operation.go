@@ -23,6 +23,8 @@ type Operation struct {
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
 	// Merges is set on a Push of one ref that decides merge requests. Version 3 also has an empty one on a Push with ChecksPeeledTags.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
+	// MergeAnswer is an operation of its own unless Push is set.
+	MergeAnswer *MergeAnswer `cbor:"180,keyasint,omitempty"`
 	// QueueChange is set on a Push that is a step of a merge queue.
 	QueueChange *QueueChange `cbor:"160,keyasint,omitempty"`
 	// Position names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
@@ -112,6 +114,8 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.ReportCheck, "check"
 	case o.ExpireRecords != nil:
 		return o.ExpireRecords, "expire_records"
+	case o.MergeAnswer != nil:
+		return o.MergeAnswer, "merge_answer"
 	case o.Refusal != nil:
 		return o.Refusal, "refusal"
 	case o.JoinRename != nil:

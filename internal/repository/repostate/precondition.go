@@ -24,7 +24,9 @@ func (o *Operation) SetObservedSlot(slot uint64) {
 
 func (s *State) checkPreconditions(operation *Operation) Verdict {
 	check := preconditionCheck{s, operation.GetObservedSlot()}
-	switch {
+	switch keyVerdict := s.checkRequestKeys(operation); {
+	case !keyVerdict.IsAccepted(), operation.MergeAnswer != nil && operation.Push == nil:
+		return keyVerdict
 	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.ReleaseLFSKeys != nil, operation.JoinRename != nil:
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:

@@ -113,8 +113,6 @@ func (s *State) CheckAddition(p *QueuePlan, source object.ID) Verdict {
 func (s *State) checkAddition(plan *QueuePlan, operation *Operation) Verdict {
 	added := operation.QueueChange.Added
 	switch queue, _ := s.FindQueueEntry(added.ID); {
-	case operation.RequestID != 0 && s.FindIndexedRequest(operation.RequestID) > operation.GetObservedSlot():
-		return reject(Superseded, "a copy of the request has added an entry")
 	case added.ID == 0 || queue != nil || s.FindIndexedRequest(RequestID(added.ID)) != 0:
 		return reject(AlreadyExists, "entry ID %s is in use", added.ID)
 	case added.State != EntryQueued || !added.Base.IsZero() || !added.Candidate.IsZero():
@@ -174,7 +172,6 @@ func (s draftState) applyQueueChange(operation *Operation) {
 	}
 	if change.Added != nil {
 		queue.Entries, queue.StepSlot = append(queue.Entries, change.Added), previous.StepSlot
-		s.indexRequest(operation.RequestID)
 	}
 	if len(queue.Entries) > 0 && (len(previous.Entries) == 0 || queue.Entries[0] != previous.Entries[0]) {
 		queue.FirstEntrySince = s.Time

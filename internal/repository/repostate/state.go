@@ -46,9 +46,10 @@ type State struct {
 	// RemovedLFSObjects holds, sorted, the first 64 bits of the OID of every object that a purge has removed.
 	// Only a Create or an operation that calls raiseDeltaHorizon changes it, so later delta checkpoints omit it.
 	RemovedLFSObjects []uint64
-	// Checks and RequestIndex are the expiring tables.
+	// Checks, RequestIndex and RequestKeys are the expiring tables.
 	Checks       Map[Check]
 	RequestIndex Map[IndexedRequest]
+	RequestKeys  Map[IndexedRequest]
 	// IsIncomplete means that a SlotRecord with IsLost was applied after the last Reset. Only past states can be.
 	IsIncomplete bool
 	// hasEarlierVersion means that the last applied slot or checkpoint is stored in a format version before FormatVersion.

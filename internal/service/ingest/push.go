@@ -71,6 +71,7 @@ func (p *pendingPush) buildOperation() repostate.Operation {
 		Actor:        p.request.Actor,
 		IsRefLimited: p.request.IsRefLimited || p.mayPromoteUncheckedBranch(),
 		Merges:       p.request.Merges,
+		MergeAnswer:  p.request.MergeAnswer,
 		QueueChange:  p.request.QueueChange,
 		RequestID:    p.request.RequestID,
 		ValidatedAt:  p.basis.state.Slot,

@@ -88,8 +88,9 @@ type Request struct {
 	Configure         *repostate.Configure
 	DependsOnSettings bool
 	RetainedIDs       []object.ID
-	// Merges and QueueChange are those of the repostate.Operation.
+	// Merges, MergeAnswer and QueueChange are those of the repostate.Operation.
 	Merges      *repostate.MergeBatch
+	MergeAnswer *repostate.MergeAnswer
 	QueueChange *repostate.QueueChange
 	// TrustedBranches is set by a caller that has checked the denied paths itself. The verdict is Stale once it no longer holds.
 	TrustedBranches *repostate.TrustedBranches

@@ -85,7 +85,7 @@ func (c *queuedCall) recordFailure(err error) {
 
 // selectRequests returns the oldest pending requests that fit one batch, which need not include the call's own.
 func (c *queuedCall) selectRequests(ctx context.Context) (requests []*repostate.MergeRequest, err error) {
-	if c.own.Credential != nil && !c.history.isDecided(c.own.MergeRequestHeader) {
+	if c.own.Credential != nil && !c.history.isDecided(c.own.MergeRequestHeader) && !c.history.hasDecidedKey(c.own.MergeRequestHeader) {
 		requests = append(requests, c.own)
 	}
 	for _, other := range c.others {

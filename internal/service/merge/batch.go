@@ -70,7 +70,7 @@ func (b *batch) isFull() bool { return b.stage.GetByteCount() >= maxBatchSize }
 // addRequest refuses the whole request if a withdrawn source would change the ref.
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest, sources *sourceRefs) error {
 	oldTip, oldHead := b.tip, b.head
-	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: request.Refusal}
+	outcome := newOutcome(request, request.Refusal)
 	if verdict := b.target.checkNoMergeQueue(); !verdict.IsAccepted() { // The rule was set during the request.
 		outcome.Refusal = verdict
 		b.outcomes = append(b.outcomes, outcome)
@@ -89,7 +89,7 @@ func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest,
 			break
 		}
 		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: merged.status, Tip: b.tip})
-		outcome.Sources = append(outcome.Sources, repostate.MergedSource{Commit: source.Commit, Ref: source.Ref})
+		outcome.Sources = append(outcome.Sources, request.DescribeSource(source))
 	}
 	b.outcomes = append(b.outcomes, outcome)
 	return nil

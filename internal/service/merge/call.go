@@ -3,254 +3,93 @@ package merge
 import (
 	"cmp"
 	"context"
-	"errors"
-	"math/bits"
-	"slices"
-	"strings"
-	"sync"
-	"time"
+	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/browse"
-	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
-	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
-const (
-	// pollInterval separates the reads of the log while another call is expected to merge.
-	pollInterval = 50 * time.Millisecond
-	// takeoverDelay is the wait for the call with the oldest request. Each doubling of the older requests adds it again.
-	takeoverDelay = 1500 * time.Millisecond
-	// maxBuilderWait limits the further wait for a call that has reserved the ref, and may since have crashed.
-	maxBuilderWait = 5 * time.Second
-	// maxRank is the largest number of older requests that a call counts.
-	maxRank = 8
-	// minPageSize leaves room in a listing for requests that are decided but not yet deleted.
-	minPageSize = 64
-)
+// call is one call of MergeSources.
+type call struct {
+	service *Service
+	request Request
+	// decideEarly may return the outcome of the resolved request, before any other call can see that.
+	decideEarly func(context.Context, *refHistory, *repostate.MergeRequest) (_ slotOutcome, isDecided bool)
 
-// queuedCall waits until a push, its own or another call's, has decided its request.
-type queuedCall struct {
-	target *target
-	// own is the zero value in MergeForHolder.
-	own     *repostate.MergeRequest
-	queue   *queue
+	write   *commit.Write
+	target  *target
 	history *refHistory
-	builder *batchBuilder
-	// sources is parallel to own.Sources.
-	sources     []Source
-	copyRetries copyRetries
-	builders    *builderTable
-	// isCopy means that own is the request of an earlier call with the same idempotency key.
-	isCopy bool
-
-	// mergeAt is when the call stops waiting for others, and others holds the requests that it has then read.
-	mergeAt time.Time
-	others  []*repostate.MergeRequest
-	// olderEntries holds the pending requests that preceded own when mergeAt was set.
-	olderEntries []queueEntry
-	// isUnbatched makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
-	isUnbatched bool
-	// unservedIDs holds the listed requests that precede a pruning.
-	unservedIDs []repostate.MergeRequestID
-	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
-	failure error
-	// lease is nil until the call has tried to merge.
-	lease *refLease
-	// sourceLeases is nil until an attempt has lost to an update of a source.
-	sourceLeases map[string]*refLease
+	// resolved is the stored form of request.
+	resolved *repostate.MergeRequest
 }
 
-func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
-	return &queuedCall{
-		target: target, own: own, sources: sources, builders: &s.builders,
-		queue: s.openQueue(target), history: newRefHistory(target), isUnbatched: own.RequiresUnchangedRef,
+func (c *call) run(ctx context.Context, repo *repository.Repository) ([]Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := c.readFirstState(ctx, repo); err != nil {
+		return nil, err
 	}
+	if c.request.IsDryRun {
+		return c.target.previewRequest(ctx, c.resolved, c.resolveRequest(ctx))
+	}
+	decide := c.decideRequest
+	if c.request.ID != 0 {
+		decide = c.decideOnce
+	}
+	outcome, err := decide(ctx)
+	if err := cmp.Or(err, repoadmin.CheckVerdict(repo.Name, outcome.Refusal)); err != nil {
+		return nil, err
+	}
+	results, err := describeOutcome(ctx, c.target, c.resolved, outcome)
+	if err == nil && c.request.AuthorizeDeletion != nil {
+		deletion := sourceDeletion{target: c.target, history: c.history, request: c.resolved, results: results, decidedSlot: outcome.slot}
+		if err := deletion.deleteSources(ctx); err != nil {
+			return nil, markOutcomeUnknown(fmt.Errorf("the sources are merged, but their deletion failed: %w", err))
+		}
+	}
+	return results, err
 }
 
-// run may stop at any point. Once the request is stored, another call may merge it for maxRequestAge
-// after that, unless the ref is rewound, the repository is deleted or the credential is revoked first.
-func (c *queuedCall) run(ctx context.Context) (_ slotOutcome, err error) {
-	if len(c.own.Results) == 0 {
-		err = c.enqueueAndWait(ctx)
-	} else {
-		err = c.adoptResults(ctx)
-	}
-	if outcome, isDecided := c.history.findOutcome(c.own.MergeRequestHeader); isDecided {
-		if outcome.unconfirmed != nil {
-			if err := c.target.repo.Log.Verdicts.ConfirmRecord(ctx, outcome.unconfirmed); err != nil {
-				return slotOutcome{}, markOutcomeUnknown(err)
-			}
-		}
-		if outcome.RequestID != c.own.ID {
-			c.isCopy = true
-			c.queue.deleteRequests(ctx, c.own)
-		}
-		if c.isCopy && outcome.Refusal.IsAccepted() && c.history.isObsolete(c.own.MergeRequestHeader) {
-			return outcome, commit.ErrChangedAgain
-		}
-		return outcome, repoadmin.CheckVerdict(c.target.repo.Name, outcome.Refusal)
-	}
-	c.queue.deleteRequests(ctx, c.own)
-	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
-		return slotOutcome{}, markOutcomeUnknown(err)
-	}
-	return slotOutcome{}, c.target.preferRenameRejection(ctx, err)
-}
-
-// adoptResults takes the outcome from a request that changes nothing.
-func (c *queuedCall) adoptResults(ctx context.Context) error {
-	err := c.target.syncState(ctx) // The first copy may have read a newer state, with other objects.
-	if err == nil {
-		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
-	}
-	if err == nil {
-		slot := max(c.own.ObservedSlot, c.own.ResultsSlot)
-		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: slot}, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
-	}
-	return err
-}
-
-func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
-	var start errgroup.Group
-	start.Go(panicguard.Wrap(func() error { return c.target.syncState(ctx) })) // The first copy of the request may be newer than the state.
-	if !c.own.RequiresUnchangedRef {
-		start.Go(panicguard.Wrap(func() error { return c.queue.storeRequest(ctx, c.own) }))
-		defer c.queue.startRenewals(ctx, c.own)()
-	}
-	if err := start.Wait(); err != nil {
-		return err
-	}
-	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
-	defer closeBuilder()
-	defer c.stopLeases()
-	c.builder = builder
-	return c.waitForDecision(ctx)
-}
-
-func (c *queuedCall) waitForDecision(ctx context.Context) error {
-	for rankedOutcomeCount := -1; ; {
-		if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
-			return err
-		}
-		if c.lease != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The owner of the builder may be waiting for this call.
-			c.builder.releaseIfOwned(c)
-			c.isUnbatched, c.others, c.mergeAt = true, nil, time.Time{}
-		}
-		if !c.isUnbatched && len(c.history.outcomes) != rankedOutcomeCount {
-			if err := c.scheduleMerge(ctx); err != nil {
-				return err
-			}
-			rankedOutcomeCount = len(c.history.outcomes)
-		}
-		if err := c.runStep(ctx); err != nil {
-			return err
-		}
-	}
-}
-
-func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err error) {
-	if !c.history.isDecided(c.own.MergeRequestHeader) {
-		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
-	}
-	if c.history.isDecided(c.own.MergeRequestHeader) {
-		return true, nil
-	}
-	return false, cmp.Or(err, c.history.checkObsolescence(c.own), c.failure)
-}
-
-func (c *queuedCall) runStep(ctx context.Context) error {
-	switch {
-	case time.Now().Before(c.mergeAt) || !c.isUnbatched && (c.awaitsOtherBuilder() || !c.builder.tryAcquire(c)):
-		ctxtime.Sleep(ctx, pollInterval)
-		return c.target.syncState(ctx)
-	case c.others == nil && !c.isUnbatched:
-		return c.readOtherRequests(ctx)
-	default:
-		return c.mergePending(ctx)
-	}
-}
-
-// awaitsOtherBuilder reports whether the call of an older request has reserved the ref, which shows that it is building a batch.
-// On a saturated store, a second batch would only slow that one down.
-func (c *queuedCall) awaitsOtherBuilder() bool {
-	return c.builder.owner.Load() != c && time.Since(c.mergeAt) < maxBuilderWait && slices.ContainsFunc(c.target.state.RefLeases, func(lease repostate.RefLease) bool {
-		return lease.Ref == c.target.refName && slices.ContainsFunc(c.olderEntries, func(entry queueEntry) bool { return entry.ID == lease.Holder })
-	})
-}
-
-// scheduleMerge sets mergeAt by the number of older requests that are pending.
-func (c *queuedCall) scheduleMerge(ctx context.Context) error {
-	c.builder.releaseIfOwned(c)
-	entries, err := c.listOtherEntries(ctx, maxRank)
-	rank, _ := slices.BinarySearchFunc(entries, c.queue.getKey(c.own.MergeRequestHeader), func(entry queueEntry, ownKey string) int {
-		return strings.Compare(entry.key, ownKey)
-	})
-	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))), nil
-	c.olderEntries = entries[:rank]
-	if len(entries) == 0 {
-		c.others = []*repostate.MergeRequest{}
-	}
-	return err
-}
-
-// listOtherEntries returns the oldest pending requests of other calls, at most maxCount.
-func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entries []queueEntry, err error) {
-	isListed := map[copyGroupID]bool{getCopyGroupID(c.own.ID): true}
-	c.unservedIDs = nil
-	for entry, err := range c.queue.listEntries(ctx, max(maxCount, minPageSize)) {
-		if err != nil {
-			return nil, err
-		}
-		if c.history.precedesPruning(entry.MergeRequestHeader) {
-			c.unservedIDs = append(c.unservedIDs, entry.ID)
-		}
-		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
-		if groupID := getCopyGroupID(entry.ID); isPending && !isListed[groupID] {
-			isListed[groupID], entries = true, append(entries, entry)
-		}
-		if err != nil || len(entries) == maxCount {
-			return entries, err
-		}
-	}
-	return entries, nil
-}
-
-// readOtherRequests syncs after the listing, so that the state has the sources of every request.
-func (c *queuedCall) readOtherRequests(ctx context.Context) error {
-	entries, err := c.listOtherEntries(ctx, MaxSourceCount)
+func (c *call) readFirstState(ctx context.Context, repo *repository.Repository) error {
+	c.write = repo.Committer.StartWrite(ctx, commit.Request{ID: c.request.ID, Precondition: c.request.Precondition, CheckAccess: c.request.CheckAccess})
+	state, err := c.write.ReadState(ctx)
 	if err != nil {
 		return err
 	}
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	reading.Go(func() { c.others = c.queue.readRequests(ctx, entries) })
-	return c.target.syncState(ctx)
+	c.target = c.service.newTarget(ctx, repo, c.request)
+	if err := c.target.setState(ctx, state); err != nil {
+		return err
+	}
+	c.history = newRefHistory(c.target)
+	c.resolved, err = c.service.newStoredRequest(c.target, c.request, c.write.GetObservedSlot())
+	return err
 }
 
-// getRefusal returns the rejection that err stands for, or the zero Verdict.
-func getRefusal(err error) repostate.Verdict {
-	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
-		return rejection.Verdict
+// resolveRequest sets the sources of c.resolved, or its refusal. Its error is no verdict, and so leaves a key unused.
+func (c *call) resolveRequest(ctx context.Context) error {
+	if !c.request.IsDryRun {
+		if c.resolved.Refusal = c.target.checkNoMergeQueue(); !c.resolved.Refusal.IsAccepted() {
+			return nil
+		}
 	}
-	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
-	switch {
-	case isInvalidPack || errors.Is(err, errTooLarge) || errors.Is(err, admission.ErrTooLarge),
-		errors.Is(err, browse.ErrWrongType) || errors.Is(err, browse.ErrInvalidRevision):
-		return repostate.Verdict{Code: repostate.Invalid, Message: err.Error()}
-	case errors.Is(err, writelimit.ErrExceeded):
-		return repostate.Verdict{Code: repostate.Restricted, Message: err.Error()}
-	case errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound):
-		return repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}
-	default:
-		return repostate.Verdict{}
+	if err := c.target.resolveRequest(ctx, c.write, c.request, c.resolved); err != nil || !c.resolved.Refusal.IsAccepted() {
+		return err
 	}
+	return authorizeDeletions(c.resolved.Sources, c.request.AuthorizeDeletion)
+}
+
+// decideRequest returns the outcome of the request, which may be a refusal.
+func (c *call) decideRequest(ctx context.Context) (outcome slotOutcome, err error) {
+	isDecided := true
+	if err = c.resolveRequest(ctx); err == nil && c.resolved.Refusal.IsAccepted() {
+		outcome, isDecided = c.decideEarly(ctx, c.history, c.resolved)
+	} else {
+		outcome = newUnloggedRefusal(c.resolved, c.resolved.Refusal)
+	}
+	if err := cmp.Or(c.target.confirmAccess(ctx, c.resolved), err); err != nil || isDecided {
+		return outcome, err
+	}
+	return c.service.newQueuedCall(c.history, c.resolved, c.request.Sources).run(ctx)
 }

@@ -2,9 +2,7 @@ package merge_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,17 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/commit"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
-	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // startInstanceAtOffset steps the clock of skewed to offset, and starts an instance.
@@ -42,59 +37,39 @@ func mergeAndRollBack(t *testing.T, instance *maintenancetest.Instance) maintena
 	return base
 }
 
-func listFirstCopyKeys(t *testing.T, instance *maintenancetest.Instance) []string {
-	return maintenancetest.ListKeys(t, instance.Recorder, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))
+// requireKeyIsValid sends a copy after mergeAndRollBack has returned base.
+func requireKeyIsValid(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit) {
+	_, err := sendKeyedRequest(t, instance)
+	require.ErrorIs(t, err, commit.ErrChangedAgain)
+	require.Equal(t, base, readMain(instance))
 }
 
-func TestFirstCopyLastsAnHourIfTheStoreClockWasBehind(t *testing.T) {
+func requireKeysAreCollected(t *testing.T, collector *maintenancetest.Instance) {
+	collector.RequireCollect(testRepository, maintenance.Policy{})
+	require.Zero(t, collector.Sync(testRepository).RequestKeys.Len())
+}
+
+func TestKeyLastsAnHourIfTheStoreClockWasBehind(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for _, offsets := range [][2]time.Duration{{-2 * time.Hour, 0}, {-55 * time.Minute, 0}, {-40 * 24 * time.Hour, 0}, {-2 * time.Hour, -2 * time.Hour}} {
 		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := storetest.NewSkewedStore(objstore.WithProfile(newStore(t), objstore.VersityProfile))
-				writer := startInstanceAtOffset(t, store, offsets[0])
-				base, storedKeys := mergeAndRollBack(t, writer), listFirstCopyKeys(t, writer)
+				base := mergeAndRollBack(t, startInstanceAtOffset(t, store, offsets[0]))
 
 				time.Sleep(maintenance.DefaultGrace - time.Minute)
 				collector := startInstanceAtOffset(t, store, offsets[1])
 				collector.RequireCollect(testRepository, maintenance.Policy{})
-				assert.Equal(t, storedKeys, listFirstCopyKeys(t, collector))
-				_, err := sendKeyedRequest(t, collector)
-				require.ErrorIs(t, err, commit.ErrChangedAgain)
-				assert.Equal(t, base, readMain(collector))
+				requireKeyIsValid(t, collector, base)
 
 				time.Sleep(3 * time.Minute)
-				collector.RequireCollect(testRepository, maintenance.Policy{})
-				assert.NotContains(t, listFirstCopyKeys(t, collector), keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, fmt.Sprintf("%016x", 1)))
-				time.Sleep(maintenance.DefaultGrace)
-				collector.RequireCollect(testRepository, maintenance.Policy{})
-				assert.Empty(t, listFirstCopyKeys(t, collector))
+				requireKeysAreCollected(t, collector)
 			})
 		})
 	}
 }
 
-// A store may allow only one write a second per key.
-func TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers(t *testing.T) {
-	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	synctest.Test(t, func(t *testing.T) {
-		instance := startInstanceAtOffset(t, storetest.NewSkewedStore(newStore(t)), -2*time.Minute)
-		instance.Fork(testRepository, testFork)
-		const requestCount = 5
-		for index := range repostate.RequestID(requestCount) {
-			sources := []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}
-			request := merge.Request{Actor: "agent", Ref: mainRef, Method: repostate.BySquash, Sources: sources, ID: index + 1}
-			_, err := instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
-			require.NoError(t, err)
-		}
-		assert.Len(t, slices.DeleteFunc(listFirstCopyKeys(t, instance), func(key string) bool {
-			_, isMarker := keys.ParseClockMarkerKey(key)
-			return !isMarker
-		}), requestCount)
-	})
-}
-
-func TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour(t *testing.T) {
+func TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheKeyForAnHour(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.NewSkewedStore(newStore(t))
@@ -102,17 +77,14 @@ func TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHou
 		base := mergeAndRollBack(t, instance)
 		store.SetOffset(2 * time.Hour)
 		instance.RequireCollect(testRepository, maintenance.Policy{})
-		_, err := sendKeyedRequest(t, instance)
-		require.ErrorIs(t, err, commit.ErrChangedAgain)
-		assert.Equal(t, base, readMain(instance))
+		requireKeyIsValid(t, instance, base)
 
-		time.Sleep(maintenance.DefaultGrace + time.Minute)
-		instance.RequireCollect(testRepository, maintenance.Policy{})
-		assert.Empty(t, listFirstCopyKeys(t, instance))
+		time.Sleep(maintenance.DefaultGrace + 2*time.Minute)
+		requireKeysAreCollected(t, instance)
 	})
 }
 
-func TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy(t *testing.T) {
+func TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheKey(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	const step = 5 * time.Hour
 	for _, lastOffset := range []time.Duration{step, 0} {
@@ -124,31 +96,19 @@ func TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy(t *testin
 				time.Sleep(delay)
 				collector := startInstanceAtOffset(t, store, step)
 				collector.RequireCollect(testRepository, maintenance.Policy{})
-				for _, receiver := range []*maintenancetest.Instance{collector, instance} {
-					_, err := sendKeyedRequest(t, receiver)
-					require.ErrorIs(t, err, commit.ErrChangedAgain)
-					assert.Equal(t, base, readMain(receiver))
-				}
+				requireKeyIsValid(t, collector, base)
+				requireKeyIsValid(t, instance, base)
 			}
 
-			time.Sleep(2 * time.Minute)
-			collector := startInstanceAtOffset(t, store, lastOffset)
-			collector.RequireCollect(testRepository, maintenance.Policy{})
-			assert.NotContains(t, listFirstCopyKeys(t, collector), keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, fmt.Sprintf("%016x", 1)))
-			for range 2 { // The copies have stored claims.
-				time.Sleep(maintenance.DefaultGrace + step - lastOffset)
-				collector = startInstanceAtOffset(t, store, lastOffset)
-				collector.RequireCollect(testRepository, maintenance.Policy{})
-			}
-			assert.Empty(t, listFirstCopyKeys(t, collector), lastOffset)
+			time.Sleep(3 * time.Minute)
+			requireKeysAreCollected(t, startInstanceAtOffset(t, store, lastOffset))
 		})
 	}
 }
 
-// The second collector reads the same as one that runs two hours later. See journal/bugs/clock-step-repeats-keyed-merge.md.
-func TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheFirstCopy(t *testing.T) {
+// See journal/bugs/clock-step-repeats-keyed-merge.md.
+func TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheKey(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.NewSkewedStore(newStore(t))
 		instance := startInstanceAtOffset(t, store, 0)
@@ -156,11 +116,8 @@ func TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheFirstCopy(
 		for _, offset := range []time.Duration{2 * time.Hour, 4 * time.Hour} {
 			startInstanceAtOffset(t, store, offset).RequireCollect(testRepository, maintenance.Policy{})
 		}
-		if _, err := sendKeyedRequest(t, instance); err == nil && readMain(instance).ID != base.ID {
-			violation = errors.New("the copy has merged again")
-		}
+		requireKeyIsValid(t, instance, base)
 	})
-	knownbug.ExpectFailure(t, violation, "merged again")
 }
 
 // measurePush returns the duration of a push to main through the ingester of instance, which has its clock.

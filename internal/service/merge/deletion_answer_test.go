@@ -10,7 +10,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
@@ -35,7 +34,7 @@ func TestCopyReportsTheDeletionOfASourceThatWasCreatedAgain(t *testing.T) {
 
 		time.Sleep(2 * maintenance.DefaultGrace)
 		instance.RequireCollect(testRepository, maintenance.Policy{})
-		assert.Empty(t, maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, "")))
+		assert.Zero(t, instance.Sync(testRepository).RequestKeys.Len())
 	})
 }
 

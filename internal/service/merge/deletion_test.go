@@ -146,9 +146,7 @@ func TestQueuedMergeOfAPurgedBranchIsRejected(t *testing.T) {
 		other, paused, source := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("secret", base)
 		other.Push(testRepository, "main", maintenancetest.Commit{}, base)
 		other.Push(testRepository, "0", maintenancetest.Commit{}, source)
-		pause := paused.PauseBefore(func(request objstore.Request) bool {
-			return strings.HasPrefix(request.Key, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))
-		})
+		pause := paused.PauseBefore(isRequestUpload)
 		go func() {
 			<-pause.Reached
 			other.Push(testRepository, "0", source, maintenancetest.Commit{})

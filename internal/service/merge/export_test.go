@@ -36,7 +36,10 @@ func ChargeMemory(ctx context.Context, byteCount int64) error {
 
 // QueueSources is MergeSources for a request that would have changed the ref when it arrived, so that the log must decide it.
 func (s *Service) QueueSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
-	return s.mergeSources(ctx, repo, request, func(context.Context, *target, *repostate.MergeRequest) {})
+	decideNothing := func(context.Context, *refHistory, *repostate.MergeRequest) (slotOutcome, bool) {
+		return slotOutcome{}, false
+	}
+	return (&call{service: s, request: request, decideEarly: decideNothing}).run(ctx, repo)
 }
 
 // NewNoncanonicalPointerLister returns searches that share a cache. chargedTreeCount is at least the number of trees that a search read.

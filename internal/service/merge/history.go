@@ -15,7 +15,7 @@ import (
 type refHistory struct {
 	target              *target
 	afterSlot, lastSlot uint64
-	outcomes            map[copyGroupID][]slotOutcome
+	outcomes            map[repostate.MergeRequestID][]slotOutcome
 	// rewindSlot is the last slot that deleted the ref or removed commits from it.
 	rewindSlot uint64
 	// mergeSlotByCommit and mergedCommitsByRef describe the sources that were merged.
@@ -31,12 +31,27 @@ type slotOutcome struct {
 	basisSlot uint64
 	// unconfirmed has the number and the stamp of the slot if the call has only read it, and is otherwise nil.
 	unconfirmed *repostate.SlotRecord
+	// isUnlogged means that the outcome needs no push, and that no slot holds it. slot is then basisSlot.
+	isUnlogged bool
+}
+
+// newOutcome returns the outcome of request without results.
+func newOutcome(request *repostate.MergeRequest, refusal repostate.Verdict) repostate.MergeOutcome {
+	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: refusal}
+	if request.ID.GetKey() != 0 {
+		outcome.ObservedSlot = request.ObservedSlot
+	}
+	return outcome
+}
+
+func newUnloggedRefusal(request *repostate.MergeRequest, refusal repostate.Verdict) slotOutcome {
+	return slotOutcome{MergeOutcome: newOutcome(request, refusal), isUnlogged: true}
 }
 
 func newRefHistory(target *target) *refHistory {
 	slot := target.state.Slot
 	return &refHistory{
-		target: target, afterSlot: slot, lastSlot: slot, outcomes: map[copyGroupID][]slotOutcome{},
+		target: target, afterSlot: slot, lastSlot: slot, outcomes: map[repostate.MergeRequestID][]slotOutcome{},
 		mergeSlotByCommit: map[object.ID]uint64{}, mergedCommitsByRef: map[string][]object.ID{},
 	}
 }
@@ -92,8 +107,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord
 func (h *refHistory) addOutcomes(position slotOutcome, outcomes ...repostate.MergeOutcome) {
 	for _, outcome := range outcomes {
 		position.MergeOutcome = outcome
-		groupID := getCopyGroupID(outcome.RequestID)
-		h.outcomes[groupID] = append(h.outcomes[groupID], position)
+		h.outcomes[outcome.RequestID] = append(h.outcomes[outcome.RequestID], position)
 		for _, source := range outcome.ListMergedSources() {
 			h.mergeSlotByCommit[source.Commit] = max(h.mergeSlotByCommit[source.Commit], position.slot)
 			if source.Ref != "" {
@@ -124,8 +138,8 @@ func containsCommit(ctx context.Context, objects *odb.View, tip, commit object.I
 
 // findOutcome returns the first outcome of request or of a concurrent copy. One up to its observed slot belongs to an earlier use of its key.
 func (h *refHistory) findOutcome(request repostate.MergeRequestHeader) (first slotOutcome, found bool) {
-	for _, outcome := range h.outcomes[getCopyGroupID(request.ID)] {
-		if (outcome.RequestID == request.ID || outcome.slot > request.ObservedSlot) && (!found || outcome.slot < first.slot) {
+	for _, outcome := range h.outcomes[request.ID] {
+		if outcome.slot > request.ObservedSlot && (!found || outcome.slot < first.slot) {
 			first, found = outcome, true
 		}
 	}
@@ -135,6 +149,11 @@ func (h *refHistory) findOutcome(request repostate.MergeRequestHeader) (first sl
 func (h *refHistory) isDecided(request repostate.MergeRequestHeader) bool {
 	_, found := h.findOutcome(request)
 	return found
+}
+
+// hasDecidedKey reports whether request or a concurrent copy has a verdict on its key, which need not be in a push.
+func (h *refHistory) hasDecidedKey(request repostate.MergeRequestHeader) bool {
+	return h.target.state.FindRequestKey(request.ID.GetKey()) > request.ObservedSlot
 }
 
 // isObsolete reports whether the ref is no longer the one that entry was meant for. The history must cover its observed slot.
@@ -160,7 +179,7 @@ func (h *refHistory) precedesPruning(entry repostate.MergeRequestHeader) bool {
 
 // isPending reports whether any call may decide entry on the target's state.
 func (h *refHistory) isPending(ctx context.Context, entry repostate.MergeRequestHeader) (bool, error) {
-	if h.precedesPruning(entry) {
+	if h.precedesPruning(entry) || h.hasDecidedKey(entry) {
 		return false, nil
 	}
 	err := h.readMissingSlots(ctx, entry.ObservedSlot)

@@ -38,11 +38,9 @@ func TestAdvancedSourceThatIsRewrittenDuringTheUploadIsNotMerged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
 		other, revisions := maintenancetest.StartInstance(t, store), []string{"descendant", "amended"}
-		isFirstCopyOrPack := func(request objstore.Request) bool {
-			return isPackUpload(request) || request.Kind == objstore.KindPut && strings.Contains(request.Key, string(keys.FirstMergeRequest))
-		}
+		isRequestOrPack := func(request objstore.Request) bool { return isPackUpload(request) || isRequestUpload(request) }
 		var hookCount atomic.Int64
-		instance := startInstanceWithHook(t, store, isFirstCopyOrPack, func() {
+		instance := startInstanceWithHook(t, store, isRequestOrPack, func() {
 			if index := int(hookCount.Add(1)) - 1; index < len(revisions) {
 				other.Push(testRepository, "0", readBranch(t, other, "0"), readBranch(t, other, revisions[index]))
 			}

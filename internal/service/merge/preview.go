@@ -12,28 +12,27 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-// decideIfUnchanged sets request.Results if no source changes the target's ref. Such a request is only a read. A push
+// decideIfUnchanged decides request if no source changes the target's ref. Such a request is only a read. A push
 // that decided it would make the log reject the concurrent merges into every other ref.
-func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeRequest) {
-	if !request.Refusal.IsAccepted() {
-		return
-	}
+func decideIfUnchanged(ctx context.Context, history *refHistory, request *repostate.MergeRequest) (_ slotOutcome, isDecided bool) {
 	// The state is newer than the request if that states its slot, or has copied from a fork.
-	history := newRefHistory(t)
-	if history.readMissingSlots(ctx, request.ObservedSlot) != nil || history.checkObsolescence(request) != nil || history.isDecided(request.MergeRequestHeader) {
-		return
+	t := history.target
+	if history.readMissingSlots(ctx, request.ObservedSlot) != nil || history.checkObsolescence(request) != nil {
+		return slotOutcome{}, false
 	}
 	state := t.state
 	var confirmation errgroup.Group // A source can be up to date because of a slot that the store is about to overwrite.
 	confirmation.Go(panicguard.Wrap(func() error { return t.repo.Log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp) }))
 	results, err := t.trySources(ctx, request, true)
 	if err != nil || len(results) < len(request.Sources) || confirmation.Wait() != nil { // After an error the queue decides the request.
-		return
+		return slotOutcome{}, false
 	}
-	request.ResultsSlot = t.state.Slot
-	for _, result := range results {
-		request.Results = append(request.Results, result.MergeResult)
+	outcome := newOutcome(request, repostate.Verdict{})
+	for index, result := range results {
+		outcome.Results = append(outcome.Results, result.MergeResult)
+		outcome.Sources = append(outcome.Sources, request.DescribeSource(request.Sources[index]))
 	}
+	return slotOutcome{MergeOutcome: outcome, slot: state.Slot, basisSlot: state.Slot, isUnlogged: true}, true
 }
 
 // previewRequest returns the results that resolved would have as the next update of the ref. failure is the error of its resolution.

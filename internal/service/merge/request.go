@@ -96,9 +96,6 @@ func resolveForkRevisions(ctx context.Context, target *target, request Request, 
 	}
 	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: precondition.WithFreshState(state), CheckAccess: request.CheckAccess})
 	if err = resolveRevisions(ctx, target, write, &sourceRepository{Repository: repo, state: state}, sources); err == nil {
-		err = target.checkNoFirstCopy(ctx, request)
-	}
-	if err == nil {
 		err = copySources(ctx, target, repo, state, sources)
 	}
 	return target.classifyMissingObject(ctx, repo, state, sources, err)

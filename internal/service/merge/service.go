@@ -6,8 +6,8 @@
 package merge
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 
@@ -19,7 +19,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
-	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
 
@@ -97,54 +96,7 @@ type Result struct {
 // MergeSources returns one Result per source. After an error no ref has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
-	return s.mergeSources(ctx, repo, request, decideIfUnchanged)
-}
-
-// mergeSources lets decideEarly set the results of the resolved request, before any other call can see it.
-func (s *Service) mergeSources(
-	ctx context.Context, repo *repository.Repository, request Request, decideEarly func(context.Context, *target, *repostate.MergeRequest),
-) ([]Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: request.Precondition, CheckAccess: request.CheckAccess})
-	state, err := write.ReadState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	target := s.newTarget(ctx, repo, request)
-	if err := target.setState(ctx, state); err != nil {
-		return nil, err
-	}
-	resolved, err := s.newStoredRequest(target, request, write.GetObservedSlot())
-	if err != nil {
-		return nil, err
-	}
-	if !request.IsDryRun {
-		resolved.Refusal = target.checkNoMergeQueue()
-	}
-	if resolved.Refusal.IsAccepted() {
-		err = target.resolveRequest(ctx, write, request, resolved)
-	}
-	if err == nil && resolved.Refusal.IsAccepted() { // A forbidden request has no verdict, and so must not become the first copy.
-		err = authorizeDeletions(resolved.Sources, request.AuthorizeDeletion)
-	}
-	if request.IsDryRun {
-		return target.previewRequest(ctx, resolved, err)
-	}
-	if err == nil {
-		decideEarly(ctx, target, resolved)
-	}
-	if err := target.confirmAccess(ctx, resolved); err != nil {
-		return nil, err
-	}
-	own, err := s.chooseRequest(ctx, target, request, resolved, err)
-	if err == nil && request.ID != 0 {
-		own, err = s.claimFirstCopy(ctx, target, request, own)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.submitRequest(ctx, target, request, own, own.ID != resolved.ID)
+	return (&call{service: s, request: request, decideEarly: decideIfUnchanged}).run(ctx, repo)
 }
 
 // newTarget returns a target without a state.
@@ -156,32 +108,6 @@ func (s *Service) newTarget(ctx context.Context, repo *repository.Repository, re
 	}
 }
 
-// submitRequest waits for the decision of own, which is the stored form of request or of its first copy.
-func (s *Service) submitRequest(ctx context.Context, target *target, request Request, own *repostate.MergeRequest, isCopy bool) ([]Result, error) {
-	if err := cmp.Or(repoadmin.CheckVerdict(target.repo.Name, own.Refusal), authorizeDeletions(own.Sources, request.AuthorizeDeletion)); err != nil {
-		return nil, err
-	}
-	call := s.newQueuedCall(target, own, request.Sources)
-	call.isCopy = isCopy
-	outcome, err := call.run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	results, err := describeOutcome(ctx, target, own, outcome)
-	if err == nil && request.AuthorizeDeletion != nil {
-		deletion := sourceDeletion{target: target, history: call.history, request: own, results: results, decidedSlot: outcome.slot}
-		if request.ID == 0 {
-			err = deletion.deleteSources(ctx)
-		} else {
-			err = deletion.deleteSourcesOnce(ctx, outcome.RequestID, call.isCopy)
-		}
-		if err != nil {
-			return nil, markOutcomeUnknown(fmt.Errorf("the sources are merged, but their deletion failed: %w", err))
-		}
-	}
-	return results, err
-}
-
 // newStoredRequest returns request without its sources. Its error depends only on request, and so is that of every copy.
 func (s *Service) newStoredRequest(target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
 	stored := &repostate.MergeRequest{
@@ -189,7 +115,9 @@ func (s *Service) newStoredRequest(target *target, request Request, observedSlot
 		Credential: &request.Credential, DeniedPaths: request.Policy.DeniedPaths, MaxBlobSize: request.Policy.MaxBlobSize,
 	}
 	stored.CreatedAt, stored.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
-	stored.ID = newMergeRequestID(request.ID)
+	if stored.ID = repostate.NewKeyedMergeRequestID(request.ID); request.ID == 0 {
+		_, _ = rand.Read(stored.ID[:]) // It never returns an error.
+	}
 	for _, source := range append([]Source{{}}, request.Sources...) {
 		details := repostate.MergeSourceDetails{Message: source.Message}
 		if _, err := describeCommit(stored, target.refName, repostate.MergeSource{MergeSourceDetails: details}); err != nil {

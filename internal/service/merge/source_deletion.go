@@ -1,13 +1,16 @@
 package merge
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -37,8 +40,6 @@ type sourceDeletion struct {
 	// results, in which IsSourceDeleted is set, were decided in decidedSlot.
 	results     []Result
 	decidedSlot uint64
-	// hasPushed means that a push of this call has deleted a source.
-	hasPushed bool
 }
 
 func (d *sourceDeletion) deleteSources(ctx context.Context) error {
@@ -48,21 +49,23 @@ func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if slot := t.state.FindRequestKey(d.getKey()); slot != 0 {
+			return d.adoptAnswer(ctx, slot)
+		}
 		startedAt := time.Now()
 		updates, err := d.planDeletions(ctx)
 		if err == nil {
 			err = d.fenceEarlierDeletions(ctx, updates)
 		}
-		if err != nil || len(updates) == 0 {
+		if err != nil {
 			return err
 		}
-		needsUnchangedTarget := !t.state.IsProtected(t.refName)
+		needsUnchangedTarget := len(updates) > 0 && !t.state.IsProtected(t.refName)
 		if needsUnchangedTarget { // This update makes the log reject the push if the ref has changed.
 			updates = append(updates, repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: t.ref.ID})
 		}
-		_, err = t.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectLeases: ignoreLeases})
+		err = d.commitDeletions(ctx, updates)
 		if getRefusal(err).IsAccepted() || t.repo.Log.NewCursor().State.Slot <= t.state.Slot {
-			d.hasPushed = err == nil
 			return err
 		}
 		if needsUnchangedTarget && lease == nil {
@@ -73,6 +76,49 @@ func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 			lease.recordLoss(startedAt)
 		}
 	}
+}
+
+// getKey returns the key under which the log records IsSourceDeleted, or 0 if the request has none.
+func (d *sourceDeletion) getKey() repostate.RequestID {
+	if d.request.ID.GetKey() == 0 {
+		return 0
+	}
+	// An earlier use of the request's key has observed an earlier slot.
+	return repostate.NewRequestID(d.request.Actor, "delete_sources", d.request.ID[:], binary.AppendUvarint(nil, d.request.ObservedSlot))
+}
+
+// commitDeletions also records the values of IsSourceDeleted of a keyed request, so that every copy returns those, whatever happens to the branches.
+func (d *sourceDeletion) commitDeletions(ctx context.Context, updates []repostate.RefUpdate) (err error) {
+	var answer *repostate.MergeAnswer
+	if key := d.getKey(); key != 0 {
+		answer = &repostate.MergeAnswer{Key: key}
+		for _, result := range d.results {
+			answer.IsSourceDeleted = append(answer.IsSourceDeleted, result.IsSourceDeleted)
+		}
+	}
+	if len(updates) > 0 {
+		_, err = d.target.commitPush(ctx, ingest.Request{Updates: updates, DependsOnSettings: true, SelectLeases: ignoreLeases, MergeAnswer: answer})
+	} else if answer != nil {
+		err = d.target.commitAnswer(ctx, answer, d.target.state.Slot)
+	}
+	return err
+}
+
+// adoptAnswer sets IsSourceDeleted to the values that a copy has recorded in slot.
+func (d *sourceDeletion) adoptAnswer(ctx context.Context, slot uint64) error {
+	log := d.target.repo.Log
+	record, err := log.History.ReadRecord(ctx, slot)
+	if err != nil {
+		return err
+	}
+	operation := record.FindKeyedOperation(d.getKey())
+	if operation == nil || operation.MergeAnswer == nil || len(operation.MergeAnswer.IsSourceDeleted) != len(d.results) {
+		return commit.ErrChangedAgain
+	}
+	for index, isDeleted := range operation.MergeAnswer.IsSourceDeleted {
+		d.results[index].IsSourceDeleted = isDeleted
+	}
+	return cmp.Or(log.Verdicts.ConfirmRecord(ctx, record), d.fenceEarlierDeletions(ctx, nil))
 }
 
 // planDeletions returns the deletions that are valid on the target's state, and sets IsSourceDeleted as it is after them.

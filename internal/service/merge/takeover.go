@@ -18,7 +18,7 @@ func (s *Service) MergeForHolder(
 	if err := target.syncState(ctx); err != nil {
 		return false, err
 	}
-	call := s.newQueuedCall(target, &repostate.MergeRequest{}, nil)
+	call := s.newQueuedCall(newRefHistory(target), &repostate.MergeRequest{}, nil)
 	builder, closeBuilder := s.builders.openBuilder(call.queue.prefix, call)
 	defer closeBuilder()
 	isHolder := func(request *repostate.MergeRequest) bool { return request.ID == lease.Holder }
@@ -28,7 +28,7 @@ func (s *Service) MergeForHolder(
 		}
 		requests, err := call.selectRequests(ctx)
 		if err != nil || !slices.ContainsFunc(requests, isHolder) || !builder.tryAcquire(call) {
-			return call.history.isDecided(repostate.MergeRequestHeader{ID: lease.Holder, ObservedSlot: target.state.Slot}), err
+			return call.history.isDecided(repostate.MergeRequestHeader{ID: lease.Holder}), err
 		}
 		target.actor = requests[slices.IndexFunc(requests, isHolder)].Actor // A batch that merges nothing has no other actor.
 		outcomes, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases)

@@ -43,8 +43,13 @@ func newKeyedRequest(instance *maintenancetest.Instance, method repostate.MergeM
 	return request
 }
 
-func hasFirstCopy(t *testing.T, instance *maintenancetest.Instance) bool {
-	return len(maintenancetest.ListKeys(t, instance.Recorder, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))) > 0
+// isRequestUpload matches the first write of a call that has resolved its local sources, and would change the ref.
+func isRequestUpload(request objstore.Request) bool {
+	return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))
+}
+
+func hasStoredRequest(t *testing.T, instance *maintenancetest.Instance) bool {
+	return len(maintenancetest.ListKeys(t, instance.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
 }
 
 func TestReplacedSourceIsNotMergedAfterItsReplacement(t *testing.T) {
@@ -83,7 +88,7 @@ func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
 	for _, method := range []repostate.MergeMethod{repostate.ByMergeCommit, repostate.ByFastForward} {
 		buildRequest := func(instance *maintenancetest.Instance) merge.Request { return newRequest(instance, method, "0") }
 		runPausedCalls(t, newStore, buildRequest, func(t *testing.T, call pausedCall) {
-			wasStored := len(maintenancetest.ListKeys(t, call.other.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
+			wasStored := hasStoredRequest(t, call.other)
 			request := newRequest(call.other, repostate.BySquash, "0")
 			request.Old = readMain(call.other).ID
 			_, _ = sendRequest(t.Context(), call.other, request) // It is stale if the paused call comes first.
@@ -103,7 +108,7 @@ func TestConcurrentSquashOfADeletedSourceIsUpToDate(t *testing.T) {
 		return request
 	}
 	runPausedCalls(t, exportWithdrawalHistory(t), buildRequest, func(t *testing.T, call pausedCall) {
-		isResolved := hasFirstCopy(t, call.other)
+		isResolved := hasStoredRequest(t, call.other) || call.other.Sync(testRepository).FindRequestKey(1) != 0
 		request := newDeletingRequest(call.other, "0")
 		request.Old = readMain(call.other).ID
 		_, _ = sendRequest(t.Context(), call.other, request)
@@ -170,9 +175,6 @@ func deleteForkBranch(t *testing.T, instance *maintenancetest.Instance) {
 }
 
 func TestSourceThatItsForkWithdrawsIsNotMerged(t *testing.T) {
-	isFirstCopy := func(request objstore.Request) bool {
-		return strings.Contains(request.Key, string(keys.FirstMergeRequest))
-	}
 	for name, test := range map[string]struct {
 		withdraw func(*testing.T, *maintenancetest.Instance)
 		expected repostate.VerdictCode
@@ -189,7 +191,7 @@ func TestSourceThatItsForkWithdrawsIsNotMerged(t *testing.T) {
 			require.NoError(t, err)
 		}, repostate.Accepted},
 	} {
-		err := runWithWithdrawnFork(t, isFirstCopy, test.withdraw)
+		err := runWithWithdrawnFork(t, isRequestUpload, test.withdraw)
 		assert.Equal(t, test.expected, getVerdictCode(err), name)
 		assert.Equal(t, test.expected == repostate.Accepted, err == nil, name)
 	}

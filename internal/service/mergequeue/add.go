@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// keyLifetime is the time after the addition of an entry from which a request with the same ID is a new one.
-	keyLifetime = time.Hour + 2*objstore.MaxClockSkew
 	// maxSourceTextSize bounds the revision and the author of an entry, which checkpoints hold.
 	maxSourceTextSize = 2048
 	// dueDelay lets the entry reach the log before a sweep follows its due marker.
@@ -36,23 +34,22 @@ const (
 func (s *Service) AddEntry(ctx context.Context, repo *repository.Repository, request merge.Request) (logevent.QueueEntry, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	arrivedAt := s.options.Clock.ReadTime()
-	entry, err := s.addUnlessCopy(ctx, repo, request, arrivedAt)
+	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: request.Precondition, CheckAccess: request.CheckAccess})
+	entry, err := s.addUnlessCopy(ctx, repo, write, request)
 	if err != nil && request.ID != 0 { // A concurrent copy may have caused the error.
-		if first, lookupErr := s.findFirstCopy(ctx, repo, repo.Log.NewCursor().State, request.ID, arrivedAt); lookupErr == nil && first.ID != "" {
+		if first, lookupErr := findFirstCopy(ctx, repo, write, repo.Log.NewCursor().State, request.ID); lookupErr == nil && first.ID != "" {
 			return first, nil
 		}
 	}
 	return entry, err
 }
 
-func (s *Service) addUnlessCopy(ctx context.Context, repo *repository.Repository, request merge.Request, arrivedAt time.Time) (none logevent.QueueEntry, _ error) {
-	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: request.Precondition, CheckAccess: request.CheckAccess})
+func (s *Service) addUnlessCopy(ctx context.Context, repo *repository.Repository, write *commit.Write, request merge.Request) (none logevent.QueueEntry, _ error) {
 	state, err := write.ReadState(ctx)
 	if err != nil {
 		return none, err
 	}
-	if first, err := s.findFirstCopy(ctx, repo, state, request.ID, arrivedAt); err != nil || first.ID != "" {
+	if first, err := findFirstCopy(ctx, repo, write, state, request.ID); err != nil || first.ID != "" {
 		return first, err
 	}
 	current, err := s.startStep(ctx, repo, state, request)
@@ -68,8 +65,8 @@ func (s *Service) addUnlessCopy(ctx context.Context, repo *repository.Repository
 	if err != nil {
 		return none, err
 	}
-	if current.branch.GetState().FindIndexedRequest(request.ID) > state.Slot { // The log looks only for a copy after the branch's state.
-		return s.findFirstCopy(ctx, repo, current.branch.GetState(), request.ID, arrivedAt)
+	if current.branch.GetState().FindRequestKey(request.ID) > state.Slot { // The log looks only for a copy after the branch's state.
+		return findFirstCopy(ctx, repo, write, current.branch.GetState(), request.ID)
 	}
 	result, err := current.commitAddition(ctx, request, resolved)
 	if err != nil {
@@ -138,31 +135,17 @@ func (s *step) packMessageTag(ctx context.Context, entry *repostate.QueueEntry, 
 	return bytes.NewReader(encoded.Bytes()), err
 }
 
-// findFirstCopy returns the entry that a request with requestID has added less than keyLifetime before arrivedAt, or the zero value.
-func (s *Service) findFirstCopy(
-	ctx context.Context, repo *repository.Repository, state *repostate.State, requestID repostate.RequestID, arrivedAt time.Time,
+// findFirstCopy returns the entry that an earlier copy of write, whose ID is requestID, has added up to state, or the zero value.
+func findFirstCopy(
+	ctx context.Context, repo *repository.Repository, write *commit.Write, state *repostate.State, requestID repostate.RequestID,
 ) (none logevent.QueueEntry, _ error) {
-	slot := state.FindIndexedRequest(requestID)
-	if slot == 0 {
-		return none, nil
-	}
-	record, err := repo.Log.History.ReadRecord(ctx, slot)
-	if err != nil || s.options.Clock.IsBefore(record.GetLatestTime(arrivedAt.Add(2*objstore.MaxClockSkew)), arrivedAt.Add(-keyLifetime)) {
+	record, err := write.FindKeyedVerdict(ctx, state)
+	if err != nil || record == nil {
 		return none, err
 	}
-	if err := repo.Log.Verdicts.ConfirmRecord(ctx, record); err != nil {
-		return none, err
+	operation := record.FindKeyedOperation(requestID)
+	if operation == nil || operation.QueueChange == nil || record.Slot <= state.DeletedSlot {
+		return none, commit.ErrChangedAgain
 	}
-	for _, decision := range record.Decisions {
-		if change := decision.Operation.QueueChange; change != nil && decision.Operation.RequestID == requestID && decision.Verdict.IsAccepted() {
-			return GetEntry(ctx, repo, state, change.Added.ID)
-		}
-	}
-	return none, commit.ErrChangedAgain
-}
-
-// HasFirstCopy reports whether AddEntry would return an earlier entry for requestID. The caller has read a fresh state.
-func (s *Service) HasFirstCopy(ctx context.Context, repo *repository.Repository, requestID repostate.RequestID) (bool, error) {
-	first, err := s.findFirstCopy(ctx, repo, repo.Log.NewCursor().State, requestID, s.options.Clock.ReadTime())
-	return first.ID != "", err
+	return GetEntry(ctx, repo, state, operation.QueueChange.Added.ID)
 }

@@ -48,14 +48,6 @@ func (c *call) hasVerdict(route route) (bool, error) {
 			return false, nil //nolint:nilerr // No copy has reached a log.
 		}
 		repo = c.Repositories.Open(name)
-	} else if route.path == mergesPath {
-		if hasFirstCopy, err := c.Merger.HasFirstCopy(c.ctx, repo, c.getRequestID()); err != nil || hasFirstCopy {
-			return hasFirstCopy, err
-		}
 	}
-	hasVerdict, err := repo.Committer.StartWrite(c.ctx, commit.Request{ID: c.getRequestID()}).HasVerdict(c.ctx, nil)
-	if err != nil || hasVerdict || route.path != queuePath {
-		return hasVerdict, err
-	}
-	return c.Queues.HasFirstCopy(c.ctx, repo, c.getRequestID())
+	return repo.Committer.StartWrite(c.ctx, commit.Request{ID: c.getRequestID()}).HasVerdict(c.ctx, nil)
 }
