@@ -64,7 +64,7 @@ type queueAddCommand struct {
 	nameArgument
 	Ref          string `arg:"" help:"Branch with a merge queue."`
 	Source       string `arg:"" help:"REVISION, or NAMESPACE/NAME:REVISION for a fork."`
-	Method       string `default:"merge" help:"As in a merge call, such as merge, squash, rebase or fast_forward."`
+	Method       string `default:"merge" help:"As in a merge call: merge, squash, rebase, fast_forward or revert."`
 	Message      string `help:"Message of the new commit. The default names the source and the branch."`
 	DeleteSource bool   `help:"Delete the branch of the source when the entry lands."`
 }

@@ -72,6 +72,8 @@ type Merge struct {
 	// Source is the Ref of the repostate.MergedSource, and SourceID its commit. A slot of format version 2 has neither.
 	Source   string `json:"source,omitempty"`
 	SourceID string `json:"source_id,omitempty"`
+	// Reverted means that the commit undoes SourceID.
+	Reverted bool `json:"reverted,omitempty"`
 }
 
 // ListEvents returns the decisions of record, in order.
@@ -135,7 +137,8 @@ func listMerges(batch *repostate.MergeBatch) (merges []Merge) {
 		for index, result := range outcome.Results {
 			merge := Merge{ID: result.Tip.String(), Actor: outcome.Actor}
 			if index < len(outcome.Sources) {
-				merge.Source, merge.SourceID = outcome.Sources[index].Ref, outcome.Sources[index].Commit.String()
+				source := outcome.Sources[index]
+				merge.Source, merge.SourceID, merge.Reverted = source.Ref, source.Commit.String(), source.IsReverted
 			}
 			if result.Status == repostate.Merged {
 				merges = append(merges, merge)

@@ -74,6 +74,8 @@ type MergedSource struct {
 	Commit object.ID `cbor:"1,keyasint"`
 	// Ref is a full ref name, after "namespace/name:" if it is of another repository, or empty if the request named Commit.
 	Ref string `cbor:"2,keyasint,omitempty"`
+	// IsReverted means that the method is ByRevert. Ref is then empty.
+	IsReverted bool `cbor:"180,keyasint,omitempty"`
 }
 
 // MergeResult is the answer for one source.
@@ -103,10 +105,15 @@ func (s *State) checkMergesUnchanged(operation *Operation) Verdict {
 	return Verdict{}
 }
 
+// listMergedCommits returns the commits that need the required checks. Those of a reverted commit do not approve its revert.
 func (b *MergeBatch) listMergedCommits() (commits []object.ID) {
 	for _, outcome := range b.Outcomes {
-		for _, source := range outcome.ListMergedSources() {
-			commits = append(commits, source.Commit)
+		for index, source := range outcome.Sources[:min(len(outcome.Sources), len(outcome.Results))] {
+			if result := outcome.Results[index]; result.Status == Merged && source.IsReverted {
+				commits = append(commits, result.Tip)
+			} else if result.Status == Merged {
+				commits = append(commits, source.Commit)
+			}
 		}
 	}
 	return commits

@@ -48,6 +48,8 @@ const (
 	ByRebase
 	// ByFastForward adds the source's own commits.
 	ByFastForward
+	// ByRevert adds a commit that undoes the source, which the ref must reach.
+	ByRevert
 )
 
 // MergeCredential is what a check for revocation needs besides the actor. It holds no secret.
@@ -89,7 +91,7 @@ type MergeSourceDetails struct {
 
 // DescribeSource returns the form in which the log holds source, which is one of r.
 func (r *MergeRequest) DescribeSource(source MergeSource) MergedSource {
-	return MergedSource{Commit: source.Commit, Ref: source.Ref}
+	return MergedSource{Commit: source.Commit, Ref: source.Ref, IsReverted: r.Method == ByRevert}
 }
 
 // Encode returns the stored form of the request.

@@ -71,7 +71,7 @@ func (b *batch) isFull() bool { return b.stage.GetByteCount() >= maxBatchSize }
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest, sources *sourceRefs) error {
 	oldTip, oldHead := b.tip, b.head
 	outcome := newOutcome(request, request.Refusal)
-	if verdict := b.target.checkNoMergeQueue(); !verdict.IsAccepted() { // The rule was set during the request.
+	if verdict := b.target.checkRefRules(request); !verdict.IsAccepted() { // The rule was set during the request.
 		outcome.Refusal = verdict
 		b.outcomes = append(b.outcomes, outcome)
 		return nil
@@ -110,6 +110,8 @@ func (b *batch) applyMethod(ctx context.Context, request *repostate.MergeRequest
 		return mergedTree{}, err
 	case request.Method == repostate.ByFastForward:
 		return b.fastForward(ctx, source.Commit)
+	case request.Method == repostate.ByRevert:
+		return b.revertSource(ctx, request, source)
 	case request.Method == repostate.ByRebase:
 		return b.rebaseSource(ctx, source.Commit, commit.Committer)
 	}

@@ -123,11 +123,3 @@ func (b *Branch) MayDeleteSource(ctx context.Context, source repostate.MergeSour
 
 // GetRefusal returns the rejection that err, from a method of a Branch, stands for. It returns the zero Verdict for a fault.
 func GetRefusal(err error) repostate.Verdict { return getRefusal(err) }
-
-// checkNoMergeQueue refuses a merge call for a branch that moves only through its merge queue.
-func (t *target) checkNoMergeQueue() repostate.Verdict {
-	if !t.state.HasMergeQueue(t.refName) {
-		return repostate.Verdict{}
-	}
-	return repostate.Verdict{Code: repostate.Protected, Ref: t.refName, Message: "the branch has a merge queue; add the source to that queue"}
-}

@@ -69,8 +69,8 @@ func (c *call) readFirstState(ctx context.Context, repo *repository.Repository) 
 
 // resolveRequest sets the sources of c.resolved, or its refusal. Its error is no verdict, and so leaves a key unused.
 func (c *call) resolveRequest(ctx context.Context) error {
-	if !c.request.IsDryRun {
-		if c.resolved.Refusal = c.target.checkNoMergeQueue(); !c.resolved.Refusal.IsAccepted() {
+	if !c.request.IsDryRun || !c.target.state.HasMergeQueue(c.request.Ref) {
+		if c.resolved.Refusal = c.target.checkRefRules(c.resolved); !c.resolved.Refusal.IsAccepted() {
 			return nil
 		}
 	}

@@ -86,16 +86,21 @@ func TestSourceThatLosesItsCheckBlocksNoOther(t *testing.T) {
 	assert.Positive(t, blockedCount)
 }
 
-func TestBlockedCallWithAnEarlierObservedSlotWritesNoSlot(t *testing.T) {
+func TestBlockedCallWithAnEarlierObservedSlotWritesOnlyTheAnswerToItsKey(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
 		instance := maintenancetest.StartInstance(t, newStore(t))
 		requireSquash(t, instance, "1")
 		requireChecks(instance, "ci")
 		expectedSlot := instance.Sync(testRepository).Slot
-		results := requireResults(t, instance, newKeyedRequest(instance, repostate.BySquash))
-		assert.Equal(t, repostate.Blocked, results[0].Status)
-		assert.Equal(t, expectedSlot, results[0].Slot)
-		assert.Equal(t, expectedSlot, instance.Sync(testRepository).Slot)
+		request := newKeyedRequest(instance, repostate.BySquash)
+		for _, request.ID = range []repostate.RequestID{0, 1, 1} {
+			results := requireResults(t, instance, request)
+			assert.Equal(t, repostate.Blocked, results[0].Status)
+			assert.Equal(t, expectedSlot, results[0].Slot)
+			assert.Equal(t, expectedSlot+uint64(request.ID), instance.Sync(testRepository).Slot)
+		}
+		assert.Zero(t, instance.Sync(testRepository).EmptyMergeSlot, "the answer rejects concurrent merges")
+		assert.Empty(t, listUserEvents(t, instance, expectedSlot))
 	})
 }

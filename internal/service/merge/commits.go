@@ -154,6 +154,10 @@ func (m *commitMerger) mergeTrees(ctx context.Context, input treemerge.Input, th
 		return mergedTree{}, err
 	}
 	input.Theirs = theirHead.tree
+	return m.mergeInput(ctx, input)
+}
+
+func (m *commitMerger) mergeInput(ctx context.Context, input treemerge.Input) (mergedTree, error) {
 	result, err := treemerge.MergeTrees(ctx, m.stage, input)
 	if len(result.Conflicts) > 0 {
 		return mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: result.Conflicts}, isTruncated: result.IsTruncated}, err

@@ -145,7 +145,7 @@ func (s rewriteSearch) isChangedBy(ctx context.Context, update *repostate.RefUpd
 	}
 	s.isCreated[update.Name] = s.isCreated[update.Name] || update.Old.IsZero()
 	isKept, err := s.keepsCommit(ctx, update, update.Old)
-	return !isKept || update.Old.IsZero() && s.isShadowing[update.Name], err
+	return !isKept || s.pinsSources && update.Old != update.New || update.Old.IsZero() && s.isShadowing[update.Name], err
 }
 
 // findChangedRef returns one of s.refs that record deletes, updates by other than a fast-forward or creates in front of another, or "".

@@ -20,6 +20,20 @@ func MergeCommits(ctx context.Context, objects *odb.View, ours, theirs object.ID
 	return merged.tree, merged.Conflict, err
 }
 
+// RevertCommit returns the commit that undoes source on top of tip. It is the zero value unless the status is Merged.
+func RevertCommit(ctx context.Context, objects *odb.View, tip, source object.ID) (reverted object.Commit, _ repostate.MergeStatus, _ Conflict, _ error) {
+	b, err := newBatch(ctx, newCommitMerger(objects, &memoryAccount{}), &target{}, tip)
+	var merged mergedTree
+	if err == nil {
+		request := &repostate.MergeRequest{Actor: "agent", Method: repostate.ByRevert, MergeRequestHeader: repostate.MergeRequestHeader{CreatedAt: 1}}
+		merged, err = b.applyMethod(ctx, request, repostate.MergeSource{Commit: source})
+	}
+	if err == nil && merged.status == repostate.Merged {
+		reverted, err = b.readCommit(ctx, b.tip)
+	}
+	return reverted, merged.status, merged.Conflict, err
+}
+
 // PrefetchSources runs the first phase of a batch.
 func PrefetchSources(ctx context.Context, objects *odb.View, tip object.ID, commits []object.ID) {
 	request := &repostate.MergeRequest{}

@@ -70,7 +70,7 @@ func resolveSources(ctx context.Context, target *target, write *commit.Write, re
 				if source.Repository.Name != target.repo.Name {
 					return resolveForkRevisions(ctx, target, request, source.Repository, members)
 				}
-				local := &sourceRepository{Repository: target.repo, state: target.state}
+				local := &sourceRepository{Repository: target.repo, state: target.state, pinsSources: request.Method == repostate.ByRevert}
 				return target.classifyMissingObject(ctx, target.repo, target.state, members, resolveRevisions(ctx, target, write, local, members))
 			}))
 		}
@@ -84,6 +84,9 @@ func resolveRevisions(ctx context.Context, target *target, write *commit.Write, 
 		return err
 	}
 	verdict, err := repo.checkRewrites(ctx, write, sources)
+	for index := 0; repo.pinsSources && index < len(sources); index++ {
+		sources[index].Ref = ""
+	}
 	return cmp.Or(err, repoadmin.CheckVerdict(target.repo.Name, verdict))
 }
 
@@ -95,7 +98,8 @@ func resolveForkRevisions(ctx context.Context, target *target, request Request, 
 		return err
 	}
 	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: precondition.WithFreshState(state), CheckAccess: request.CheckAccess})
-	if err = resolveRevisions(ctx, target, write, &sourceRepository{Repository: repo, state: state}, sources); err == nil {
+	fork := &sourceRepository{Repository: repo, state: state, pinsSources: request.Method == repostate.ByRevert}
+	if err = resolveRevisions(ctx, target, write, fork, sources); err == nil {
 		err = copySources(ctx, target, repo, state, sources)
 	}
 	return target.classifyMissingObject(ctx, repo, state, sources, err)

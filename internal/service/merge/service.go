@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
@@ -110,6 +111,9 @@ func (s *Service) newTarget(ctx context.Context, repo *repository.Repository, re
 
 // newStoredRequest returns request without its sources. Its error depends only on request, and so is that of every copy.
 func (s *Service) newStoredRequest(target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
+	if request.Method == repostate.ByRevert && request.AuthorizeDeletion != nil {
+		return nil, fmt.Errorf("%w: the method revert deletes no source", commitbuilder.ErrInvalidChange)
+	}
 	stored := &repostate.MergeRequest{
 		Actor: request.Actor, Method: request.Method, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
 		Credential: &request.Credential, DeniedPaths: request.Policy.DeniedPaths, MaxBlobSize: request.Policy.MaxBlobSize,

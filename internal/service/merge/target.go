@@ -85,6 +85,20 @@ func (t *target) checkWritable(ctx context.Context, expectedID object.ID) error 
 	return nil
 }
 
+// checkRefRules refuses a merge call whose result could not have the checks that the branch requires.
+func (t *target) checkRefRules(request *repostate.MergeRequest) repostate.Verdict {
+	verdict := repostate.Verdict{Code: repostate.Protected, Ref: t.refName}
+	switch {
+	case t.state.HasMergeQueue(t.refName):
+		verdict.Message = "the branch has a merge queue; add the source to that queue"
+	case request.Method == repostate.ByRevert && t.state.HasRequiredChecks(t.refName):
+		verdict.Message = "the branch requires checks, which a new revert lacks; revert on another branch and merge that, or use a merge queue"
+	default:
+		return repostate.Verdict{}
+	}
+	return verdict
+}
+
 // checkDeniedPaths rejects sources that change a path which t.policy denies.
 func (t *target) checkDeniedPaths(ctx context.Context, sources []repostate.MergeSource) error {
 	state := t.repo.Log.NewCursor().State // It has the sources that were copied from forks.

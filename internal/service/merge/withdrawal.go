@@ -37,6 +37,9 @@ type sourceRepository struct {
 	refs map[string]repostate.Ref
 	// isGone means that no name holds the fork. state may be that of a later repository.
 	isGone bool
+	// pinsSources means that a source stands for one commit, as in a revert: a fast-forward of its ref before the resolution
+	// would select another, and no change of that ref afterwards withdraws it.
+	pinsSources bool
 }
 
 // locateSource returns the repository of source and its ref there, which is empty if the request named a commit.

@@ -109,7 +109,7 @@ func newEntry(request merge.Request, resolved *repostate.MergeRequest) *repostat
 	entry := &repostate.QueueEntry{
 		QueueStatus: repostate.QueueStatus{
 			ID:    repostate.QueueEntryID(1 + rand.Uint64N(math.MaxUint64)),
-			Actor: resolved.Actor, Label: source.Label, Source: repostate.MergedSource{Commit: source.Commit, Ref: source.Ref},
+			Actor: resolved.Actor, Label: source.Label, Source: resolved.DescribeSource(source),
 		},
 		DeletesSource: request.AuthorizeDeletion != nil, CreatedAt: resolved.CreatedAt, ObservedSlot: resolved.ObservedSlot, Method: resolved.Method,
 		DeniedPaths: resolved.DeniedPaths, MaxBlobSize: resolved.MaxBlobSize, Author: source.Author, ForkCreatedSlot: source.ForkCreatedSlot,

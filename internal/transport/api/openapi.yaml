@@ -917,7 +917,7 @@ components:
           merge_queue: { type: boolean, description: "A matching branch has a merge queue, and moves only to commits whose required checks have succeeded." }
           check_timeout_seconds: { type: integer, default: 3600, description: The time for which the first entry of the queue waits for its checks. }
 
-    MergeMethod: { type: string, enum: [merge, squash, rebase, fast_forward], default: merge }
+    MergeMethod: { type: string, enum: [merge, squash, rebase, fast_forward, revert], default: merge }
     MergeSource:
       oneOf:
         - { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
