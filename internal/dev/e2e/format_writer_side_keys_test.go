@@ -37,7 +37,7 @@ func (w *fixtureWriter) writeLimitedWrites() {
 	w.expected.Refs[name] = source.ListRefs(".")
 }
 
-// writeKeyedMerges leaves the first copies of a merge that deletes its source, and of one from a fork.
+// writeKeyedMerges leaves the keys of a merge that deletes its source, and of one from a fork.
 func (w *fixtureWriter) writeKeyedMerges() {
 	const name, fork = "fixture/landed", "fixture/landed-fork"
 	w.pushNewRepository(name, name)

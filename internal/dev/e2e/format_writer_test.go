@@ -380,10 +380,10 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 	))
 	for _, pattern := range []string{
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
-		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
+		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
 		`^links/`, `/unpinned/`, `/lfs-write/`, `^heads/`, `^location/`, `^subscriptions/`, `^webhooks/`,
-		`^erasures/`, `^rates/`, `/first-merge/claims/`, `/first-merge/deletions/`,
+		`^erasures/`, `^rates/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}

@@ -142,6 +142,10 @@ func canReject(earlier, later *candidate) bool {
 	switch {
 	case cause.Refusal != nil:
 		return cause.RequestID == operation.RequestID
+	case sharesRequestKey(cause, operation):
+		return true
+	case operation.MergeAnswer != nil && operation.Push == nil:
+		return false
 	case operation.Create != nil: // Any other operation has seen the repository that it creates.
 		return cause.GetObservedSlot() < later.firstSlot && (cause.Create != nil || cause.Push != nil || cause.Fence != nil)
 	case cause.Delete != nil:
@@ -159,6 +163,11 @@ func canReject(earlier, later *candidate) bool {
 	}
 	return conflictsWithPush(cause, operation) || changesDependency(cause, operation) ||
 		!operation.CheckRecord(&repostate.SlotRecord{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
+}
+
+func sharesRequestKey(cause, operation *repostate.Operation) bool {
+	causeKeys := cause.ListRequestKeys()
+	return slices.ContainsFunc(operation.ListRequestKeys(), func(key repostate.RequestID) bool { return slices.Contains(causeKeys, key) })
 }
 
 // supersedesMerges reports whether cause sets State.EmptyMergeSlot.

@@ -44,6 +44,9 @@ func newAcceptedCandidate(operation *repostate.Operation, slot uint64) *candidat
 }
 
 func describeEffect(operation *repostate.Operation) string {
+	if answer := operation.MergeAnswer; answer != nil && operation.Push == nil {
+		return fmt.Sprint(answer.Key, answer.Outcome, answer.BasisSlot, answer.IsSourceDeleted)
+	}
 	if len(listUpdates(operation)) == 0 {
 		return fmt.Sprint(operation.GetKind(), getPackIdentity(operation), operation.GetConfigure(),
 			operation.Create, operation.Delete, operation.Freeze, operation.AddLFSObjects, operation.AddPin, operation.ReportCheck, operation.ExpireRecords, operation.RetireLFSObjects)

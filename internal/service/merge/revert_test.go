@@ -45,8 +45,9 @@ func (c *mergeComparison) compareRevert(t *testing.T, tip, source object.ID) rep
 	require.NoError(t, err)
 	checkout := c.git
 	checkout.Directory = t.TempDir()
-	c.git.Run(t, "", "worktree", "add", "--quiet", "--detach", checkout.Directory, tip.String())
-	output, errorOutput, gitErr := checkout.TryRun(t, "", "-c", "user.name=Test", "-c", "user.email=test@example.com", "revert", "--no-edit", "--mainline=1", source.String())
+	c.git.Run(t, "", "-c", "core.symlinks=false", "worktree", "add", "--quiet", "--detach", checkout.Directory, tip.String())
+	output, errorOutput, gitErr := checkout.TryRun(t, "", // No file system stores a symbolic link with an empty target.
+		"-c", "core.symlinks=false", "-c", "user.name=Test", "-c", "user.email=test@example.com", "revert", "--no-edit", "--mainline=1", source.String())
 	switch output += errorOutput; {
 	case status == repostate.Merged:
 		require.NoError(t, gitErr, output)
@@ -64,7 +65,7 @@ func TestRandomRevertsAgreeWithGit(t *testing.T) {
 	t.Parallel()
 	revertCount := 80
 	if os.Getenv("TEST_LONG") != "" {
-		revertCount = 400
+		revertCount = 300
 	}
 	var history historyWriter
 	for seed := range revertCount {

@@ -1062,6 +1062,7 @@ components:
               actor: { type: string }
               source: { type: string, description: "The full name of the source's ref, after NAMESPACE/NAME: for a fork. Absent if the request named a commit." }
               source_id: { $ref: "#/components/schemas/ObjectID" }
+              reverted: { type: boolean, description: True if the commit undoes source_id. }
         queue: { type: array, description: "The entries that the push has added, built or ended.", items: { $ref: "#/components/schemas/QueueEntry" } }
         check: { $ref: "#/components/schemas/Check" }
         default_branch: { type: string }
