@@ -13,6 +13,7 @@ import (
 )
 
 func TestSharedPushIsAttributedToTheActorsOfItsMerges(t *testing.T) {
+	t.Parallel()
 	newStore, sharedCount := exportBranches(t, newAgentHistory(2).createRepository(t)), 0
 	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
 		return newRequest(instance, repostate.BySquash, "0")

@@ -60,6 +60,7 @@ func TestCopyListsTheChecksThatTheDecisionMissed(t *testing.T) {
 }
 
 func TestSourceThatLosesItsCheckBlocksNoOther(t *testing.T) {
+	t.Parallel()
 	newPlainStore, blockedCount := exportBranches(t, newAgentHistory(2).createRepository(t)), 0
 	newStore := func(t *testing.T) objstore.Store {
 		store := newPlainStore(t)

@@ -131,6 +131,7 @@ func measurePush(t *testing.T, instance *maintenancetest.Instance, content strin
 }
 
 func TestLeaseWithoutRenewalsEndsAfterABackwardStepOfTheStoreClock(t *testing.T) {
+	t.Parallel()
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for _, test := range []struct {
 		step, expectedDelay time.Duration

@@ -40,6 +40,7 @@ func countKeyedVerdicts(t *testing.T, instance *maintenancetest.Instance) (verdi
 
 // The two copies find other values of the source, so that by itself each would have another answer.
 func TestPausedCallAndItsCopyHaveOneAnswer(t *testing.T) {
+	t.Parallel()
 	newStore := exportWithdrawalHistory(t)
 	for _, sources := range [][2]string{{"0", "absent"}, {"0", "main"}, {"0", "amended"}, {"main", "0"}, {"absent", "0"}} {
 		t.Run(fmt.Sprint(sources), func(t *testing.T) {
@@ -75,6 +76,7 @@ func TestPausedCallAndItsCopyHaveOneAnswer(t *testing.T) {
 }
 
 func TestPausedCallDoesNotUndoTheRollbackOfItsCopy(t *testing.T) {
+	t.Parallel()
 	runPausedCalls(t, exportWithdrawalHistory(t), newKeyedSquash, func(t *testing.T, call pausedCall) {
 		merged := requireResults(t, call.other, newKeyedSquash(call.other))
 		base := readBranch(t, call.other, "1")

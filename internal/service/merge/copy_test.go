@@ -141,6 +141,7 @@ func TestDamagedLFSObjectIsNotCopied(t *testing.T) {
 }
 
 func TestMergeFromAForkSurvivesAPruningAtEveryStep(t *testing.T) {
+	t.Parallel()
 	base := maintenancetest.NewCommit("base")
 	discarded := maintenancetest.NewCommit("also on a deleted branch of the target", base)
 	source := maintenancetest.NewCommit("only in the fork", discarded)

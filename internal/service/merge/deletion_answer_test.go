@@ -51,6 +51,7 @@ func TestCopyReportsNoDeletionOfAKeptSourceThatWasDeletedLater(t *testing.T) {
 }
 
 func TestPausedCallReportsTheDeletionThatItsCopyReported(t *testing.T) {
+	t.Parallel()
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	runPausedCalls(t, newStore, newKeyedDeletingRequest, func(t *testing.T, call pausedCall) {
 		other, recreated := call.other, maintenancetest.NewCommit("recreated")

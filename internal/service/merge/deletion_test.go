@@ -78,6 +78,7 @@ func interruptMergeAtEveryStep(t *testing.T, interrupt func(*maintenancetest.Ins
 }
 
 func TestMergeFromAForkIsRejectedAfterADeletion(t *testing.T) {
+	t.Parallel()
 	for _, name := range []reponame.Name{testRepository, testFork} {
 		for description, runNextStep := range map[string]func(*maintenancetest.Instance){
 			"purged": purgeRepositories,
@@ -87,6 +88,7 @@ func TestMergeFromAForkIsRejectedAfterADeletion(t *testing.T) {
 			},
 		} {
 			t.Run(string(name)+" "+description, func(t *testing.T) {
+				t.Parallel()
 				interruptMergeAtEveryStep(t, func(other *maintenancetest.Instance) {
 					other.Submit(name, repostate.Operation{Delete: &repostate.Delete{}})
 					runNextStep(other)
@@ -97,10 +99,12 @@ func TestMergeFromAForkIsRejectedAfterADeletion(t *testing.T) {
 }
 
 func TestMergeFromAForkSurvivesAPurgeAtEveryStep(t *testing.T) {
+	t.Parallel()
 	interruptMergeAtEveryStep(t, purgeRepositories)
 }
 
 func TestMergeOfAPurgedSourceIsRejected(t *testing.T) {
+	t.Parallel()
 	source := maintenancetest.NewCommit(formatPointer("model"), maintenancetest.NewCommit("base"))
 	interruptMergeAtEveryStep(t, func(other *maintenancetest.Instance) {
 		other.Push(testFork, "0", source, maintenancetest.Commit{})

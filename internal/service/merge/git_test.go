@@ -174,6 +174,7 @@ func drawChanges(random *rand.Rand, base files) files {
 }
 
 func TestRandomMergesAgreeWithGit(t *testing.T) {
+	t.Parallel()
 	mergeCount := 300
 	if os.Getenv("TEST_LONG") != "" {
 		mergeCount = 2000

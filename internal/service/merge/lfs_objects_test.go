@@ -47,6 +47,7 @@ func mergeFork(ctx context.Context, instance *maintenancetest.Instance) error {
 }
 
 func TestRepeatedMergeContinuesItsCopyOfLFSObjects(t *testing.T) {
+	t.Parallel()
 	const timeout, maxAttemptCount = 5 * time.Second, 8
 	for objectCount, putDelay := range map[int]time.Duration{400: 300 * time.Millisecond, 1: 2 * timeout} {
 		runWithLFSObjects(t, objectCount, 1, func(t *testing.T, store objstore.Store) {

@@ -13,6 +13,7 @@ import (
 
 // Until the merge has copied the pointers, no ref of the target reaches the objects that it has copied.
 func TestMergeThatIsPausedDuringAPurgeKeepsItsLFSObjects(t *testing.T) {
+	t.Parallel()
 	for requestCount, isReached := 0, true; isReached; requestCount++ {
 		synctest.Test(t, func(t *testing.T) {
 			store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")

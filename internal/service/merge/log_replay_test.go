@@ -18,6 +18,7 @@ import (
 
 // See journal/bugs/merge-answer-replays-whole-log.md.
 func TestMergeReadsNoSlotFromLongBeforeTheStateThatItNeeds(t *testing.T) {
+	t.Parallel()
 	const slotCount, oldSlot = 600, 100
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for name, prepareRequest := range map[string]func(*testing.T, *maintenancetest.Instance) merge.Request{

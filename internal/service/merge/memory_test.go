@@ -93,6 +93,7 @@ func TestConflictingPathsOfACallAreBounded(t *testing.T) {
 }
 
 func TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
+	t.Parallel()
 	history, content := &historyWriter{}, files{}
 	for index := range 10_000 {
 		content[fmt.Sprintf("%d/%d", index%50, index)] = strconv.Itoa(index)

@@ -32,6 +32,7 @@ func TestMergePutsNoPointerWithoutItsObjectUnderTheFilter(t *testing.T) {
 }
 
 func TestMergeKeepsAFilteredPointerOfEitherSide(t *testing.T) {
+	t.Parallel()
 	pointer := formatPointer("model")
 	for name, test := range map[string]struct{ base, ours, theirs files }{
 		"added by the source":    {files{".gitattributes": lfsAttributes}, files{"ours": "ours"}, files{"model.bin": pointer}},

@@ -130,6 +130,7 @@ func runBesideCommitter(t *testing.T, branchCount int, delayPerByte time.Duratio
 }
 
 func TestBatchThatIsSlowerThanTheIntervalBetweenPushesIsMerged(t *testing.T) {
+	t.Parallel()
 	const callCount = 100
 	runBesideCommitter(t, callCount, 50*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		var calls errgroup.Group
@@ -163,6 +164,7 @@ func TestPushesYieldToAMergeThatKeepsLosing(t *testing.T) {
 }
 
 func TestSlowRequestDoesNotBlockLaterCalls(t *testing.T) {
+	t.Parallel()
 	const branchCount = 30
 	runBesideCommitter(t, branchCount+1, 300*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		largeContext, cancel := context.WithCancel(ctx)

@@ -78,6 +78,7 @@ func readMain(instance *maintenancetest.Instance) maintenancetest.Commit {
 }
 
 func TestConcurrentCallsShareFewPushes(t *testing.T) {
+	t.Parallel()
 	const callCount, instanceCount = 300, 50
 	newStore := exportBranches(t, newAgentHistory(callCount).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
@@ -152,6 +153,7 @@ func checkAnswerIsLogged(t *testing.T, store objstore.Store, result merge.Result
 }
 
 func TestPausedCallDelaysNoOtherAndIsDecidedOnce(t *testing.T) {
+	t.Parallel()
 	runWithEachPause(t, newAgentHistory(3), (*merge.Service).MergeSources, func(t *testing.T, other *maintenancetest.Instance) {
 		requireSquash(t, other, "1")
 		requireSquash(t, other, "2")
@@ -172,6 +174,7 @@ func TestConflictIsDecidedOnceAlthoughTheRefDoesNotMove(t *testing.T) {
 }
 
 func TestInvalidResultIsRefusedInTheLogAndDelaysNoOtherCall(t *testing.T) {
+	t.Parallel()
 	const settings = " \"a\"]\npath = a\nurl = "
 	history := newAgentHistory(0)
 	history.addCommit("base", files{".gitmodules": "[other" + settings + "x\n"})
@@ -189,6 +192,7 @@ func TestInvalidResultIsRefusedInTheLogAndDelaysNoOtherCall(t *testing.T) {
 }
 
 func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
+	t.Parallel()
 	var base, expectedMain maintenancetest.Commit
 	var wasStored bool
 	rejectionCount := 0

@@ -38,6 +38,7 @@ func TestSlowRequestIsMergedBesideLargePushesThroughIdleInstances(t *testing.T) 
 }
 
 func TestRequestWhoseAttemptsTakeOverAnHourIsMerged(t *testing.T) {
+	t.Parallel()
 	const attemptDuration = 90 * time.Minute
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {

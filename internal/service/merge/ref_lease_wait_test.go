@@ -48,6 +48,7 @@ func TestSlowMergeFinishesBesideMergesWithOld(t *testing.T) {
 }
 
 func TestSlowMergeFinishesBesidePushesOfAnInstanceWithAFastClock(t *testing.T) {
+	t.Parallel()
 	const attemptDuration = 3 * time.Second
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	for _, skew := range []time.Duration{objstore.MaxClockSkew + time.Second, 2 * objstore.MaxClockSkew} {

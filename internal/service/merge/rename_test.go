@@ -11,6 +11,7 @@ import (
 )
 
 func TestMergeDuringARenameReportsTheRename(t *testing.T) {
+	t.Parallel()
 	interruptMergeAtEveryStep(t, func(other *maintenancetest.Instance) {
 		_, err := other.Node.Admin.Rename(context.Background(), "admin", testRepository, "acme/renamed")
 		assert.NoError(t, err)

@@ -80,6 +80,7 @@ func appendSlots(t *testing.T, instance *node.Node, id object.ID, slotCount int)
 }
 
 func TestCopyOfAMergeKeepsItsConflictWithoutAReplayOfTheLog(t *testing.T) {
+	t.Parallel()
 	const slotCount = 600
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.NewRecorder(objstore.NewMemory(), 0)

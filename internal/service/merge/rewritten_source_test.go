@@ -285,6 +285,7 @@ func TestStalledMergeOfHEADFailsOnlyIfTheImplicitDefaultBranchWasDeletedAfterIts
 }
 
 func TestStalledMergeOfHEADDoesNotReplayTheLog(t *testing.T) {
+	t.Parallel()
 	const slotCount = 600
 	synctest.Test(t, func(t *testing.T) {
 		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")

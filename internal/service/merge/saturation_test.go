@@ -57,10 +57,12 @@ func checkCallsOnASaturatedStore(t *testing.T, callCount int, attemptDuration ti
 }
 
 func TestCallsToOneBranchFinishOnASaturatedStore(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, checkCallsOnASaturatedStore(t, 40, 4*time.Second))
 }
 
 func TestCallsToOneBranchFinishOnASaturatedStoreWithLongerAttempts(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, checkCallsOnASaturatedStore(t, 40, 7*time.Second), `^\d+ of \d+ calls timed out`)
 }
 

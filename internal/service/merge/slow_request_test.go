@@ -33,6 +33,7 @@ func squashSlowly(t *testing.T, store objstore.Store, putDelay, timeout time.Dur
 }
 
 func TestRequestThatIsSlowerThanTheLongestYieldIsMerged(t *testing.T) {
+	t.Parallel()
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
 	for putDelay, attemptDuration := range map[time.Duration]time.Duration{70 * time.Second: 70 * time.Second, 4 * time.Minute: 12 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {

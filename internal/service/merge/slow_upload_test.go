@@ -13,6 +13,7 @@ import (
 
 // Each repeated upload takes putDelay too, so an attempt takes 3 times putDelay.
 func TestRequestWithSlowUploadsIsMergedBesideInstancesThatLoadCheckpoints(t *testing.T) {
+	t.Parallel()
 	const putDelay, pushInterval = 70 * time.Second, 47 * time.Second
 	const attemptDuration, maxDuration = 3 * putDelay, 8 * putDelay
 	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))

@@ -126,6 +126,7 @@ func TestEventOfASourceDeletionListsOnlyTheSource(t *testing.T) {
 }
 
 func TestSlowDeletionFinishesBesideUpdatesOfItsTarget(t *testing.T) {
+	t.Parallel()
 	const branchCount = 60
 	newStore := exportBranches(t, newAgentHistory(branchCount).createRepository(t))
 	for name, startUpdates := range map[string]func(*testing.T, objstore.Store) (stop func()){

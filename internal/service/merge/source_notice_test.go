@@ -67,6 +67,7 @@ func TestSourceThatItsForkDeletesDuringTheUploadIsNotMerged(t *testing.T) {
 }
 
 func TestNoSourceLandsAfterItsForkHasWithdrawnIt(t *testing.T) {
+	t.Parallel()
 	for name, withdraw := range map[string]func(*testing.T, *maintenancetest.Instance){
 		"deleted branch": withdrawForkBranch,
 		"rewritten branch": func(t *testing.T, instance *maintenancetest.Instance) {

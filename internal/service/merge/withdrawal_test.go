@@ -53,6 +53,7 @@ func hasStoredRequest(t *testing.T, instance *maintenancetest.Instance) bool {
 }
 
 func TestReplacedSourceIsNotMergedAfterItsReplacement(t *testing.T) {
+	t.Parallel()
 	newStore := exportWithdrawalHistory(t)
 	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
 		return newKeyedRequest(instance, repostate.BySquash)
@@ -84,6 +85,7 @@ func TestReplacedSourceIsNotMergedAfterItsReplacement(t *testing.T) {
 }
 
 func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
+	t.Parallel()
 	newStore := exportWithdrawalHistory(t)
 	for _, method := range []repostate.MergeMethod{repostate.ByMergeCommit, repostate.ByFastForward} {
 		buildRequest := func(instance *maintenancetest.Instance) merge.Request { return newRequest(instance, method, "0") }
@@ -102,6 +104,7 @@ func TestMergeIsNotUpToDateAfterAConcurrentSquash(t *testing.T) {
 }
 
 func TestConcurrentSquashOfADeletedSourceIsUpToDate(t *testing.T) {
+	t.Parallel()
 	buildRequest := func(instance *maintenancetest.Instance) merge.Request {
 		request := newDeletingRequest(instance, "0")
 		request.ID = 1
