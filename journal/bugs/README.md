@@ -46,7 +46,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Writes that waited at a paused instance reached the next repository of their name](paused-write-reaches-next-repository.md)
 - [A push with an observed slot created a deleted repository again](unverified-push-recreates-repository.md)
 - [A forward step of the store's clock ended every idempotency key (partly open)](clock-step-ends-idempotency-key.md)
-- [A step of the store's clock let a keyed merge apply twice (partly open)](clock-step-repeats-keyed-merge.md)
+- [A step of the store's clock let a keyed merge apply twice](clock-step-repeats-keyed-merge.md)
 - [A late write is refused if the first sample of the store's clock was delayed (open)](delayed-first-clock-sample.md)
 - [A stalled merge of `HEAD` landed another branch after a push had deleted the default branch](stalled-merge-of-head-lands-other-branch.md)
 - [A forward step of the store's clock ended a purge's wait for Git LFS uploads](clock-step-ends-purge-wait.md)

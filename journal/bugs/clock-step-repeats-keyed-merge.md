@@ -1,4 +1,4 @@
-# A step of the store's clock let a keyed merge apply twice (partly open)
+# A step of the store's clock let a keyed merge apply twice
 
 **Found by** an independent model test of clocks.
 
@@ -12,7 +12,6 @@ An instance also does not count a [forward step that it has seen](clock-step-end
 
 **A regression of that fix,** found by an independent model test: the marker's name held only the minute, so all keyed merges of a repository wrote one key.
 With the profile `r2` and an instance 2 minutes ahead, 200 concurrent merges took 54 s instead of 3 s. The name now also holds the request's ID, and collection combines the markers of each minute.
-`TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers` failed without that.
 
 **Rejected without an attempt.** A field in the first copy would cost one GET for every keyed merge, and would not cover the other keys.
 
@@ -20,10 +19,6 @@ With the profile `r2` and an instance 2 minutes ahead, 200 concurrent merges too
 Neither needs to delete them at once. A process under an hour old that finds keys expired only by the store's clock now stores a second kind of marker, and they are deleted once that is an hour old by the same clock.
 A first version did so in older processes too, which kept claims for two hours, although those have seen every step that matters.
 
-**Open.** A second forward step of an hour, between two such collectors. The later one reads the same as one that runs an hour later on a host whose clock is behind, and must delete the keys.
-`TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheFirstCopy` is expected to fail.
+**A second forward step** of an hour, between two such collectors, still deleted the keys. Format 4 [keeps them in the log](../merge-keys.md), where a key expires only by both the store's clock and the host's. Both kinds of marker are gone.
 
-**Test.** `TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheFirstCopy`, `TestFirstCopyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheFirstCopyForAnHour`.
-
-**Cost.** None while the clocks agree. An instance whose clock is or was ahead stores one more empty key for each keyed merge. If it is ahead by less than an hour, the keys last that much longer.
-A new process whose clock is behind sends one PUT for each repository with such keys, which then last up to another hour.
+**Test.** `TestCollectorsThatStartAfterTwoForwardStepsOfTheStoreClockKeepTheKey`, `TestCollectorThatStartsWhileTheStoreClockIsAheadKeepsTheKey`, `TestKeyLastsAnHourIfTheStoreClockWasBehind` and `TestInstanceThatHasSeenAForwardStepOfTheStoreClockKeepsTheKeyForAnHour`.

@@ -1,0 +1,72 @@
+# The keys of merge calls
+
+## Problem
+
+One push decides many merge calls, so the [key of a push](idempotency-keys.md) cannot serve them. Format 3 stored the first copy of each keyed call beside the log, under `first-merge/`.
+That key decided answers, so it needed what the log already has: claims against a store that overwrites, a record of the deleted sources, and two kinds of marker against steps of the store's clock.
+Five key patterns still left one way to merge twice, and a keyed merge on MinIO took 18 round trips instead of 10.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The state's lists of 64 receipts, and a search of the slots | A batch has up to 1,000 calls, and a cold instance would read an hour of slots |
+| A list in the metadata | Every delta checkpoint would repeat it: 158 KB at 4 merges a second |
+| The table of ended queue entries | It keeps records for 7 days, so merges would fill it, and evict those entries |
+| Expiry by the time of the slot, in the state machine | A verdict would depend on a clock |
+| **An expiring table of its own, from key to slot** | 11 bytes per key in a full checkpoint, and only new keys in a delta |
+
+## Design
+
+Copies no longer agree on a request before they run. Each resolves its own sources, and they agree on the outcome: **the log rejects an operation if one of its keys was decided after its observed slot.**
+The author has looked at the earlier slots. After any error it looks the key up again, and answers from the slot that it finds. Keyed additions to a merge queue use the same table and rule.
+
+| Verdict | Operation |
+|---|---|
+| The call is in a batch | That push. The key is the prefix of the request's ID, which all copies share, so a copy also inherits the lease of a dead one. |
+| A refusal, or no source changes the branch | `merge_answer`. A push would reject the concurrent merges into every other branch. |
+| Which sources were deleted | A field of the push that deletes them, under a second key, or a `merge_answer` if none is. The deletion and its record are now atomic. |
+
+A key has expired once the store's clock and the host's both date its slot over 61 minutes back. The call decides that, so collection only drops records, and needs no due marker.
+Requiring both clocks also fixed [two forward steps](bugs/clock-step-repeats-keyed-merge.md). The table outlasts a deletion and an erasure, or a copy could merge into the next repository of the name.
+
+A key that format 3 stored refuses its copies with an unknown outcome until collection deletes it. Replaying it would have kept its decoder and its claims for one hour of each bucket's life.
+The lookup is one GET, and ends once the repository has dropped its first key of format 4.
+
+## Figures
+
+Round trips of one call on a warm instance, in virtual time:
+
+| Call | `aws` before | After | `minio` before | After |
+|---|---:|---:|---:|---:|
+| Merge without a key | 6 | 6 | 10 | 10 |
+| With a key, including that GET | 8 | 7 | 18 | 11 |
+| Its copy | 3 | 2 | 6 | 3 |
+| No change, without a key | 2 | 1 | 2 | 1 |
+| No change, with a key | 4 | 4 | 10 | 8 |
+
+## Costs
+
+- A keyed call that changes nothing now takes a slot. A client that polls a blocked merge through a balancer writes one per call.
+- Above 120,000 keys the oldest quarter goes, so the hour holds for up to 25 keyed calls a second to one repository.
+- A copy that is killed before any verdict no longer fixes the sources. The next copy merges their current commits, as the first one could have done.
+- A late copy describes a conflict with the limits of its own token.
+- The service lost only 70 of 4,893 lines, and the product 38: the table and its rule replace most of what was deleted.
+
+## Not fixed
+
+[A source that a fork withdraws without an acknowledgement](bugs/merge-lands-withdrawn-source.md) can still land. That is a race between two logs, and no key takes part in it.
+
+## Checks that changed
+
+| Former check | Now |
+|---|---|
+| Four tests that let the store overwrite the first copy or its claim | No such key exists. `TestPausedCallAndItsCopyHaveOneAnswer` pauses a call before each store request while a copy finds another source, and `TestPausedCallDoesNotUndoTheRollbackOfItsCopy` adds the rollback. `TestConcurrentCopiesHaveOneAnswerOnEveryProfile` requires that only slots are written conditionally. |
+| `TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse` | `TestExpiredKeyDoesNotAffectItsNextUse`, also without a collection and with `delete_sources` |
+| Four tests of clock steps, which listed the keys | The same steps, with a check of the table. Two collect one minute later, for the margin between clocks. One was an expected failure. |
+| `TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers` | Deleted with the markers |
+| `TestBlockedCallWithAnEarlierObservedSlotWritesNoSlot` | It requires no slot without a key, and with a key one slot that rejects no merge and has no event |
+| Four tests that paused a call at its first copy | They pause it at the upload of its request, which is now its first write |
+| The script `abandoned_merge_lands_replaced_commit` | It waits for two keys under `derived/`, and passes if it waits for one. `TestReplacedSourceIsNotMergedAfterItsReplacement` covers it. |
