@@ -5,5 +5,5 @@
   finish.
 - **Cause:** A call was answered without a push only if its ref had not changed since the observed slot.
 - **Fix:** It is, unless the slots since then make the request obsolete. The first copy records the slot of that answer.
-- **Test:** `TestBlockedCallWithAnEarlierObservedSlotWritesNoSlot`.
+- **Test:** `TestBlockedCallWithAnEarlierObservedSlotWritesOnlyTheAnswerToItsKey`.
 - **Cost:** None.

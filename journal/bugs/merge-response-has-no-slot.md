@@ -4,5 +4,5 @@
 - **Symptom:** Its client could state no observed slot, and knew no slot for `restore-ref`.
 - **Cause:** The field was missing.
 - **Fix:** `slot` is that of the merge's push, or of the state that gave the results. Copies get the same.
-- **Test:** `TestEventOfASourceDeletionListsOnlyTheSource`, `TestBlockedCallWithAnEarlierObservedSlotWritesNoSlot`.
+- **Test:** `TestEventOfASourceDeletionListsOnlyTheSource`, `TestBlockedCallWithAnEarlierObservedSlotWritesOnlyTheAnswerToItsKey`.
 - **Cost:** None.

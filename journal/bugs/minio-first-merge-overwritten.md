@@ -24,6 +24,6 @@ Every profile that may lose writes, which is all but `aws`, now uses claims.
 
 **Tried.** Listing the claims before writing one, and adopting the request of an existing claim. A copy that was delayed between that listing and its claim still made all later ones get 504.
 
-**Test.** `TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback` and `TestDelayedCopyOnAStoreThatIgnoresConditions`. `TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer` and `TestClaimOfAnExpiredKeyDoesNotAffectItsNextUse` cover the claims.
+**Format 4** [keeps these keys in the log](../merge-keys.md), which names the tests. The first copy and its claims are gone.
 
 **Cost.** One GET and one round trip for each first copy of a keyed merge. Except with the profile `aws`, also two PUTs and a listing, in three round trips; a later copy sends one PUT less.
