@@ -88,6 +88,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Entry | Decision | Gain |
 |---|---|---|
 | [queue-and-checks](queue-and-checks.md) | A merge queue in the log, whose steps the writer of a slot runs | From no queue to over 20 landings a second, with a CI of 2 s |
+| [merge-keys](merge-keys.md) | The log holds the keys of merge calls | A keyed merge on MinIO: 18 to 11 round trips |
+| [revert](revert.md) | A revert is one more merge method | 300 random reverts equal git's |
 | [merge-queue](merge-queue.md) | Merge requests meet in the bucket, and land in one push | 300 calls in 2.3 s; racing took 90 s for 100 branches |
 | [three-way-merge](three-way-merge.md) | Merge with git's diff and tie-breaks | 9,770 real merges: no wrong tree, 8 more conflicts |
 | [api-paging](api-paging.md) | A cursor restarts from a commit or a path | All pages of history cost 0.07-0.87 times git's CPU |

@@ -25,7 +25,11 @@ func (e *Event) FormatText() string {
 		fmt.Fprintf(&text, "    %s  %s\n", quoteIfUnsafe(update.Ref), update.describeChange())
 	}
 	for _, merge := range e.Merges {
-		fmt.Fprintf(&text, "    merge %s  %s  %s\n", merge.ID[:abbreviatedIDLength], quoteIfUnsafe(merge.Actor), quoteIfUnsafe(cmp.Or(merge.Source, merge.SourceID)))
+		verb := "merge"
+		if merge.Reverted {
+			verb = "revert"
+		}
+		fmt.Fprintf(&text, "    %s %s  %s  %s\n", verb, merge.ID[:abbreviatedIDLength], quoteIfUnsafe(merge.Actor), quoteIfUnsafe(cmp.Or(merge.Source, merge.SourceID)))
 	}
 	for _, entry := range e.Queue {
 		fmt.Fprintf(&text, "    queue %s\n", entry.FormatText())

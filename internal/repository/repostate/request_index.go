@@ -2,10 +2,10 @@ package repostate
 
 import "encoding/binary"
 
-// maxIndexedRequestCount bounds State.RequestIndex. An eviction keeps three quarters, which is an hour of 25 records a second.
+// maxIndexedRequestCount bounds State.RequestIndex. An eviction keeps three quarters.
 const maxIndexedRequestCount = 120_000
 
-// IndexedRequest is a record of State.RequestIndex. It names the slot that holds the answer to a request, for longer than a Receipt does.
+// IndexedRequest is a record of State.RequestIndex or State.RequestKeys. It names the slot that holds the answer to a request, for longer than a Receipt does.
 type IndexedRequest struct {
 	_ struct{} `cbor:",toarray"`
 	// Key is a RequestID in big-endian order.
