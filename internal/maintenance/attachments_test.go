@@ -259,6 +259,7 @@ func TestCollectionKeepsTheWholeRangeOfADamagedAttachmentList(t *testing.T) {
 		c.corruptPack(owner.Key, int(summary.PackSize)+10)
 		c.collectWhileBusy(project)
 		assert.Subset(t, c.listKeys(keys.UploadsRoot), attachmentKeys)
+		c.requireAttachmentProblem(owner.Key, "", true)
 
 		require.NoError(t, c.store.Put(t.Context(), owner.Key, objstore.NewBody(original)))
 		requireServed(t, c.startInstance(), project, commits...)
@@ -343,9 +344,9 @@ func TestRepeatedPushReplacesAnUnreadableAttachment(t *testing.T) {
 	}
 }
 
-// requireAttachmentProblem requires that verify reports the attachment with key, and so does its quick check if isMissing.
-func (c *cluster) requireAttachmentProblem(ownerKey, key string, isMissing bool) {
-	for _, isQuick := range slices.Compact([]bool{false, isMissing}) {
+// requireAttachmentProblem requires that verify reports the attachment with key in the pack with ownerKey, and so does its quick check if isFoundQuickly.
+func (c *cluster) requireAttachmentProblem(ownerKey, key string, isFoundQuickly bool) {
+	for _, isQuick := range slices.Compact([]bool{false, isFoundQuickly}) {
 		cold := c.startInstance()
 		report, err := verify.Check(c.t.Context(), project, verify.Options{Store: cold.Recorder, Logs: cold.Node.Logs, Objects: cold.Node.Objects, Quick: isQuick})
 		require.NoError(c.t, err)

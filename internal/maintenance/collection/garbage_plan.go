@@ -51,14 +51,30 @@ type garbagePlan struct {
 	deferred  job.Usage
 }
 
+// getNamedKeys returns the set of the keys that state names: those that it protects directly, and its layers and routing runs.
+func getNamedKeys(state *repostate.State) map[string]bool {
+	isNamed := protection.NewKeySet(protection.ListNamedFiles(state))
+	maps.Copy(isNamed, repostate.NewKeySet(slices.Concat(state.HeadHistory.ListLayerPacks(), state.RoutingRuns.ListParts())))
+	return isNamed
+}
+
+// listUnnamedKeys returns the keys of objects that only an attachment list can protect. Each other key could cost the read of a list.
+func listUnnamedKeys(objects []storedObject, isNamed map[string]bool) (storeKeys []string) {
+	for _, stored := range objects {
+		if !isNamed[stored.key] {
+			storeKeys = append(storeKeys, stored.key)
+		}
+	}
+	return storeKeys
+}
+
 // listUnprotected returns the objects that state does not protect, and that are no layer or routing run in it.
 func listUnprotected(ctx context.Context, matcher *protection.Matcher, objects []storedObject, state *repostate.State) ([]storedObject, error) {
-	isProtected, err := matcher.SelectProtected(ctx, state, listStoreKeys(objects))
-	if err != nil {
+	isProtected := getNamedKeys(state)
+	addKey := func(key string, _ *repostate.Pack) { isProtected[key] = true }
+	if err := matcher.VisitAttachments(ctx, state.ListLiveAndPinnedPacks(), listUnnamedKeys(objects, isProtected), addKey); err != nil {
 		return nil, err
 	}
-	maps.Copy(isProtected, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
-	maps.Copy(isProtected, repostate.NewKeySet(state.RoutingRuns.ListParts()))
 	var unprotected []storedObject
 	for _, stored := range objects {
 		if !isProtected[stored.key] {

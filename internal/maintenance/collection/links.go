@@ -30,7 +30,7 @@ func (c *collection) loadLinkedKeys(ctx context.Context, objects []storedObject)
 		for _, file := range protection.ListNamedFiles(holder.State) {
 			addKey(file.Key, file.Pack)
 		}
-		if err := c.matcher.VisitAttachments(ctx, holder.State.ListLiveAndPinnedPacks(), listStoreKeys(objects), addKey); err != nil {
+		if err := c.matcher.VisitAttachments(ctx, holder.State.ListLiveAndPinnedPacks(), listUnnamedKeys(objects, nil), addKey); err != nil {
 			return nil, fmt.Errorf("list what %s has inherited: %w", link.Holder, err)
 		}
 	}

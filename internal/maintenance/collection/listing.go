@@ -32,13 +32,14 @@ type packListing struct {
 	attachmentCounts map[string]int64
 	// unlistedRanges holds, approximately, the bases of the uploads that the pass has not listed.
 	unlistedRanges []attachment.Range
-	isNamed        map[string]bool
+	// isNamed is the result of getNamedKeys.
+	isNamed map[string]bool
 }
 
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
 func (c *garbageRemover) listStoredObjects(ctx context.Context) (*packListing, error) {
 	state, prefixes := c.GetState(), c.listPackPrefixes()
-	listing := &packListing{garbageRemover: c, state: state, attachmentCounts: map[string]int64{}, isNamed: repostate.NewKeySet(state.ListLiveAndPinnedPacks())}
+	listing := &packListing{garbageRemover: c, state: state, attachmentCounts: map[string]int64{}, isNamed: getNamedKeys(state)}
 	for _, prefix := range prefixes {
 		cursor := &listingCursor{query: objstore.ListQuery{Prefix: prefix}, limit: len(listing.objects) + maxListedKeys/len(prefixes)}
 		for !cursor.isAtEnd {
@@ -109,14 +110,14 @@ func (l *packListing) parsePage(page objstore.ListPage) (listed []storedObject) 
 // addPage reports whether the page is clean: it is full, and has only expired uploads that are protected, among them attachments.
 func (l *packListing) addPage(ctx context.Context, cursor *listingCursor, listed []storedObject, isFull bool) (isClean bool, _ error) {
 	isAttached := make(map[string]bool)
-	err := l.matcher.VisitAttachments(ctx, l.state.ListLiveAndPinnedPacks(), listStoreKeys(listed), func(key string, owner *repostate.Pack) {
+	err := l.matcher.VisitAttachments(ctx, l.state.ListLiveAndPinnedPacks(), listUnnamedKeys(listed, l.isNamed), func(key string, owner *repostate.Pack) {
 		isAttached[key] = true
 		l.attachmentCounts[owner.Key]++
 	})
 	isClean = isFull && len(isAttached) > 0
 	for _, stored := range listed {
 		isOldUpload, isProtected := stored.isUpload && stored.isExpired, isAttached[stored.key] || l.isNamed[stored.key]
-		if isClean = isClean && isOldUpload && isProtected; isFull && isOldUpload && isProtected && !l.isNamed[stored.key] {
+		if isClean = isClean && isOldUpload && isProtected; isFull && isOldUpload && isAttached[stored.key] {
 			l.hasOmissions = true
 			continue
 		}
@@ -185,12 +186,4 @@ func (l *packListing) hasReleasedOmissions(state *repostate.State) bool {
 	return l.hasOmissions && slices.ContainsFunc(l.state.Retained, func(retained repostate.RetainedPack) bool {
 		return attachment.IsOwner(retained.Pack) && !isNamed[retained.Pack.Key]
 	})
-}
-
-func listStoreKeys(objects []storedObject) []string {
-	storeKeys := make([]string, len(objects))
-	for index, stored := range objects {
-		storeKeys[index] = stored.key
-	}
-	return storeKeys
 }

@@ -12,7 +12,11 @@ import (
 )
 
 // attachmentLists caches the attachments of each owner that a run has read, by its key. It is safe for concurrent use.
-type attachmentLists struct{ byOwnerKey sync.Map }
+type attachmentLists struct {
+	byOwnerKey sync.Map
+	// missingKeys caches the results of inventory.listMissingAttachments, which a replay needs after every slot. New damage clears it.
+	missingKeys sync.Map
+}
 
 // getList returns nothing for an owner that is missing, or that inventory.loadAttachments has not read.
 func (a *attachmentLists) getList(ownerKey string) []attachment.Attachment {
@@ -73,20 +77,34 @@ func (i *inventory) loadAttachments(ctx context.Context, own *listing, packs ...
 }
 
 // listMissingFiles returns those of pack and of its attachments that the copy lacks.
-func (i *inventory) listMissingFiles(ctx context.Context, own *listing, pack *repostate.Pack) (missingKeys []string, _ error) {
-	if err := i.loadAttachments(ctx, own, pack); err != nil {
+func (i *inventory) listMissingFiles(ctx context.Context, own *listing, pack *repostate.Pack) ([]string, error) {
+	missingKeys, err := i.listMissingAttachments(ctx, own, pack)
+	if err != nil {
 		return nil, err
 	}
-	for _, attached := range i.attachments.getList(pack.Key) {
+	isStored, err := i.hasContent(ctx, own, pack.Key, pack.Size)
+	if !isStored {
+		missingKeys = append(slices.Clip(missingKeys), pack.Key)
+	}
+	return missingKeys, err
+}
+
+func (i *inventory) listMissingAttachments(ctx context.Context, own *listing, owner *repostate.Pack) (missingKeys []string, _ error) {
+	if !attachment.IsOwner(owner) {
+		return nil, nil
+	} else if cached, isCached := i.attachments.missingKeys.Load(owner.Key); isCached {
+		return cached.([]string), nil
+	}
+	if err := i.loadAttachments(ctx, own, owner); err != nil {
+		return nil, err
+	}
+	for _, attached := range i.attachments.getList(owner.Key) {
 		if isStored, err := i.hasContent(ctx, own, attached.Key, attached.Size); err != nil {
 			return nil, err
 		} else if !isStored {
 			missingKeys = append(missingKeys, attached.Key)
 		}
 	}
-	isStored, err := i.hasContent(ctx, own, pack.Key, pack.Size)
-	if !isStored {
-		missingKeys = append(missingKeys, pack.Key)
-	}
-	return missingKeys, err
+	i.attachments.missingKeys.Store(owner.Key, missingKeys)
+	return missingKeys, nil
 }

@@ -60,6 +60,7 @@ func (c *fileChecker) checkRecentFiles(ctx context.Context) error {
 		return nil
 	})
 	if err == nil && hasNewDamage {
+		c.reader.inventory.attachments.missingKeys.Clear()
 		err = c.drafts.scanNames(ctx, names)
 	}
 	if err != nil || len(unreadableKeys) == 0 {

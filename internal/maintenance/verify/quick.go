@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/protection"
@@ -11,11 +12,14 @@ import (
 func (c *checker) checkPacksAreListed(ctx context.Context) error {
 	c.report.PackCount = len(c.state.Packs)
 	storedSizes, isListed := make(map[string]int64), make(map[string]bool)
-	attachments, lostLists, err := protection.ListAttachments(ctx, c.Store, c.state.ListLiveAndPinnedPacks())
-	if err != nil {
+	files, err := protection.ListFiles(ctx, c.Store, c.state)
+	lostLists, hasLostLists := errors.AsType[protection.LostListsError](err)
+	if hasLostLists {
+		files = protection.ListNamedFiles(c.state)
+	} else if err != nil {
 		return err
 	}
-	for _, file := range append(protection.ListNamedFiles(c.state), attachments...) {
+	for _, file := range files {
 		if strings.HasSuffix(file.Key, "/") {
 			continue
 		}

@@ -20,12 +20,11 @@ const (
 	maxCachedAttachments = 200_000
 )
 
-// ListAttachments returns the attachments of packs. lostLists has, by the key of its owner,
-// the error of each list that is absent or damaged. Any other error fails the call.
-func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack) (files []File, lostLists map[string]error, _ error) {
+// ListAttachments returns the attachments of packs, except those of lostLists. Any other error fails the call.
+func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack) (files []File, lostLists LostListsError, _ error) {
 	owners := slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return !attachment.IsOwner(pack) })
 	var mutex sync.Mutex
-	lostLists = make(map[string]error)
+	lostLists = LostListsError{}
 	lists, err := parallel.Map(ctx, parallel.NewPool(maxConcurrentListReads), owners, func(ctx context.Context, owner *repostate.Pack) ([]attachment.Attachment, error) {
 		list, err := attachment.ReadList(ctx, reader, owner)
 		if !attachment.IsListLost(err) {
@@ -47,7 +46,7 @@ func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack
 	return files, lostLists, nil
 }
 
-// Matcher finds the protected keys among those of a listing. It reads only the attachment lists
+// Matcher finds the attachments among the keys of a listing. It reads only the attachment lists
 // whose ranges have such a key, and its memory does not grow with the attachments. It is safe for concurrent use.
 type Matcher struct {
 	reader Reader
@@ -62,14 +61,6 @@ func NewMatcher(reader Reader) *Matcher {
 	return &Matcher{reader: reader, lists: make(map[string]map[string]bool)}
 }
 
-// SelectProtected returns a set that has each of storeKeys that state protects, and other keys that it protects.
-func (m *Matcher) SelectProtected(ctx context.Context, state *repostate.State, storeKeys []string) (map[string]bool, error) {
-	isProtected := NewKeySet(ListNamedFiles(state))
-	unnamedKeys := slices.DeleteFunc(slices.Clone(storeKeys), func(key string) bool { return isProtected[key] })
-	err := m.VisitAttachments(ctx, state.ListLiveAndPinnedPacks(), unnamedKeys, func(key string, _ *repostate.Pack) { isProtected[key] = true })
-	return isProtected, err
-}
-
 // VisitAttachments calls visit, from one goroutine at a time, for each of storeKeys and each of packs that owns it.
 // A pack whose list is absent or damaged owns every key of its attachment.Range, so no attachment is ever omitted.
 func (m *Matcher) VisitAttachments(ctx context.Context, packs []*repostate.Pack, storeKeys []string, visit func(key string, owner *repostate.Pack)) error {
@@ -78,19 +69,16 @@ func (m *Matcher) VisitAttachments(ctx context.Context, packs []*repostate.Pack,
 		return nil
 	}
 	candidates := sortCandidates(storeKeys)
+	owners = slices.DeleteFunc(owners, func(owner *repostate.Pack) bool { return len(candidates.selectRange(attachment.GetRange(owner))) == 0 })
 	var mutex sync.Mutex
 	return parallel.ForEach(ctx, parallel.NewPool(maxConcurrentListReads), owners, func(ctx context.Context, owner *repostate.Pack) error {
-		inRange := candidates.selectRange(attachment.GetRange(owner))
-		if len(inRange) == 0 {
-			return nil
-		}
 		isAttached, err := m.loadList(ctx, owner)
 		if err != nil && !attachment.IsListLost(err) {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, listed := range inRange {
+		for _, listed := range candidates.selectRange(attachment.GetRange(owner)) {
 			if err != nil || isAttached[keys.GetIdentity(listed.key)] {
 				visit(listed.key, owner)
 			}

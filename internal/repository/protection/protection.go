@@ -3,9 +3,7 @@
 package protection
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -25,12 +23,20 @@ type File struct {
 	Pack *repostate.Pack
 }
 
-// ListFiles returns the files that state protects, or an error: never a partial list. A key may repeat.
+// LostListsError has, by the key of its owner, the error of each attachment list that is absent or damaged.
+type LostListsError map[string]error
+
+// Error describes the list of the first owner.
+func (l LostListsError) Error() string { return l[slices.Min(slices.Collect(maps.Keys(l)))].Error() }
+
+// ListFiles returns the files that state protects, or an error, which may be LostListsError: never a partial list. A key may repeat.
 // Among keys whose base is below State.Floor, the list never gains one that the repository could have deleted.
 func ListFiles(ctx context.Context, reader Reader, state *repostate.State) ([]File, error) {
 	attachments, lostLists, err := ListAttachments(ctx, reader, state.ListLiveAndPinnedPacks())
-	if err = cmp.Or(err, errors.Join(slices.Collect(maps.Values(lostLists))...)); err != nil {
+	if err != nil {
 		return nil, err
+	} else if len(lostLists) > 0 {
+		return nil, lostLists
 	}
 	return append(ListNamedFiles(state), attachments...), nil
 }

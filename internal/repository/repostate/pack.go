@@ -49,7 +49,7 @@ func (s *State) HasCondemnedPacks() bool {
 func isCondemned(pack *Pack) bool { return pack.Condemned }
 
 // ListLiveAndPinnedPacks returns those packs and LFS prefixes. They are not all the stored files
-// that the state needs: whoever deletes, copies or checks keys must use protection.ListFiles.
+// that the state needs: whoever deletes, copies or checks keys must use package protection.
 func (s *State) ListLiveAndPinnedPacks() []*Pack {
 	packs := slices.Concat(s.Packs, s.LFSPrefixes)
 	for _, retained := range s.Retained {

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/protection"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -78,28 +79,20 @@ func (s LFSObjectSizes) addSlot(data []byte, slot uint64, isLastReset bool) erro
 	return nil
 }
 
-// ProtectedFile is a pack or Git LFS object that is live or pinned.
-type ProtectedFile struct {
-	Key  string
-	Size int64
-	// Pack is the file's element of State.ListLiveAndPinnedPacks.
-	Pack *repostate.Pack
-}
-
-// ListProtectedFiles returns the protected packs of state, and those of s whose prefixes it protects. A key may repeat.
-func (s LFSObjectSizes) ListProtectedFiles(state *repostate.State) (files []ProtectedFile) {
+// ListProtectedFiles returns the files that state names, and those of s whose prefixes it protects. It omits attachments. A key may repeat.
+func (s LFSObjectSizes) ListProtectedFiles(state *repostate.State) (files []protection.File) {
 	lfsPrefixes := make(map[string][]*repostate.Pack)
-	for _, protected := range state.ListLiveAndPinnedPacks() {
-		if protected.IsLFSPrefix() {
-			lfsPrefixes[protected.Key] = append(lfsPrefixes[protected.Key], protected)
+	for _, named := range protection.ListNamedFiles(state) {
+		if named.Pack.IsLFSPrefix() {
+			lfsPrefixes[named.Key] = append(lfsPrefixes[named.Key], named.Pack)
 		} else {
-			files = append(files, ProtectedFile{protected.Key, protected.Size, protected})
+			files = append(files, named)
 		}
 	}
 	for key, registration := range s {
 		for _, lfsPrefix := range lfsPrefixes[path.Dir(key)+"/"] {
 			if registration.Slot >= lfsPrefix.Slot { // A prefix can return to its name without the objects of an earlier repository.
-				files = append(files, ProtectedFile{key, registration.Size, lfsPrefix})
+				files = append(files, protection.File{Key: key, Size: registration.Size, Pack: lfsPrefix})
 			}
 		}
 	}
