@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -77,27 +76,40 @@ func (p *Pruner) findFirstSlotAfter(ctx context.Context, cutoff time.Time, packs
 }
 
 // selectRoots returns those of values, and of the references of referrers, that the surveyed packs of s hold.
-func (p *Pruner) selectRoots(ctx context.Context, s scope, values []object.ID, referrers []*repostate.Pack) ([]object.ID, error) {
-	roots := reach.NewSet(p.openPacks(s.state, s.surveyed...))
-	var pending []object.ID
-	addRoots := func(_ *repostate.Pack, ids []object.ID) (err error) {
-		if pending = append(pending, ids...); len(pending) > maxPendingRootCount {
-			err, pending = roots.AddPresent(ctx, object.SortIDs(pending)), pending[:0]
-		}
+func (p *Pruner) selectRoots(ctx context.Context, s scope, values []object.ID, referrers []*repostate.Pack) (roots []object.ID, _ error) {
+	objects, pending := p.openPacks(s.state, s.surveyed...), slices.Clip(values)
+	lookUpPending := func() error {
+		_, unknown := object.SplitSortedIDs(object.SortIDs(pending), roots)
+		present, err := selectPresent(ctx, objects, unknown)
+		roots, pending = object.SortIDs(append(roots, present...)), nil
 		return err
 	}
-	for batch := range slices.Chunk(values, maxPendingRootCount) {
-		if err := addRoots(nil, batch); err != nil {
+	err := p.visitReferences(ctx, s.state, referrers, func(_ *repostate.Pack, ids []object.ID) error {
+		if pending = append(pending, ids...); len(pending) > maxPendingRootCount {
+			return lookUpPending()
+		}
+		return nil
+	})
+	if err == nil {
+		err = lookUpPending()
+	}
+	return roots, err
+}
+
+// selectPresent returns those of ids that objects has, in their order.
+func selectPresent(ctx context.Context, objects *odb.View, ids []object.ID) (present []object.ID, _ error) {
+	for batch := range slices.Chunk(ids, maxPendingRootCount) {
+		infos, err := objects.Lookup(ctx, batch)
+		if err != nil {
 			return nil, err
 		}
+		for index, info := range infos {
+			if !info.IsAbsent() {
+				present = append(present, batch[index])
+			}
+		}
 	}
-	if err := p.visitReferences(ctx, s.state, referrers, addRoots); err != nil {
-		return nil, err
-	}
-	if err := roots.AddPresent(ctx, object.SortIDs(pending)); err != nil {
-		return nil, err
-	}
-	return roots.ListIDs(ctx)
+	return present, nil
 }
 
 // walkScope calls walk, possibly again, with a state whose packs hold all that the surveyed objects refer to. A lookup may read the index
