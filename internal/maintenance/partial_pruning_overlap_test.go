@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -14,10 +15,12 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -157,4 +160,45 @@ func (c *cluster) hasOperation(matches func(*repostate.Operation) bool) bool {
 		}
 	}
 	return false
+}
+
+func TestPartialPruningCopiesOrReleasesTheAttachmentsOfItsInputs(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		old := c.PushAttachments(project, "old")
+		for index := 1; index < len(old); index++ {
+			c.Push(project, fmt.Sprint("old-", index), old[index], noCommit)
+		}
+		oldKeys := c.ListAttachmentKeys(project)
+		time.Sleep(pruningDelay + maintenance.DefaultRetention)
+		pushRecentBranches(c, project, "recent")
+
+		c.prunePartially(project)
+		require.Positive(t, c.Sync(project).Spared.PlannedSlot)
+		c.RequireCollect(project, maintenance.Policy{Retention: 100 * maintenance.DefaultRetention, Grace: time.Nanosecond})
+
+		assert.NotContains(t, c.listKeys(keys.UploadsRoot), oldKeys[0])
+		assert.True(t, c.HasObject(project, old[0].BlobID))
+		assert.False(t, c.HasObject(project, old[1].BlobID))
+		c.requireIntact(project)
+	})
+}
+
+func TestRegroupingWaitsForTheClaimOfAnotherPruning(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushVersions(c, []maintenancetest.Commit{baseCommit}, 5)
+		time.Sleep(2 * maintenance.DefaultGrace)
+		for index := range 3 {
+			period := time.Now().Add(time.Duration(index) * compaction.TakeoverPeriod).Truncate(compaction.TakeoverPeriod)
+			require.NoError(t, c.store.Create(t.Context(), keys.GetDerivedKey(project, keys.RepackClaim, fmt.Sprintf("%x-pruning", period.Unix())), nil))
+		}
+		for _, isClaimed := range []bool{true, false} {
+			_, err := newSmallMaintainer(t, c.Instance).Collect(t.Context(), project, defaultPolicy, maintenance.Observer{})
+
+			require.NoError(t, err)
+			assert.Equal(t, !isClaimed, slices.ContainsFunc(c.Sync(project).Packs, odb.IsBlobSegment))
+			time.Sleep(2 * maintenance.DefaultGrace)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 )
@@ -9,8 +10,8 @@ import (
 // pruningClaim implements pruning.Claim for one run.
 type pruningClaim struct {
 	claim
-	// wasHeld means that the run has acquired the claim, whose last period outlasts the pruning.
-	wasHeld bool
+	// expiresAt is when the last period that this run may have claimed ends.
+	expiresAt time.Time
 }
 
 func (c *Compactor) newPruningClaim(run *job.Run) *pruningClaim {
@@ -18,16 +19,20 @@ func (c *Compactor) newPruningClaim(run *job.Run) *pruningClaim {
 }
 
 // TryHold implements pruning.Claim.
-func (c *pruningClaim) TryHold(ctx context.Context) (release func(), err error) {
-	if c.wasHeld, err = c.tryAcquire(ctx); !c.wasHeld {
+func (c *pruningClaim) TryHold(ctx context.Context) (release func(), _ error) {
+	if isAcquired, err := c.tryAcquire(ctx); !isAcquired {
 		return nil, err
 	}
-	return c.startRenewal(ctx), nil
+	stopRenewal := c.startRenewal(ctx)
+	return func() {
+		stopRenewal()
+		c.expiresAt = c.env.Clock.ReadTime().Truncate(TakeoverPeriod).Add(2 * TakeoverPeriod)
+	}, nil
 }
 
 // yieldToPruning returns ErrSuperseded while another run prunes, because each step of a regrouping would reject its plan.
 func (s *Settlement) yieldToPruning(ctx context.Context) error {
-	if s.Policy.Exhaustive || s.pruningClaim.wasHeld {
+	if s.Policy.Exhaustive || s.Clock.ReadTime().Before(s.pruningClaim.expiresAt) {
 		return nil
 	}
 	isHeld, err := s.pruningClaim.isHeld(ctx)
