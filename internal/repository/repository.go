@@ -53,7 +53,12 @@ type Repository struct {
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
 func (r *Repository) OpenObjects(state *repostate.State) *odb.View {
-	return r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{IsBusy: r.Log.RecentPushes.GetUploads(state).IsWarm()})
+	uploads := r.Log.RecentPushes.GetUploads(state)
+	objects := r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{IsBusy: uploads.IsWarm()})
+	if !objects.GetReader().Packs.IsQuiet() {
+		objects.GetReader().Locator.Pushes = uploads
+	}
+	return objects
 }
 
 // newRefreshFunc returns the function that finds the replacements of the packs of opened, also after a rename.

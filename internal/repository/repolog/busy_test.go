@@ -87,7 +87,7 @@ func TestRecentPushCountFollowsTheRefCount(t *testing.T) {
 	for refCount, expectedCount := range map[int]int{1: minRecentPushCount, 5000: 100_000, 1_000_000: maxRecentPushCount} {
 		var recent RecentPushes
 		for range 2 * maxRecentPushCount / len(record.Decisions) {
-			recent.addRecordLocked(record, refCount)
+			recent.addRecordLocked(record, 0, refCount)
 		}
 		assert.InDelta(t, expectedCount, recent.CountPushes(), float64(len(record.Decisions)), "%d refs", refCount)
 	}

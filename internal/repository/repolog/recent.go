@@ -32,6 +32,8 @@ const (
 type slotGap struct {
 	afterSlot uint64
 	last      repostate.Position
+	// lastSequence is the State.Sequence after last.
+	lastSequence uint64
 }
 
 // RecentPushes keeps the index of the uploads of the last slots. It is safe for concurrent use.
@@ -61,16 +63,16 @@ func (r *RecentPushes) handleRecord(previous *repostate.State, record *repostate
 		r.index, r.gaps, r.lastSlot, r.resetSlot = uploadindex.Index{}, nil, state.LastReset.Slot, state.LastReset.Slot
 	}
 	if previous.Slot > r.lastSlot {
-		r.gaps, r.missCount = append(r.gaps[max(len(r.gaps)+1-maxGapCount, 0):], &slotGap{r.lastSlot, previous.GetPosition()}), 0
+		r.gaps, r.missCount = append(r.gaps[max(len(r.gaps)+1-maxGapCount, 0):], &slotGap{r.lastSlot, previous.GetPosition(), previous.Sequence}), 0
 	}
-	r.addRecordLocked(record, state.Refs.Len())
+	r.addRecordLocked(record, state.Sequence, state.Refs.Len())
 }
 
-func (r *RecentPushes) addRecordLocked(record *repostate.SlotRecord, refCount int) {
+func (r *RecentPushes) addRecordLocked(record *repostate.SlotRecord, lastSequence uint64, refCount int) {
 	r.lastSlot, r.minTime = record.Slot, repostate.NewTimestamp(record.Time.ToTime().Add(-maxRecentPushAge))
 	r.maxCount = min(max(recentPushesPerRef*refCount, minRecentPushCount), maxRecentPushCount)
 	r.appliedAt = time.Now()
-	r.addUploadsLocked(record)
+	r.addUploadsLocked(record, lastSequence)
 	r.index.RemoveOldest(r.maxCount, r.minTime)
 }
 
@@ -82,13 +84,27 @@ func (r *RecentPushes) getIndexLocked() *uploadindex.Index {
 	return &r.index
 }
 
-func (r *RecentPushes) addUploadsLocked(record *repostate.SlotRecord) {
-	for _, decision := range record.Decisions {
-		operation := decision.Operation
-		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
-			r.index.AddUpload(operation.Pack, uploadindex.Push{Slot: record.Slot, Time: record.Time, OldKey: storedpack.GetKey(&operation.Push.Updates[0].Old)})
+// addUploadsLocked takes the State.Sequence after record, and returns that before it.
+func (r *RecentPushes) addUploadsLocked(record *repostate.SlotRecord, lastSequence uint64) (previousSequence uint64) {
+	previousSequence = lastSequence
+	for index := range record.Decisions {
+		if record.Decisions[index].Verdict.IsAccepted() {
+			previousSequence--
 		}
 	}
+	sequence := previousSequence
+	for _, decision := range record.Decisions {
+		if !decision.Verdict.IsAccepted() {
+			continue
+		}
+		sequence++
+		if operation := decision.Operation; operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
+			r.index.AddUpload(operation.Pack, uploadindex.Push{
+				Slot: record.Slot, Sequence: sequence, Time: record.Time, OldKey: storedpack.GetKey(&operation.Push.Updates[0].Old),
+			})
+		}
+	}
+	return previousSequence
 }
 
 // GetUploads returns the index for requests on state, which must come from this Log. It does no I/O.
@@ -147,7 +163,7 @@ func (r *RecentPushes) addSkippedRecord(gap *slotGap, record *repostate.SlotReco
 	if position != gap.last || !slices.Contains(r.gaps, gap) || record.Time < r.minTime || r.index.IsFull(r.maxCount) {
 		return false
 	}
-	r.addUploadsLocked(record)
+	gap.lastSequence = r.addUploadsLocked(record, gap.lastSequence)
 	gap.last = repostate.Position{Slot: record.Slot - 1, Hash: record.PredecessorHash}
 	return gap.last.Slot > gap.afterSlot
 }

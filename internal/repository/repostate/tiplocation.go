@@ -12,11 +12,17 @@ type SequenceRange struct {
 // It is a hint: the result may be empty, and the tip's commit may have been in another pack already.
 func (s *State) ListTipPacks(ref Ref) (packs []*Pack) {
 	for _, pack := range s.Packs {
-		if contents := pack.getContents(); contents.First <= ref.PackSequence && ref.PackSequence <= contents.Last {
+		if pack.MayHoldPush(ref.PackSequence) {
 			packs = append(packs, pack)
 		}
 	}
 	return packs
+}
+
+// MayHoldPush reports whether the pack may have taken the objects of the push with sequence.
+func (p *Pack) MayHoldPush(sequence uint64) bool {
+	contents := p.getContents()
+	return contents.First <= sequence && sequence <= contents.Last
 }
 
 func (p *Pack) getContents() SequenceRange {

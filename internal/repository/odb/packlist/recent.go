@@ -35,8 +35,8 @@ func (l *List) PrefersRecentPacks() bool {
 
 // recentPacks holds ordinals of the trusted packs without a filter.
 type recentPacks struct {
-	// newest omits the largest segments.
-	newest, searchOrder []int
+	// newest is byAge without the largest segments.
+	byAge, newest, searchOrder []int
 }
 
 // newRecentPacks orders unfiltered, of which the first segmentCount are segments.
@@ -46,15 +46,17 @@ func newRecentPacks(unfiltered []*repostate.Pack, segmentCount int) (recent rece
 		largestCount = max(largestCount, segment.ObjectCount)
 	}
 	var largest []int
+	isLargest := func(ordinal int) bool {
+		return ordinal < segmentCount && unfiltered[ordinal].ObjectCount >= largestCount/oldSegmentRatio
+	}
 	slots := make([]uint64, len(unfiltered))
 	for ordinal, listed := range unfiltered {
-		if slots[ordinal] = listed.Slot; ordinal < segmentCount && listed.ObjectCount >= largestCount/oldSegmentRatio {
+		if slots[ordinal], recent.byAge = listed.Slot, append(recent.byAge, ordinal); isLargest(ordinal) {
 			largest = append(largest, ordinal)
-		} else {
-			recent.newest = append(recent.newest, ordinal)
 		}
 	}
-	slices.SortFunc(recent.newest, func(a, b int) int { return cmp.Or(cmp.Compare(slots[b], slots[a]), a-b) })
+	slices.SortFunc(recent.byAge, func(a, b int) int { return cmp.Or(cmp.Compare(slots[b], slots[a]), a-b) })
+	recent.newest = slices.DeleteFunc(slices.Clone(recent.byAge), isLargest)
 	if recent.searchOrder = recent.newest; len(unfiltered)-segmentCount > MaxQuietPackCount {
 		recent.searchOrder = slices.Concat(recent.newest[:NewestPackCount], largest, recent.newest[NewestPackCount:])
 	}
@@ -67,6 +69,23 @@ func (l *List) ListRecentPacks() []int { return l.live.getRecentPacks().newest }
 
 // ListRecentSearchOrder is ListRecentPacks, except that among many merged packs the largest segments follow the first NewestPackCount.
 func (l *List) ListRecentSearchOrder() []int { return l.live.getRecentPacks().searchOrder }
+
+// ListPushHolders returns the ordinals of the uncovered packs without a filter that may have taken the objects of the push with sequence.
+// It is for a list with PrefersRecentPacks.
+func (l *List) ListPushHolders(sequence uint64) (ordinals []int) {
+	var earlierSlot uint64
+	for _, ordinal := range l.live.getRecentPacks().byAge {
+		switch listed := l.GetPack(ordinal); {
+		case listed.Slot < earlierSlot:
+			return ordinals
+		case listed.AddedAt < sequence: // So are all packs of earlier slots.
+			earlierSlot = listed.Slot
+		case listed.MayHoldPush(sequence) && !listed.IsPromoted:
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}
 
 // SearchesByAge reports whether the order of the list has its merged packs newest first.
 func (l *List) SearchesByAge() bool { return l.live.isByAge }

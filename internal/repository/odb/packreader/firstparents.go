@@ -108,14 +108,18 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 	return parent, expectedID, err
 }
 
-// listNearestCandidates returns the packs besides the one at origin whose filter has key, and then the nearest ones without a filter.
+// listNearestCandidates returns the packs besides the one at origin whose filter has key, and then those without
+// a filter that may hold its push or, if that is unknown, the nearest ones.
 func (l *Locator) listNearestCandidates(key uint32, origin int) []int {
+	matches := slices.DeleteFunc(l.index.Packs.ListFilterMatches(key), func(ordinal int) bool { return ordinal == origin })
+	if holders, isIndexed := l.listPushHolders(key); isIndexed {
+		return append(matches, holders...)
+	}
 	nearest, isKnown := l.nearestPacks.Load(origin)
 	if !isKnown {
 		nearest = l.index.Packs.ListNearestPacks(origin)
 		l.nearestPacks.Store(origin, nearest)
 	}
-	matches := slices.DeleteFunc(l.index.Packs.ListFilterMatches(key), func(ordinal int) bool { return ordinal == origin })
 	return append(matches, nearest.([]int)...)
 }
 

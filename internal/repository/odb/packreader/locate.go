@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/uploadindex"
 )
 
 // ErrNotFound reports that no pack has an object.
@@ -24,6 +25,8 @@ type Locator struct {
 	// InterchangeableCount is a number of first packs, all trusted. Among them a search takes a copy that is
 	// in memory before a lower one that is not. It suits a request that does not identify objects by location.
 	InterchangeableCount int
+	// Pushes, unless nil, tells which push added an object, and so which merged packs may hold it. Set it before the first search.
+	Pushes *uploadindex.View
 
 	index      *Index
 	prefetcher *Prefetcher

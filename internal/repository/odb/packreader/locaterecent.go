@@ -79,7 +79,7 @@ func (l *Locator) locateAnyCopies(ctx context.Context, ids []object.ID) ([]packl
 }
 
 // locateRecent is Locate for any copy in a filter match, in packlist.List.ListRecentSearchOrder or from locateCoveredCommit, whose tables load together.
-func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
+func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
 	if !l.searchesRecentFirst {
 		return packlist.NoLocation, nil
 	}
@@ -94,7 +94,37 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 			return at, err
 		}
 	}
-	ordinals := l.index.Packs.ListRecentSearchOrder()
+	if holders, isIndexed := l.listPushHolders(storedpack.GetKey(id)); isIndexed {
+		if at, err := l.locateAnyCopy(access, holders, id, row); at != packlist.NoLocation || err != nil {
+			return at, err
+		}
+		if at, err := l.locateCovered(access, id, row); at != packlist.NoLocation || err != nil {
+			return at, err
+		}
+	}
+	at, err := l.locateAnyCopy(access, l.index.Packs.ListRecentSearchOrder(), id, row)
+	if at == packlist.NoLocation && (err == nil || errors.Is(err, blockcache.ErrDeferred)) {
+		if at, coveredErr := l.locateCoveredCommit(access, id, row); at != packlist.NoLocation || err == nil {
+			return at, coveredErr
+		}
+	}
+	return at, err
+}
+
+// listPushHolders returns the few packs without a filter that may hold an object with key, if a recent push had one.
+func (l *Locator) listPushHolders(key uint32) (ordinals []int, isIndexed bool) {
+	if l.Pushes == nil || !l.searchesRecentFirst {
+		return nil, false
+	}
+	sequence := l.Pushes.FindSequence(key)
+	if sequence == 0 {
+		return nil, false
+	}
+	return l.index.Packs.ListPushHolders(sequence), true
+}
+
+// locateAnyCopy searches on past the packs that are deferred, up to packlist.List.GetSpeculationLimit.
+func (l *Locator) locateAnyCopy(access *blockcache.Access, ordinals []int, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
 	for index := 0; index < len(ordinals); index++ {
 		at, err := l.LocateInPack(access, ordinals[index], id, row)
 		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
@@ -103,9 +133,6 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 		if resultErr == nil && err != nil {
 			resultErr, ordinals = err, ordinals[:index+min(l.index.Packs.GetSpeculationLimit(index), len(ordinals)-index)]
 		}
-	}
-	if at, err := l.locateCoveredCommit(access, id, row); at != packlist.NoLocation || resultErr == nil {
-		return at, err
 	}
 	return packlist.NoLocation, resultErr
 }

@@ -22,7 +22,9 @@ const (
 // Push describes the accepted push that carried an upload.
 type Push struct {
 	Slot uint64
-	Time repostate.Timestamp
+	// Sequence is the State.Sequence of the push.
+	Sequence uint64
+	Time     repostate.Timestamp
 	// OldKey is the key of the old value of the first updated ref, or 0 if the push created that ref.
 	OldKey uint32
 }

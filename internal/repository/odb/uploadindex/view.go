@@ -69,6 +69,15 @@ func (v *View) FindPush(key uint32) (upload *repostate.Pack, oldKey uint32) {
 	return v.index.uploads[matches.Indexes[0]], v.index.pushes[matches.Indexes[0]].OldKey
 }
 
+// FindSequence returns the Push.Sequence of the first upload whose filter has key, or 0.
+func (v *View) FindSequence(key uint32) uint64 {
+	matches := v.FindMatches(key)
+	if matches.Count == 0 {
+		return 0
+	}
+	return v.index.pushes[matches.Indexes[0]].Sequence
+}
+
 // ListRefUploads returns, newest first, up to maxCount uploads of consecutive pushes to one ref. The first holds the commit with key.
 func (v *View) ListRefUploads(key uint32, maxCount int) (uploads []*repostate.Pack) {
 	for key != 0 && len(uploads) < maxCount {
