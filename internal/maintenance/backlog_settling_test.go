@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
@@ -59,7 +58,8 @@ func TestRegroupingYieldsToThePromotionsOfANewBacklog(t *testing.T) {
 	t.Parallel()
 	const groupCount, stepDuration = 40, 10 * time.Second
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		pushBranches(c, 3*groupCount-1)
+		history := pushVersions(c, []maintenancetest.Commit{baseCommit}, 3*groupCount-1)
+		head := history[len(history)-1]
 		time.Sleep(idlePeriod)
 		c.compactBacklog(project)
 		startMaintainer := func(duration time.Duration) *maintenance.Maintainer {
@@ -70,17 +70,20 @@ func TestRegroupingYieldsToThePromotionsOfANewBacklog(t *testing.T) {
 			_, err := regrouper.Collect(ctx, project, defaultPolicy, maintenance.Observer{})
 			assert.NoError(t, err)
 		})
-		time.Sleep(3 * stepDuration)
-		require.Positive(t, c.Sync(project).ValidationFloor, "the regrouping has not started")
+		for stepCount := 0; c.Sync(project).ValidationFloor == 0; stepCount++ { // It first writes the blob segments.
+			require.Less(t, stepCount, groupCount, "the regrouping has not started")
+			time.Sleep(stepDuration)
+		}
 
-		c.Push(project, "main", baseCommit, topicCommit)
+		newHead := maintenancetest.NewCommit("new head", head)
+		c.Push(project, "main", head, newHead)
 		for index := range 4 {
 			c.Push(project, fmt.Sprint("later-", index), noCommit, maintenancetest.NewCommit(fmt.Sprint("later-", index), baseCommit))
 		}
 		observeLastSlot(c, startMaintainer(2*stepDuration))
 		time.Sleep(100 * time.Second)
 
-		assert.Equal(t, topicCommit.ID, c.Sync(project).GetPromotedCommit())
+		assert.Equal(t, newHead.ID, c.Sync(project).GetPromotedCommit())
 		<-regrouping.done
 	})
 }
@@ -99,10 +102,9 @@ func TestRegroupingSkipsTheSegmentsOfShortBranches(t *testing.T) {
 		_, err := maintainer.Collect(t.Context(), project, defaultPolicy, maintenance.Observer{})
 
 		require.NoError(t, err)
-		var violation error
-		if _, rewritten := job.SplitPacks(segments, job.NewPackMatcher(c.Sync(project).Packs)); len(rewritten) > 1 {
-			violation = fmt.Errorf("%d of %d segments were rewritten", len(rewritten), groupCount)
-		}
-		knownbug.ExpectFailure(t, violation, "8 of 8 segments were rewritten")
+		_, rewritten := job.SplitPacks(segments, job.NewPackMatcher(c.Sync(project).Packs))
+		assert.LessOrEqual(t, len(rewritten), 1)
+		assert.True(t, maintainer.IsSettled(c.Sync(project)))
+		c.requireIntact(project)
 	})
 }

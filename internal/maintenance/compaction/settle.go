@@ -41,7 +41,7 @@ func (c *Compactor) NewSettlement(run *job.Run) *Settlement {
 // IsSettled reports whether a Settlement would leave the packs of state as they are.
 func (c *Compactor) IsSettled(state *repostate.State) bool {
 	packs := job.ListMergeablePacks(state)
-	_, needsRegrouping := regroup.NewPlan(packs, c.queues.MaxSize)
+	_, needsRegrouping := regroup.NewPlan(packs, state.RegroupedSequence, c.queues.MaxSize)
 	return !needsRegrouping && len(planSettlement(packs, false, c.queues.MaxSize)) == 0
 }
 
@@ -68,7 +68,7 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 		return err
 	}
 	state := s.GetState()
-	plan, isDue := regroup.NewPlan(job.ListMergeablePacks(state), s.compactor.queues.MaxSize)
+	plan, isDue := regroup.NewPlan(job.ListMergeablePacks(state), state.RegroupedSequence, s.compactor.queues.MaxSize)
 	if !isDue || state.HasCondemnedPacks() {
 		return nil
 	}
@@ -225,7 +225,7 @@ func (s *Settlement) ShouldSettle(ctx context.Context, isQuiet bool) bool {
 		return false
 	}
 	group, isDue := plan.findRepack()
-	if _, needsRegrouping := regroup.NewPlan(job.ListMergeablePacks(state), s.compactor.queues.MaxSize); needsRegrouping && !s.Policy.Exhaustive && !s.Policy.DryRun {
+	if _, needsRegrouping := regroup.NewPlan(job.ListMergeablePacks(state), state.RegroupedSequence, s.compactor.queues.MaxSize); needsRegrouping && !s.Policy.Exhaustive && !s.Policy.DryRun {
 		isClaimed, err := repackClaim.tryAcquire(ctx) // A monorepo is never quiet.
 		return isClaimed || err != nil
 	}

@@ -24,14 +24,19 @@ func (p *Pruner) AddSegment(ctx context.Context, state *repostate.State, stagedC
 
 // RemoveCopies replaces input, which fits one segment, with one that lacks the objects of the intact, live ones
 // among blobSegments. Like a split, it is a pruning that drops no object from the repository.
-func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSegments []*repostate.Pack) error {
+// It keeps a segment without a role if that would lose nothing.
+func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSegments []*repostate.Pack) (isKept bool, _ error) {
 	state, inputs := p.GetState(), []*repostate.Pack{input}
 	if !job.AreLive(slices.Concat(inputs, blobSegments), job.ListMergeablePacks(state)) {
-		return job.ErrSuperseded
+		return false, job.ErrSuperseded
+	}
+	mayBeKept := storedpack.GetRole(input.Summary) == storedpack.RoleNone
+	if mayBeKept && len(blobSegments) == 0 {
+		return true, nil
 	}
 	release, err := p.acquirePruningMemory(ctx, state)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer release()
 	view := *state
@@ -49,7 +54,10 @@ func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSe
 		}
 	}
 	if err != nil {
-		return job.ClassifyReadError(ctx, p.Repository, state, view.Packs, err)
+		return false, job.ClassifyReadError(ctx, p.Repository, state, view.Packs, err)
 	}
-	return p.executePrune(ctx, state, plan)
+	if mayBeKept && plan.keptObjects.Len() == int(input.ObjectCount) {
+		return true, nil
+	}
+	return false, p.executePrune(ctx, state, plan)
 }

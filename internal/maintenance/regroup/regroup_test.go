@@ -25,7 +25,7 @@ func TestRegroupingIsDueFromEachThreshold(t *testing.T) {
 		for _, size := range sourceSizes {
 			addPack(size, storedpack.GraphSummary{CommitCount: 1})
 		}
-		_, isDue := NewPlan(packs, maxSize)
+		_, isDue := NewPlan(packs, 0, maxSize)
 		return isDue
 	}
 	for threshold, sides := range map[string][2]bool{

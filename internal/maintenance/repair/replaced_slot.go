@@ -44,7 +44,8 @@ func (i *inventory) withReplacements(replacements map[uint64]*repostate.SlotReco
 
 // mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged, promoted or indexed the same packs.
 func mustKeep(decision repostate.Decision) bool {
-	return decision.Verdict.IsAccepted() && decision.Operation.Replace == nil && decision.Operation.Promote == nil && decision.Operation.ReplaceRuns == nil
+	operation := decision.Operation
+	return decision.Verdict.IsAccepted() && operation.Replace == nil && operation.Promote == nil && operation.ReplaceRuns == nil && operation.AdvanceRegrouping == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.

@@ -58,6 +58,7 @@ type Operation struct {
 	SupersedeMerges   *SupersedeMerges   `cbor:"41,keyasint,omitempty"`
 	CondemnLFSObjects *CondemnLFSObjects `cbor:"80,keyasint,omitempty"`
 	RetireLFSObjects  *RetireLFSObjects  `cbor:"81,keyasint,omitempty"`
+	AdvanceRegrouping *AdvanceRegrouping `cbor:"131,keyasint,omitempty"`
 	ReleaseLFSKeys    *ReleaseLFSKeys    `cbor:"82,keyasint,omitempty"`
 	ReportCheck       *ReportCheck       `cbor:"161,keyasint,omitempty"`
 	ExpireRecords     *ExpireRecords     `cbor:"162,keyasint,omitempty"`
@@ -128,6 +129,8 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.ReplaceLayers, "replace_layers"
 	case o.ReplaceRuns != nil:
 		return o.ReplaceRuns, "replace_runs"
+	case o.AdvanceRegrouping != nil:
+		return o.AdvanceRegrouping, "advance_regrouping"
 	case o.Reset != nil:
 		return o.Reset, "reset"
 	case o.ReserveSlot != nil:

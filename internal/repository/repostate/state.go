@@ -108,6 +108,8 @@ type Metadata struct {
 	CondemnedLFSObjects []string `cbor:"81,keyasint,omitempty"`
 	// StagedSegmentCount counts the accepted Condemn operations that had a SegmentNumber.
 	StagedSegmentCount uint64 `cbor:"60,keyasint,omitempty"`
+	// RegroupedSequence is the lowest Pack.AddedAt of a segment that a regrouping may still have to examine.
+	RegroupedSequence uint64 `cbor:"131,keyasint,omitempty"`
 	// LastPromotion may be outdated: see GetPromotedCommit.
 	LastPromotion Promotion `cbor:"70,keyasint,omitzero"`
 	// DeduplicatedSlot is the slot of the last Replace with Holders.
