@@ -2,6 +2,7 @@ package odb
 
 import (
 	"context"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -25,8 +26,16 @@ func (s *View) LookupCommits(ctx context.Context, ids []object.ID) ([]Info, erro
 }
 
 // LocateOldCommits searches ids in the routing index alone. The later lookups of those that it finds then read no other index.
-func (s *View) LocateOldCommits(ctx context.Context, ids []object.ID) error {
-	return s.retry(ctx, func(reader *packreader.Reader) error { return reader.Locator.LocateOldCommits(ctx, ids) })
+func (s *View) LocateOldCommits(ctx context.Context, ids []object.ID) (isFound []bool, _ error) {
+	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]bool, error) { return reader.Locator.LocateOldCommits(ctx, ids) })
+}
+
+// ReadCommitsOfOnePack is ReadCommits for one commit, and for the ancestors that its pack holds.
+func (s *View) ReadCommitsOfOnePack(ctx context.Context, id object.ID, ancestorCount int) ([]Commit, error) {
+	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]Commit, error) {
+		chains, err := reader.Commits.ReadChains(ctx, []object.ID{id}, packreader.ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New(), StaysInPack: true})
+		return slices.Concat(chains...), err
+	})
 }
 
 // VisitIDs calls visit for the objects of a pack by position. It fails with ErrPackMissing if the pack has been deleted.

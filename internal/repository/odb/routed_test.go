@@ -71,7 +71,9 @@ func coverRandomPacks(f *odbtest.Fixture) {
 
 func checkOldCommits(f *odbtest.Fixture, view *odb.View) {
 	ids := append(slices.Clone(f.Commits), f.Format.HashObject(object.TypeCommit, nil))
-	require.NoError(f.T, view.LocateOldCommits(f.Context, ids))
+	isFound, err := view.LocateOldCommits(f.Context, ids)
+	require.NoError(f.T, err)
+	require.False(f.T, isFound[len(f.Commits)])
 	infos, err := view.LookupCommits(f.Context, ids)
 	require.NoError(f.T, err)
 	for index, id := range f.Commits {

@@ -48,7 +48,7 @@ func TestRecentPacksAreThoseOfTheRefBetweenTheFloorAndTheState(t *testing.T) {
 	addPush := func(slot uint64, age time.Duration, label string, oldID object.ID, code repostate.VerdictCode) *repostate.Pack {
 		decision := repostate.Decision{Operation: newFilteredPush(label, oldID), Verdict: repostate.Verdict{Code: code}}
 		stamp := repostate.Stamp{Time: repostate.NewTimestamp(time.Unix(1e9, 0).Add(-age))}
-		recent.addRecordLocked(&repostate.SlotRecord{Slot: slot, Stamp: stamp, Decisions: repostate.DecisionList{decision}}, 1)
+		recent.addRecordLocked(&repostate.SlotRecord{Slot: slot, Stamp: stamp, Decisions: repostate.DecisionList{decision}}, 0, 1)
 		return decision.Operation.Pack
 	}
 	listPacks := func(floor, slot uint64, label string) []*repostate.Pack {

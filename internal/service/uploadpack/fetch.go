@@ -25,6 +25,8 @@ type fetch struct {
 	testedHaveCount int
 	// receivedHaveCount includes the haves that the repository lacks.
 	receivedHaveCount int
+	// hasOldWants means that the routing index has every want.
+	hasOldWants bool
 }
 
 // openFetch resolves the wants and shallow commits of request. Any object of

@@ -19,10 +19,10 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// updateRoutingIndex covers the packs without a filter, as if no merge took them.
-func (b *busyRepository) updateRoutingIndex() {
+// updateRoutingIndex covers the packs of more than minObjectCount objects, as if no merge took them.
+func (b *busyRepository) updateRoutingIndex(minObjectCount int) {
 	maintainer := maintenance.New(maintenance.Options{
-		Store: b.store, OpenRepository: b.writer.Repositories.Open, MemoryLimit: buildqueue.GetMemoryLimit(8 * storedpack.MaxFilteredObjects),
+		Store: b.store, OpenRepository: b.writer.Repositories.Open, MemoryLimit: buildqueue.GetMemoryLimit(8 * int64(minObjectCount)),
 	})
 	defer maintainer.Close()
 	require.NoError(b.t, maintainer.UpdateRoutingIndex(b.t.Context(), busyName))
@@ -30,7 +30,7 @@ func (b *busyRepository) updateRoutingIndex() {
 }
 
 // pushOldBranch leaves a branch in two merged packs, which packCount others follow. It returns the base and the values of that branch.
-func (b *busyRepository) pushOldBranch(packCount int) []repogen.Version {
+func (b *busyRepository) pushOldBranch(packCount, objectsPerPack int) []repogen.Version {
 	const pushCount = 6
 	agent, versions, oldID := b.generated.NewAgent(1, "old"), []repogen.Version{b.generated.GetHeadVersion()}, object.ID{}
 	for index := range pushCount {
@@ -38,11 +38,11 @@ func (b *busyRepository) pushOldBranch(packCount int) []repogen.Version {
 		require.NoError(b.t, err)
 		b.push(next.GetRequest("refs/heads/old", oldID))
 		if versions, oldID = append(versions, next.Version), next.ID; index%(pushCount/2) == pushCount/2-1 {
-			b.addCopies(storedpack.MaxFilteredObjects+1, 1)
+			b.addCopies(objectsPerPack, 1)
 			b.mergeUploads()
 		}
 	}
-	b.addCopies(storedpack.MaxFilteredObjects+1, packCount)
+	b.addCopies(objectsPerPack, packCount)
 	require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
 	return versions
 }
@@ -56,8 +56,8 @@ func newUnknownHaves(count int) (haves []object.ID) {
 
 func TestColdFetchOfAnOldBranchReadsNoOtherMergedPack(t *testing.T) {
 	runAtTenTimesThePacks(t, func(t *testing.T, b *busyRepository) {
-		versions := b.pushOldBranch(manyPackCount)
-		b.updateRoutingIndex()
+		versions := b.pushOldBranch(manyPackCount, storedpack.MaxFilteredObjects+1)
+		b.updateRoutingIndex(storedpack.MaxFilteredObjects)
 		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
 		for name, fetch := range map[string]fetchFunc{"v2": fetchWithV2, "stateless v0": fetchWithStatelessV0, "stateful v0": fetchWithStatefulV0} {
 			for _, haves := range [][]object.ID{nil, newUnknownHaves(256)} {
@@ -88,8 +88,8 @@ func (b *busyRepository) addHugePacks() {
 func TestOldBranchIsFetchedAndExtendedBeyondTheRangeOfALocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBusyRepository(t, manyPackCount, packReadLatency)
-		versions := b.pushOldBranch(8)
-		b.updateRoutingIndex()
+		versions := b.pushOldBranch(8, storedpack.MaxFilteredObjects+1)
+		b.updateRoutingIndex(storedpack.MaxFilteredObjects)
 		b.addHugePacks()
 		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
 
@@ -106,5 +106,42 @@ func TestOldBranchIsFetchedAndExtendedBeyondTheRangeOfALocation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, repostate.Verdict{}, b.tryPush(b.startRecordedNode().Node, next.GetRequest("refs/heads/old", versions[6].ID)).Verdict)
 		measureFetch(t, fetchWithV2, b.startRecordedNode(), next.Version, versions[1])
+	})
+}
+
+func TestHavesOfAnOldBranchAreIgnoredOnlyBelowItsNewestCommonCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyRepository(t, manyPackCount, packReadLatency)
+		versions := b.pushOldBranch(8, storedpack.MaxFilteredObjects+1)
+		b.updateRoutingIndex(storedpack.MaxFilteredObjects)
+		next, err := b.generated.NewAgent(1, "other").CreateCommit(versions[4])
+		require.NoError(t, err)
+		b.push(next.GetRequest("refs/heads/other", object.ID{}))
+		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
+		unknown := newUnknownHaves(16)
+
+		for _, fetch := range []fetchFunc{fetchWithV2, fetchWithStatelessV0, fetchWithStatefulV0} {
+			for base := range 6 {
+				measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[base], append(slices.Clip(unknown), versions[base/2].ID)...)
+			}
+			received, err := fetch(t, b.startRecordedNode(), versions[6].ID, append(slices.Clip(unknown), next.ID)...)
+			require.NoError(t, err)
+			assert.Equal(t, versions[6].Counts.Full-versions[4].Counts.Full, received.countObjects(t), "the client has only a descendant of the base")
+		}
+	})
+}
+
+func TestMergedPacksAreSearchedOnlyIfTheySpanTheIndexedPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyRepository(t, manyPackCount, packReadLatency)
+		versions := b.pushOldBranch(packlist.NewestPackCount+8, storedpack.MaxFilteredObjects+1)
+		state := b.readState(b.follower.Node)
+		b.follower.packReads.Reset()
+
+		chains, err := b.follower.repo.OpenObjects(state).ReadCommits(t.Context(), []object.ID{versions[6].ID}, 5)
+
+		require.NoError(t, err)
+		assert.Len(t, chains[0], 6)
+		assert.LessOrEqual(t, len(b.follower.packReads.GetStats().Requests), 3, "the two packs of the branch, and the segment")
 	})
 }

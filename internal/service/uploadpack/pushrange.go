@@ -64,7 +64,7 @@ func (f *fetch) selectHaves(ctx context.Context, haves []object.ID) ([]object.ID
 	if f.pushRange == nil {
 		f.pushQuery = pushQuery{}
 		f.preferHistory(ctx)
-		return haves, nil
+		return f.selectOldBases(ctx, haves)
 	}
 	return slices.DeleteFunc(slices.Clone(haves), func(id object.ID) bool { return !slices.Contains(f.pushRange.Haves, id) }), nil
 }

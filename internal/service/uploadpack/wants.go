@@ -61,16 +61,3 @@ func (f *fetch) groupWants(ctx context.Context, wants []object.ID) (revwalk.Root
 	roots.Commits = slices.Clone(known)
 	return roots, nil
 }
-
-// maxEarlyHaveCount covers the first rounds of a negotiation.
-const maxEarlyHaveCount = 512
-
-// locateOldCommits searches the routing index first if wants may be a few old branches. That costs
-// a recent push that the upload index lacks a round trip, and saves an old one the table of every newer pack.
-func (f *fetch) locateOldCommits(ctx context.Context, wants []object.ID) error {
-	packs, haves := f.objects.GetReader().Packs, f.request.firstHaves
-	if !packs.HasCoveredPacks() || !packs.PrefersRecentPacks() || !f.repo.MayBeOldBranches(f.state, wants) {
-		return nil
-	}
-	return f.objects.LocateOldCommits(ctx, slices.Concat(wants, haves[:min(len(haves), maxEarlyHaveCount)]))
-}

@@ -33,6 +33,8 @@ type ChainLimits struct {
 	Excluded *roaring.Bitmap
 	// EndsAtGeneration ends a chain at a commit with a generation number, which a bitmap may cover.
 	EndsAtGeneration bool
+	// StaysInPack ends a chain before a parent in another pack.
+	StaysInPack bool
 }
 
 // packLink is a member of a chain that is in another pack than its child.
@@ -90,7 +92,7 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 	if reference := f.record.Parents[0]; reference < stored.ObjectCount {
 		return child - position + reference, expectedID, nil
 	}
-	if expectedID, err = stored.ReadReference(access, f.record.Parents[0]); err != nil {
+	if expectedID, err = stored.ReadReference(access, f.record.Parents[0]); err != nil || f.StaysInPack {
 		return packlist.NoLocation, expectedID, err
 	}
 	ordinals := f.locator.listNearestCandidates(storedpack.GetKey(&expectedID), stored.File.Tag)

@@ -82,22 +82,39 @@ func (l *Locator) locateInRun(access *blockcache.Access, covered packlist.Covere
 }
 
 // LocateOldCommits records the locations that the routing index has for those of ids that are commits or tags. It skips the IDs that a filter matches.
-func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) error {
-	commits := l.ForCommits()
-	commits.readAheadRuns(ctx, len(ids))
+func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) (isFound []bool, _ error) {
+	commits, isFound := l.ForCommits(), make([]bool, len(ids))
 	var row storedpack.Row
 	var detached detachedPacks
 	err := l.index.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
 		if len(l.index.Packs.ListFilterMatches(storedpack.GetKey(&ids[index]))) > 0 {
 			return nil
 		}
-		at, err := commits.locateCovered(access, &ids[index], &row)
+		at, err := commits.locateCovered(access, &ids[index], nil)
 		if at != packlist.NoLocation {
+			graphErr := l.requireSmallGraph(access, at)
+			if at, err = commits.locateCovered(access, &ids[index], &row); cmp.Or(err, graphErr) != nil {
+				return detached.absorbError(cmp.Or(err, graphErr))
+			}
+		}
+		if isFound[index] = at != packlist.NoLocation; isFound[index] {
 			l.commitLocations.Store(ids[index], at)
 		}
 		return detached.absorbError(err)
 	})
-	return cmp.Or(err, detached.getError())
+	return isFound, cmp.Or(err, detached.getError())
+}
+
+// maxEarlyGraphBytes covers the commit graph of about 10,000 pushes.
+const maxEarlyGraphBytes = 1 << 20
+
+// requireSmallGraph saves the three dependent reads of a commit's record and parents.
+func (l *Locator) requireSmallGraph(access *blockcache.Access, at packlist.Location) error {
+	stored, _, err := l.index.OpenLocation(at)
+	if err != nil || stored.GetGraphSpan().Length > maxEarlyGraphBytes {
+		return err
+	}
+	return access.Require(stored.GetGraphSpan())
 }
 
 // locateCoveredCommit is locateCovered on speculation. Few trees and blobs that a request needs are only in
@@ -110,7 +127,7 @@ func (l *Locator) locateCoveredCommit(access *blockcache.Access, id *object.ID, 
 }
 
 // minKeysPerChunk is the number of keys of a batch for each chunk of a table, from which whole chunks save most of its requests.
-const minKeysPerChunk = 8
+const minKeysPerChunk = 16
 
 // readAheadRuns starts to load the tables that keyCount keys would read almost whole, as far as the pins hold them.
 func (l *Locator) readAheadRuns(ctx context.Context, keyCount int) {

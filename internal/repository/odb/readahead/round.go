@@ -38,6 +38,8 @@ type Round struct {
 	MissedPacks []*storedpack.Pack
 	// IsQuiet reports that few packs are live, and that they are rarely replaced.
 	IsQuiet bool
+	// IsCovered, unless nil, is packlist.List.IsCovered. A search needs no lookup table of such a pack.
+	IsCovered func(ordinal int) bool
 	// ReadsUploadEnds omits the middle of an upload, which holds its blobs, unless that is missed.
 	ReadsUploadEnds bool
 	// UnrelatedRoundCount is the number of earlier rounds that say nothing about the use of a segment.
@@ -118,7 +120,7 @@ func getEnclosingSpan(round *Round, stored *storedpack.Pack, miss blockcache.Spa
 	case round.Index == 0:
 	case miss.Overlaps(stored.GetLookupSpan()) && !round.CanRetainTables:
 		// A lookup misses in all tables, and each would be evicted before its next use.
-	case stored.IsMerged() && miss.Overlaps(index) && index.Length <= maxSectionBytes:
+	case stored.IsMerged() && miss.Overlaps(index) && index.Length <= maxSectionBytes && (round.IsCovered == nil || !round.IsCovered(stored.File.Tag)):
 		return index
 	case miss.Overlaps(stored.GetLookupSpan()):
 		return stored.GetLookupSpan()
