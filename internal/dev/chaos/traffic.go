@@ -29,7 +29,7 @@ const (
 	zipfExponent = 1.2
 	// One lifecycle client is added to each clientsPerLifecycleClient clients.
 	clientsPerLifecycleClient = 2
-	// One client that sends merges and idempotency keys is added to each clientsPerKeyedClient clients.
+	// One client that sends merges and idempotency keys, and one that uses a merge queue, are added to each clientsPerKeyedClient clients.
 	clientsPerKeyedClient    = 8
 	maxParallelVerifications = 64
 )
@@ -102,6 +102,7 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	}
 	for index := range 1 + t.options.ClientCount/clientsPerKeyedClient {
 		clients.Go(func() { t.newClient(2*t.options.ClientCount+index).runKeyedWrites(ctx, stop) })
+		clients.Go(func() { t.newClient(3*t.options.ClientCount+index).runQueues(ctx, stop) })
 	}
 	clients.Wait()
 	t.lastGeneration = t.getGeneration()
