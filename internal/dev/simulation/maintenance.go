@@ -69,7 +69,7 @@ func (c *client) compactDuringPruning(ctx context.Context) {
 				policy.Exhaustive = true
 				pruner.collectWithPolicy(withRequestHook(ctx, delayRetirement), policy)
 			})
-			<-pruning.Done()
+			ctxtime.Sleep(pruning, completionTimeout/2) // If the pack is that of a split, the pruning may wait for its memory.
 		}
 	}))
 }
