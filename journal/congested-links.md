@@ -48,7 +48,7 @@ but a push has about nine bases: nine more GETs on every cold instance, also for
 ## The hints that an update writes
 
 The uploads above the newest layer now have their own hint, so that of the layers changes only with each eighth update. 300 updates of about 18 KB each wrote 83 KB of the former, 72 KB of the latter and 36 KB of the base's hint per update.
-Not hinting the uploads would cost a round to every cold push on the newest commit. A cold instance now sends four GETs for hints, where it sent two.
+Not hinting the uploads would cost a round to every cold push on the newest commit. A cold instance now sends four GETs for hints, where it sent two, and one while the store throttles it.
 
 ## What remains
 

@@ -149,6 +149,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Stopping:       stopping,
 		}),
 		Metrics:         running.metrics.NewHandler(),
+		CheckSlowness:   running.Logs.CheckSlowness,
 		StoreMonitor:    &running.storeMonitor,
 		EnableProfiling: c.Pprof,
 		TLS:             loaded.tls,

@@ -56,6 +56,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, end
 		return nil, err
 	}
 	running.metrics.AddBudget(running.budget)
+	running.metrics.AddSlowness(running.Logs.IsSlow)
 	running.metrics.AddClock(running.Clock)
 	running.metrics.AddCaches(running.Objects, running.Repositories)
 	running.metrics.AddMaintenance(running.Maintainer.GetStats)

@@ -141,6 +141,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 	options.OnSlotWon = func(name reponame.Name, record *repostate.SlotRecord, state *repostate.State) {
 		if n.CompactsInBackground.Load() {
 			n.Maintainer.ObserveWonSlot(name, state)
+			n.Maintainer.AdoptDeclinedMerges(name, record, state)
 		}
 		n.Queues.ObserveWonSlot(name, record, state)
 		if n.Webhooks != nil {

@@ -15,8 +15,8 @@ const (
 	pingInterval = 150 * time.Millisecond
 	// slowPeriod is how long every check sends a request after the answer to one took longer than SilenceTimeout.
 	slowPeriod = 10 * time.Second
-	// pingKey never exists.
-	pingKey = probeDirectory + "ping"
+	// PingKey never exists.
+	PingKey = probeDirectory + "ping"
 )
 
 // Monitor tells whether a store is reachable. Any answer to any request proves
@@ -113,7 +113,7 @@ func (m *Monitor) startPing() {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*SilenceTimeout)
 		defer cancel()
 		sentAt := time.Now()
-		if _, err := m.store.Get(ctx, pingKey, Range{}); isConclusive(err) && time.Since(sentAt) > SilenceTimeout {
+		if _, err := m.store.Get(ctx, PingKey, Range{}); isConclusive(err) && time.Since(sentAt) > SilenceTimeout {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.slowUntil = time.Now().Add(slowPeriod)

@@ -66,10 +66,15 @@ func (l *TipLoader) loadHints(ctx context.Context, load *tipLoad) {
 	var secondRead sync.WaitGroup
 	secondContext, cancelSecondRead := context.WithCancel(ctx)
 	defer cancelSecondRead()
-	secondRead.Go(func() {
-		panicguard.RunPrefetch(func() { secondRange = l.readHint(secondContext, keys.TipHint, firstRangeBytes, maxHintBytes) })
-	})
-	firstRange, isUsable := l.loadFirstRanges(ctx)
+	kinds := keys.HintKinds
+	if l.log.Runtime.IsStoreOverloaded() { // Most repositories have nothing else.
+		kinds = []keys.HintKind{keys.TipHint}
+	} else {
+		secondRead.Go(func() {
+			panicguard.RunPrefetch(func() { secondRange = l.readHint(secondContext, keys.TipHint, firstRangeBytes, maxHintBytes) })
+		})
+	}
+	firstRange, isUsable := l.loadFirstRanges(ctx, kinds)
 	header, err := tiphint.DecodeHeader(firstRange)
 	hasWholeIndex := header.EntriesOffset > 0 && header.EntriesOffset <= firstRangeBytes
 	if err != nil || len(firstRange) < firstRangeBytes || hasWholeIndex && !isUsable {
@@ -91,10 +96,10 @@ func (l *TipLoader) loadHints(ctx context.Context, load *tipLoad) {
 	}
 }
 
-// loadFirstRanges caches the upper hints and the first range of the tip hint, which it returns.
-func (l *TipLoader) loadFirstRanges(ctx context.Context) (firstRange []byte, isUsable bool) {
+// loadFirstRanges caches the hints of kinds. Of the tip hint it reads only the first range, which it returns.
+func (l *TipLoader) loadFirstRanges(ctx context.Context, kinds []keys.HintKind) (firstRange []byte, isUsable bool) {
 	var loads sync.WaitGroup
-	for _, kind := range keys.HintKinds {
+	for _, kind := range kinds {
 		load := func() { l.cacheHint(ctx, l.readHint(ctx, kind, 0, maxHintBytes)) }
 		if kind == keys.TipHint {
 			load = func() {

@@ -50,7 +50,7 @@ func (c *Compactor) ObserveResult(name reponame.Name, result repolog.Result) {
 		c.startWatcher(name, state, plan)
 	}
 	for _, group := range plan.groups {
-		if owner := group.findOwnerPack(state); owner != nil && owner.Key == result.Pack.Key {
+		if owner := group.findOwnerPack(state); owner != nil && replaceSlowOwner(owner, result.Record) == result.Pack.Key {
 			c.scheduleMerge(name, group)
 		}
 	}

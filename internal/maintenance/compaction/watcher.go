@@ -80,6 +80,10 @@ func (w *watcher) watchRepository(ctx context.Context) error {
 		if cached := repo.Log.NewCursor().State; cached.Slot > 0 && !w.needsWatcher(w.planCompaction(cached)) {
 			return nil
 		}
+		if repo.Log.Runtime.Speed.IsSlow() {
+			hasRunJob = false
+			continue
+		}
 		state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return err

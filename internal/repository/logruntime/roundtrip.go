@@ -85,6 +85,9 @@ func (r *Runtime) MeterStore(store objstore.Store) objstore.Store {
 		response, err := send(ctx)
 		isAnswered := err == nil || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrExists)
 		if isAnswered && len(response.Data) <= maxSampledSize {
+			if request.Kind == objstore.KindGet {
+				r.Speed.addSample(time.Since(sentAt))
+			}
 			if request.Kind == objstore.KindGet && time.Since(sentAt) > minStalledReadTime {
 				r.ObserveOverload()
 			}

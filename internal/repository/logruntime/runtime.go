@@ -18,6 +18,7 @@ type Runtime struct {
 	Logger *slog.Logger
 	// ReadWallClock gives the timestamps of slots and the age of uploads.
 	ReadWallClock func() time.Time
+	Speed         SpeedMonitor
 	latency       latencyMeter
 	// overloadedAt is nil until ObserveOverload.
 	overloadedAt atomic.Pointer[time.Time]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -41,6 +42,7 @@ type Process struct {
 	GetLatency func() commitpolicy.Latency
 	// IsStoreOverloaded reports whether speculative reads should be omitted.
 	IsStoreOverloaded func() bool
+	Speed             *logruntime.SpeedMonitor
 }
 
 // Client holds what the Writers of one process share.

@@ -56,6 +56,7 @@ func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation,
 		checkAccess = func(context.Context) error { return nil }
 	}
 	applied, check := w.getState(), w.guard.StartVerdictCheck(operation.Push != nil)
+	operation.IsFromSlowInstance = operation.Pack != nil && w.client.process.Speed.IsSlow()
 	operation.Position = new(applied.GetPosition())
 	manifest := w.client.encodeManifest(&operation)
 	body := newUploadBody(storedPack, manifest)

@@ -37,6 +37,7 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	if len(record.Decisions) == 0 && !planned.precedesSlowSlot {
 		return false, nil
 	}
+	record.ReadLatencyMilliseconds = toMilliseconds(w.client.process.Speed.GetLatency())
 	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
 	if latest := w.client.options.StoreClock.ReadLatestTime(); latest.Sub(record.Time.ToTime()) > objstore.MaxClockSkew {
 		record.LatestTime = repostate.NewTimestamp(latest)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	cryptorand "crypto/rand"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -60,6 +61,8 @@ type Client struct {
 	bucket  objstore.Store
 	readers logreader.Client
 	writers *logwriter.Client
+	// speedProbedAt is nil until CheckSlowness sends a read.
+	speedProbedAt atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client for the logs in store.
@@ -85,7 +88,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 	client.bucket = runtime.MeterStore(unmeteredBucket)
 	process := logwriter.Process{
 		StartTask: runtime.StartTask, ReadRandom: runtime.ReadRandom, DrawRandom: runtime.DrawRandom,
-		GetLatency: runtime.GetLatency, IsStoreOverloaded: runtime.IsStoreOverloaded,
+		GetLatency: runtime.GetLatency, IsStoreOverloaded: runtime.IsStoreOverloaded, Speed: &runtime.Speed,
 	}
 	client.writers = logwriter.NewClient(unmeteredBucket, process, logwriter.Options{
 		Strategy: options.Strategy, Tuning: options.Tuning, ManifestInBodyOnly: options.ManifestInBodyOnly, IsShortLived: options.IsShortLived,

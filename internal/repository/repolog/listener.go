@@ -1,6 +1,8 @@
 package repolog
 
 import (
+	"time"
+
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -15,8 +17,12 @@ func (s slotListener) HandleRecord(previous *repostate.State, record *repostate.
 		s.log.recordHandler(record)
 	}
 	s.log.Writer.DeliverVerdicts(previous, record, state)
+	isOwn := s.log.Writer.IsOwnSlot(record.Stamp)
+	if !isOwn {
+		s.log.Runtime.ObserveWriter(time.Duration(record.ReadLatencyMilliseconds)*time.Millisecond, record.Time.ToTime())
+	}
 	switch {
-	case s.log.Writer.IsOwnSlot(record.Stamp):
+	case isOwn:
 		return func() { s.handleSlotWon(previous, record, state) }
 	case record.Slot == s.log.Writer.GetProposedSlot():
 		return s.log.client.options.OnRaceLost

@@ -85,7 +85,7 @@ func (o *Operation) fitsPushForm() bool {
 	return len(o.Push.Options)+len(o.Push.RetainedIDs) == 0 && o.Push.Configure == nil && !o.Push.DependsOnSettings && !o.Push.ChecksPeeledTags &&
 		*o == Operation{
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
-			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
+			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID, IsFromSlowInstance: o.IsFromSlowInstance,
 		} &&
 		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 &&
 		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil && pack.Route == Route{}
@@ -149,6 +149,7 @@ const (
 	flagRefQuota
 	flagTrustedBranches
 	flagKeptHead
+	flagSlowInstance
 	flagLimit
 )
 
@@ -178,13 +179,16 @@ func (w *fieldWriter) writeRequest(operation *Operation) {
 		flags |= flagKeptHead
 		fields.writeBytes(keptHead.Bytes())
 	}
+	if operation.IsFromSlowInstance {
+		flags |= flagSlowInstance
+	}
 	w.writeInteger(flags)
 	w.data = append(w.data, fields.data...)
 }
 
 func (r *fieldReader) readRequest(operation *Operation) {
 	flags := r.readEnumeration(flagLimit - 1)
-	operation.IsRefLimited = flags&flagRefLimited != 0
+	operation.IsRefLimited, operation.IsFromSlowInstance = flags&flagRefLimited != 0, flags&flagSlowInstance != 0
 	if flags&flagObservedAt != 0 {
 		operation.ObservedAt = new(r.readInteger(math.MaxUint64))
 	}

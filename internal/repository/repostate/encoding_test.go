@@ -80,18 +80,18 @@ func TestUnknownFieldIsRefusedAsALaterFormat(t *testing.T) {
 func TestUnknownFormFlagOrCodeIsRefusedAsALaterFormat(t *testing.T) {
 	operation := newPush(newUpdate("main", 0, 1))
 	operation.Pack = &Pack{Key: "pack"}
-	for name, extendDecisions := range map[string]func([]byte){
-		"form":         func(decisions []byte) { decisions[1] = formRefLookups + 1 },
-		"request flag": func(decisions []byte) { decisions[len(decisions)-1] = flagLimit },
+	for name, extendDecisions := range map[string]func([]byte) []byte{
+		"form":         func(decisions []byte) []byte { return slices.Replace(decisions, 1, 2, formRefLookups+1) },
+		"request flag": func(decisions []byte) []byte { return binary.AppendUvarint(decisions[:len(decisions)-1], flagLimit) },
 	} {
 		decisions, err := DecisionList{{Operation: &operation}}.MarshalBinary()
 		require.NoError(t, err)
-		extendDecisions(decisions)
+		decisions = extendDecisions(decisions)
 		_, err = DecodeRecord(encodeFrame(recordMagic, map[int]any{1: 1, 3: decisions}), 1)
 		requireLaterFormat(t, err, name)
 	}
 	inline := EncodeInlineManifest(&operation, true)
-	inline[len(inline)-crc32.Size-1] = flagLimit
+	inline = append(binary.AppendUvarint(inline[:len(inline)-crc32.Size-1], flagLimit), make([]byte, crc32.Size)...)
 	_, err := DecodeInlineManifest(sealFrame(inline))
 	requireLaterFormat(t, err, "request flag in a key")
 

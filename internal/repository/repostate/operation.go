@@ -13,6 +13,8 @@ type Operation struct {
 	// IsRefLimited means that the requester may write only some refs. Such a requester
 	// neither chooses the default branch nor takes the name of a deleted repository.
 	IsRefLimited bool `cbor:"19,keyasint,omitempty"`
+	// IsFromSlowInstance leaves the merges that Pack completes to another instance. No rule reads it.
+	IsFromSlowInstance bool `cbor:"151,keyasint,omitempty"`
 	// RequestID, unless 0, makes the operation a Duplicate if a copy of its request was decided after ExpiredSlot.
 	RequestID   RequestID `cbor:"20,keyasint,omitempty"`
 	ExpiredSlot uint64    `cbor:"21,keyasint,omitempty"`

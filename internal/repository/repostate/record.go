@@ -41,6 +41,8 @@ type SlotRecord struct {
 	Decisions DecisionList `cbor:"3,keyasint"`
 	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
 	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
+	// ReadLatencyMilliseconds, unless 0, is how long the writer's last small reads took. No rule reads it.
+	ReadLatencyMilliseconds uint16 `cbor:"150,keyasint,omitempty"`
 	// PredecessorHash is the hash of the slot on which this one was written. It is zero in the first slot.
 	PredecessorHash SlotHash `cbor:"6,keyasint,omitzero"`
 	// IsPlaceholder means that the record only occupies the key of a lost slot. Readers stop at it.

@@ -39,7 +39,7 @@ func (s *Server) newOperationalEndpoints() *http.ServeMux {
 	return mux
 }
 
-// reportStoreReachability has status 200 also for a draining server, so that a
+// reportStoreReachability has status 200 also for a draining or slow server, so that a
 // load balancer does not abort its requests. The body tells the difference.
 func (s *Server) reportStoreReachability(response http.ResponseWriter, request *http.Request) {
 	maxAge, err := time.ParseDuration(cmp.Or(request.URL.Query().Get("max_age"), defaultMaxAnswerAge))
@@ -52,6 +52,8 @@ func (s *Server) reportStoreReachability(response http.ResponseWriter, request *
 		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 	case s.isDraining.Load():
 		_, _ = io.WriteString(response, "draining\n")
+	case s.options.CheckSlowness != nil && s.options.CheckSlowness():
+		_, _ = io.WriteString(response, "slow\n")
 	default:
 		_, _ = io.WriteString(response, "ok\n")
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	Metrics http.Handler
 	// StoreMonitor serves /storez.
 	StoreMonitor *objstore.Monitor
+	// CheckSlowness, unless nil, reports for /storez whether the instance is much slower than others.
+	CheckSlowness func() bool
 	// EnableProfiling serves /debug/pprof/, without authentication.
 	EnableProfiling bool
 	// TLS, if not nil, enables HTTPS and HTTP/2.

@@ -34,3 +34,13 @@ func (m *Metrics) ObserveSlotWon(record *repostate.SlotRecord) {
 
 // ObserveRaceLost counts a slot that another instance wrote first.
 func (m *Metrics) ObserveRaceLost() { m.log.lostRaces.Inc() }
+
+// AddSlowness exports whether the instance is much slower than the writers of its logs.
+func (m *Metrics) AddSlowness(isSlow func() bool) {
+	m.addGauge("instance_slow", "1 while this instance reads from the store much more slowly than the writers of its logs.", nil, func() int64 {
+		if isSlow() {
+			return 1
+		}
+		return 0
+	})
+}
