@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // connection is the objstore.Store of one instance: the bucket behind latency and faults.
@@ -35,7 +37,12 @@ func (c connection) Put(ctx context.Context, key string, body *io.SectionReader)
 		return err
 	}
 	c.simulation.runLocked(func() { c.simulation.model.observeWrite(ctx) })
-	return c.sendWrite(ctx, "put "+key, func(delivery) error { return c.simulation.bucket.putObject(key, data) })
+	return c.sendWrite(ctx, "put "+key, func(delivery) error {
+		if trace.GetCause(ctx) == trace.CauseRouting && strings.HasPrefix(key, keys.PacksRoot) {
+			c.simulation.bucket.model.isRoutingPart[key] = true
+		}
+		return c.simulation.bucket.putObject(key, data)
+	})
 }
 
 func (c connection) Create(ctx context.Context, key string, data []byte) error {

@@ -28,6 +28,8 @@ type model struct {
 
 	logs     map[reponame.Name]*logModel
 	isStored map[string]bool
+	// isRoutingPart holds the keys under packs/ that the routing index has written, which are no git packs.
+	isRoutingPart map[string]bool
 	// packs and uploads hold everything that was ever stored.
 	packs   map[string]packContent
 	uploads map[repostate.UploadID]keys.Upload
@@ -65,7 +67,7 @@ type logModel struct {
 func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *model {
 	m := &model{
 		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
-		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
+		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, isRoutingPart: map[string]bool{}, packs: map[string]packContent{},
 		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
 		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{}, lateWrites: map[string]lateWrite{},
 		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{}, isRenamed: map[operationKey]bool{},
@@ -106,8 +108,8 @@ func (m *model) observeNewObject(key string, data []byte) {
 		slot, _ := keys.ParseSlotKey(key)
 		m.observeSlot(m.logs[name], slot, data)
 	}
-	if _, isPack := keys.ParsePackKey(key); isPack && len(data) == 0 {
-		return // An upload marker. It holds no object, so a state that relied on it would fail the other checks.
+	if _, isPack := keys.ParsePackKey(key); isPack && (len(data) == 0 || m.isRoutingPart[key]) {
+		return // An upload marker or a part of a routing run. It holds no object, so a state that relied on it would fail the other checks.
 	}
 	if strings.HasSuffix(key, ".pack") {
 		content, err := m.objects.parsePack(data, objectSet{}, func(entry packEntry) (string, *gitObject) { return m.followPointer(key, entry) })
