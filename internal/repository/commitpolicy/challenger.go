@@ -48,10 +48,8 @@ func (c *challenger) chooseAction(s *step) *Action {
 		return s.prober.chooseProbe(s)
 	}
 	extension := max(time.Duration(s.tuning.TimeoutExtensionFactor)*s.Log.Mark.TimeoutExtension, s.Latency.toTimeout(s.tuning.MinTimeoutExtension))
-	mark := Mark{
-		IsCombining: true, IsTakeover: true, SlotInterval: s.getSlotInterval(),
-		TimeoutExtension: min(extension, s.tuning.MaxTimeoutExtension), LastShardedSlot: s.getLastShardedSlot(),
-	}
+	mark := s.newTakeoverMark()
+	mark.SlotInterval, mark.TimeoutExtension = s.getSlotInterval(), min(extension, s.tuning.MaxTimeoutExtension)
 	return &Action{Kind: Write, Slot: c.slot, Mark: mark}
 }
 

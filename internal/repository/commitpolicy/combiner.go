@@ -6,7 +6,7 @@ import (
 )
 
 // combiner is the role of an instance that writes the uploads of all instances into
-// slots. Its listings and writes overlap. It never writes an empty slot.
+// slots. Its listings and writes overlap. It writes an empty slot only to renew or end an exclusive period.
 type combiner struct {
 	lister lister
 	// startSlot is the slot at which the role began.
@@ -15,6 +15,10 @@ type combiner struct {
 	activeAt    time.Time
 	lastWriteAt time.Time
 	nextWriteAt time.Time
+	// isTentative means that the role began with an empty slot, and ends with the next one unless other uploads are found.
+	isTentative bool
+	// lastSlot is that of the write that ends the role, or 0.
+	lastSlot uint64
 }
 
 // newCombiner expects arrivalRate uploads per round trip. A listingLimit of 1 suits a start at which
@@ -26,11 +30,21 @@ func newCombiner(s *step, arrivalRate float64, listingLimit int) *combiner {
 	}
 }
 
+// newTentativeCombiner follows an empty claim. Its first write waits for the read-back anyway, so it chooses its mark just before that.
+func newTentativeCombiner(s *step) *combiner {
+	c := newCombiner(s, float64(1/s.tuning.MaxListingInterval), s.tuning.MaxConcurrentListings)
+	c.isTentative, c.nextWriteAt = true, s.Now.Add(s.ReadBackDuration-s.Latency.Read)
+	return c
+}
+
 // chooseSuccessor gives way to another combiner's batch. It outlasts takeovers: if the
 // store is slow for all, it is further ahead, and its listings and reads stay useful.
 func (c *combiner) chooseSuccessor(s *step) role {
 	if s.Log.Slot > c.startSlot && s.Log.isBatch() && !s.Log.IsOwn {
 		return &follower{}
+	}
+	if c.lastSlot > 0 && s.Log.Slot >= c.lastSlot {
+		return &contender{}
 	}
 	if s.inFlight.countKind(List) > 0 && s.hasWaitedTooLongSince(getLater(c.lister.lastEndAt, c.lastWriteAt)) { // A takeover needs no listing.
 		return &challenger{slot: s.Log.Slot + 1}
@@ -43,10 +57,14 @@ func (c *combiner) chooseAction(s *step) *Action {
 		c.activeAt = s.Now
 	}
 	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout+s.getIdleExtension()), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
-		if s.inFlight.countKind(List) > 0 {
+		switch {
+		case s.holdsPeriod() && s.canWrite():
+			return c.newLastWrite(s, true)
+		case s.inFlight.countKind(List) > 0, s.holdsPeriod():
 			return nil
+		default:
+			return &Action{Kind: Stop}
 		}
-		return &Action{Kind: Stop}
 	}
 	if action := c.chooseWrite(s); action != nil {
 		return action
@@ -82,15 +100,19 @@ func (c *combiner) handleResult(action *Action, result Result) {
 }
 
 func (c *combiner) chooseWrite(s *step) *Action {
-	if !s.canWrite() || s.Backlog.StoredCount+s.Queue.ReadyCount == 0 || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
+	isEmpty := s.Backlog.StoredCount+s.Queue.ReadyCount == 0
+	if !s.canWrite() || isEmpty && !s.isRenewalDue() || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
 		return nil
 	}
 	if s.Now.Before(c.nextWriteAt) {
 		s.wakeBy(c.nextWriteAt)
 		return nil
 	}
+	if c.isTentative && s.Log.Slot == c.startSlot && c.lister.hasListedWindow && s.Queue.FoundCount == 0 && s.Backlog.UploadingCount+s.Backlog.StoredCount <= 1 {
+		return c.newLastWrite(s, isEmpty)
+	}
 	mark := Mark{
-		IsCombining: true, IsEstablished: s.Log.Slot >= c.startSlot+s.tuning.EstablishedSlotCount,
+		ExclusivePeriod: s.getExclusivePeriod(), IsCombining: true, IsEstablished: s.Log.Slot >= c.startSlot+s.tuning.EstablishedSlotCount,
 		SlotInterval: s.getSlotInterval(), LastShardedSlot: s.getLastShardedSlot(),
 		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
 	}
@@ -102,7 +124,13 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	}
 	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
 		(c.isAtOnset(s) || float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read))
-	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
+	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated, IsEmpty: isEmpty}
+}
+
+// newLastWrite ends the role with a slot that states no exclusive period, so that no other instance waits for one.
+func (c *combiner) newLastWrite(s *step, isEmpty bool) *Action {
+	c.lastSlot = s.Log.Slot + 1
+	return &Action{Kind: Write, Slot: c.lastSlot, Mark: Mark{LastShardedSlot: s.getLastShardedSlot()}, IsEmpty: isEmpty}
 }
 
 // mustClaimRole reports whether other instances would read the same manifests unless a slot is written now.

@@ -11,6 +11,8 @@ type contender struct {
 	ranking *Ranking
 	// claimedSlot is that of the last write that claims the combiner's role, or 0.
 	claimedSlot uint64
+	// isClaimEmpty means that this write was sent beside the first upload, before any sign of another one.
+	isClaimEmpty bool
 	// rankedSlot is the slot that was next at the start of the last ranking.
 	rankedSlot uint64
 }
@@ -20,6 +22,9 @@ func (c *contender) chooseSuccessor(s *step) role {
 		return &follower{}
 	}
 	if s.Log.Slot == c.claimedSlot && s.Log.IsOwn && s.Log.Mark.IsTakeover {
+		if c.isClaimEmpty {
+			return newTentativeCombiner(s)
+		}
 		return newCombiner(s, s.tuning.MinDuplicatedRate, s.tuning.MaxConcurrentListings)
 	}
 	if s.isRankingOverdue() {
@@ -49,7 +54,10 @@ func (c *contender) chooseAction(s *step) *Action {
 	isRanking, isWriting := s.inFlight.countKind(Rank) > 0, s.inFlight.hasSlot(Write, s.Log.Slot+1)
 	isContended := c.lostRaceCount > 0 || !s.Log.IsOwn && s.isWithin(s.tuning.ContendedAge, s.Log.WrittenAt)
 	switch {
-	case s.Backlog.StoredCount == 0 && isRanking:
+	case s.Backlog.StoredCount == 0 && c.claimedSlot == 0 && s.canWrite() && s.expectsBurst():
+		c.claimedSlot, c.isClaimEmpty = s.Log.Slot+1, true
+		return &Action{Kind: Write, Slot: c.claimedSlot, Mark: s.newTakeoverMark(), IsEmpty: true}
+	case s.Backlog.StoredCount == 0 && (isRanking || isWriting && c.isClaimEmpty):
 		return nil
 	case s.Backlog.StoredCount == 0:
 		return &Action{Kind: Stop}
@@ -58,8 +66,8 @@ func (c *contender) chooseAction(s *step) *Action {
 	case s.Log.isBehind() && c.lostRaceCount == 0:
 		return s.prober.chooseProbe(s)
 	case c.claimsRole(s) && s.canWrite():
-		c.claimedSlot = s.Log.Slot + 1
-		return &Action{Kind: Write, Slot: c.claimedSlot, Mark: Mark{IsCombining: true, IsTakeover: true, LastShardedSlot: s.getLastShardedSlot()}}
+		c.claimedSlot, c.isClaimEmpty = s.Log.Slot+1, false
+		return &Action{Kind: Write, Slot: c.claimedSlot, Mark: s.newTakeoverMark()}
 	case c.claimsRole(s):
 		return s.prober.chooseProbe(s)
 	case c.ranking == nil && !isRanking && !isWriting && (isContended || s.suspectsContention()),

@@ -34,6 +34,8 @@ func (f *follower) chooseSuccessor(s *step) role {
 	switch {
 	case s.Backlog.StoredCount == 0 || s.Log.isBehind():
 		return nil
+	case s.Log.isResignation() && f.deferredAt.Before(s.Log.WrittenAt):
+		return &contender{}
 	case f.hasTimedOut(s):
 		return &challenger{slot: s.Log.Slot + 1, origin: *f}
 	case !s.Log.Mark.IsCombining && s.Log.WrittenAt.Sub(getLater(f.deferredAt, s.Backlog.Since)) > s.Latency.toTimeout(s.tuning.getMaxPickupTime()):

@@ -15,8 +15,10 @@ type Observation struct {
 	ListingsAreSerial bool
 	// IsStoreOverloaded is true for some seconds after the store has throttled or stalled a read of any repository. No probe is then repeated or speculative.
 	IsStoreOverloaded bool
-	// ReadBackDuration is how long a Write waits after the slot before it was applied, on a store that may overwrite that slot.
+	// ReadBackDuration is how long a Write waits after the slot before it was applied, if the store may overwrite that slot.
 	ReadBackDuration time.Duration
+	// UsesExclusivePeriods is true on a store that may overwrite a slot, unless the process is about to exit.
+	UsesExclusivePeriods bool
 	// Jitter is uniformly random from 0 to 1. It differs between instances, and changes with Log.Slot.
 	// It is 0 on a store where the losers of a race delay nobody.
 	Jitter float64
@@ -30,6 +32,8 @@ type Log struct {
 	Mark Mark
 	// IsOwn reports that this instance wrote Slot.
 	IsOwn bool
+	// IsUncontested reports that Slot was sent within the exclusive period of its predecessor.
+	IsUncontested bool
 	// WrittenAt estimates when the write of Slot was sent.
 	WrittenAt time.Time
 	// FreshAt is when the last request was sent that found no slot after Head.
@@ -59,6 +63,8 @@ type Mark struct {
 	TimeoutExtension time.Duration
 	// LastShardedSlot, unless 0, is the last slot that told pushers to spread their uploads over all shards.
 	LastShardedSlot uint64
+	// ExclusivePeriod, unless 0, is the time in which no other instance writes the next slot. The log adds the read-back of this one.
+	ExclusivePeriod time.Duration
 }
 
 // Backlog describes the instance's own uploads that have no verdict.
@@ -68,6 +74,8 @@ type Backlog struct {
 	Since time.Time
 	// HasPush is false if all the stored ones are maintenance or administration.
 	HasPush bool
+	// HasUploadingPush reports that a small push is being uploaded.
+	HasUploadingPush bool
 }
 
 // Queue describes the uploads of other instances that listings have found.

@@ -45,6 +45,8 @@ type Action struct {
 	Slot  uint64
 	// Mark is what the written slot states.
 	Mark Mark
+	// IsEmpty makes Write create its slot for the Mark alone, without any decision.
+	IsEmpty bool
 	// IsDuplicated makes Write send two equal requests at once.
 	IsDuplicated bool
 	Ranges       []ExpiryRange

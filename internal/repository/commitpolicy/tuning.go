@@ -65,6 +65,8 @@ type Tuning struct {
 	EstablishedExtension RoundTrips
 	// MinCombinerIdleTimeout covers cold followers, which overestimate the round trip of a fast store.
 	MinCombinerIdleTimeout time.Duration
+	// The exclusive period of a slot is FollowedAge, at least MinCombinerIdleTimeout and at most MaxExclusivePeriod.
+	MaxExclusivePeriod time.Duration
 	// A combiner lists once per arriving upload, within these bounds.
 	MinListingInterval, MaxListingInterval RoundTrips
 	// MaxConcurrentListings bounds the requests to a store that has stopped answering.
@@ -116,7 +118,7 @@ func NewDefaultTuning() *Tuning {
 		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, MaxBatchWait: 5 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7, EstablishedSlotCount: 8, EstablishedExtension: 8, MinCombinerIdleTimeout: 100 * time.Millisecond,
-		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
+		MaxExclusivePeriod: 500 * time.Millisecond, MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,

@@ -21,13 +21,15 @@ const MaxDetachedSlotCount = 2
 type slotEvidence struct {
 	appliedSlot
 	isFromCheckpoint bool
+	// keepsRefs means that the slot has accepted no operation.
+	keepsRefs bool
+	// superseded is closed once a later slot is applied. It is nil for a slot that is not applied.
+	superseded chan struct{}
 	// epoch is 0 if the slot came from a copy.
 	epoch                 Epoch
 	appliedAt, receivedAt time.Time
 	// successorEpoch starts when the next slot is applied, suspectEpoch when the slot becomes suspect, and readBackEpoch once the racing writes have ended.
 	successorEpoch, suspectEpoch, readBackEpoch Epoch
-	// checkpointEpoch starts when a stored checkpoint supplies the slot, and is otherwise 0. The writer of that has waited for the racing writes.
-	checkpointEpoch Epoch
 	// listedETag is empty until a listing shows the slot.
 	listedETag string
 	// pendingRead is the newest read in flight, or nil.
@@ -59,6 +61,9 @@ type evidenceTracker struct {
 func (t *evidenceTracker) addSlot(added *slotEvidence, isReset bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if added.superseded = make(chan struct{}); t.window[0] != nil {
+		close(t.window[0].superseded)
+	}
 	if newEpoch, last := t.log.startEpoch(), t.window[0]; last != nil && last.slot+1 == added.slot && !isReset {
 		last.successorEpoch = newEpoch
 	} else {

@@ -19,15 +19,25 @@ func (c *VerdictChecks) AwaitFinalSlot(ctx context.Context, slot uint64, stamp r
 		evidence = &slotEvidence{appliedSlot: applied, appliedAt: time.Now()}
 	}
 	defer trace.StartWait(ctx, trace.PhaseSync)()
-	if evidence.checkpointEpoch > 0 && c.log.getProfile().MayOverwrite {
-		return c.evidence.startConfirmation(evidence.checkpointEpoch, evidence)(ctx)
-	}
 	return c.evidence.readBack(ctx, evidence)
+}
+
+// AwaitFinalRefs is AwaitFinalSlot for an answer that shows refs, but no slot number. A slot that accepts no operation has the refs of
+// its predecessor, which is final. They are the newest until a slot that has replaced it is read back, which takes the read-back delay.
+func (c *VerdictChecks) AwaitFinalRefs(ctx context.Context, slot uint64, stamp repostate.Stamp) error {
+	if last := c.evidence.findSlotToReadBack(slot); last != nil && last.stamp == stamp && last.keepsRefs {
+		if _, remainingDelay := c.evidence.beginReadBack(last); remainingDelay > 0 {
+			return nil
+		}
+	}
+	return c.AwaitFinalSlot(ctx, slot, stamp)
 }
 
 // StartReadBack sends the read of AwaitFinalSlot in advance, if slot is the last applied one and that of a stored checkpoint.
 func (c *ReadChecks) StartReadBack(slot uint64) {
-	if last := c.evidence.findSlotToReadBack(slot); last != nil && last.checkpointEpoch > 0 {
-		c.evidence.startConfirmation(last.checkpointEpoch, last)
+	if last := c.evidence.findSlotToReadBack(slot); last != nil && last.isFromCheckpoint {
+		if epoch, _ := c.evidence.beginReadBack(last); epoch > 0 {
+			c.evidence.startConfirmation(epoch, last)
+		}
 	}
 }

@@ -5,7 +5,7 @@
 //	loses writes in a restart or a restore  every one                     suspects.go, pack.go
 //	loses writes and fails no request       MayLoseWrites, MayOverwrite   evidence.go, gap.go
 //	damages a stored slot                   the same                      damage.go
-//	ignores the condition of a write        MayOverwrite                  overwrite.go
+//	ignores the condition of a write        MayOverwrite                  overwrite.go, exclusive.go
 package logguard
 
 import (

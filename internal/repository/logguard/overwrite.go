@@ -15,6 +15,7 @@ import (
 // Some stores ignore the condition of a write if they fail to read the existing object. On those, a writer needs a recent
 // proof that its slot is absent, and a slot is read back after the writes that raced with it. No verdict, next slot or
 // checkpoint relies on it before. That narrows the defect to a write that is delayed for longer. See journal/bugs/minio-slot-overwritten.md.
+// An uncontested slot needs neither the proof nor the read-back: see exclusive.go.
 
 const (
 	maxAbsenceProofAge logruntime.RoundTrips = 1.5
@@ -25,8 +26,8 @@ const (
 	readBackLatencyCount = 2
 	// readBackMargin adds to that delay what a race adds to a write: MinIO polls for the key's lock at intervals of up to 50 ms.
 	readBackMargin = 100 * time.Millisecond
-	// A slot with a listed age of minUncontestedAge has no racing write. It exceeds the skew that objstore.Clock leaves uncorrected.
-	minUncontestedAge = time.Minute
+	// A slot with a listed age of minOldSlotAge has no racing write and no exclusive period. It exceeds the skew that objstore.Clock leaves uncorrected.
+	minOldSlotAge = time.Minute
 )
 
 // absenceProof records a read that has found no slot.
@@ -65,11 +66,12 @@ func (p *absenceProver) requestProof(ctx context.Context, slot uint64) {
 	}
 }
 
-// checkAbsence applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
-func (p *absenceProver) checkAbsence(ctx context.Context, slot uint64) error {
+// checkAbsence applies slot and returns objstore.ErrExists if a store that may overwrite it has it. No read before minProofTime counts.
+func (p *absenceProver) checkAbsence(ctx context.Context, slot uint64, minProofTime time.Time) error {
 	head, freshAt := p.reader.GetHead()
 	isRecent := func(sentAt, receivedAt time.Time) bool {
-		return p.log.runtime.GetAge(sentAt) <= maxAbsenceProofAge && (time.Since(sentAt) <= readBackMargin || time.Since(receivedAt) <= maxIdleProofAge)
+		return !sentAt.Before(minProofTime) && p.log.runtime.GetAge(sentAt) <= maxAbsenceProofAge &&
+			(time.Since(sentAt) <= readBackMargin || time.Since(receivedAt) <= maxIdleProofAge)
 	}
 	proof := p.proof.Load()
 	isProven := isRecent(freshAt, freshAt) || proof != nil && proof.slot <= slot && isRecent(proof.sentAt, proof.receivedAt)
@@ -114,7 +116,7 @@ func (t *evidenceTracker) beginReadBack(evidence *slotEvidence) (_ Epoch, remain
 	defer t.mutex.Unlock()
 	if evidence.readBackEpoch == 0 {
 		remainingDelay = t.log.getReadBackDelay() - time.Since(evidence.appliedAt)
-		if remainingDelay > 0 && !t.log.isListedAsUncontested(evidence.slot) {
+		if remainingDelay > 0 && !t.log.isListedAsOld(evidence.slot) {
 			return 0, remainingDelay
 		}
 		evidence.readBackEpoch = t.log.startEpoch()
@@ -122,13 +124,13 @@ func (t *evidenceTracker) beginReadBack(evidence *slotEvidence) (_ Epoch, remain
 	return evidence.readBackEpoch, 0
 }
 
-func (l *guardedLog) isListedAsUncontested(slot uint64) bool {
+func (l *guardedLog) isListedAsOld(slot uint64) bool {
 	listed := l.listedSlots.Load()
 	if listed == nil {
 		return false
 	}
 	info, isListed := listed.slots[slot]
-	return isListed && l.runtime.ReadWallClock().Sub(info.ModifiedAt) >= minUncontestedAge
+	return isListed && l.runtime.ReadWallClock().Sub(info.ModifiedAt) >= minOldSlotAge
 }
 
 // awaitReadBackEpoch is beginReadBack, but waits for the delay.
@@ -144,9 +146,14 @@ func (t *evidenceTracker) awaitReadBackEpoch(ctx context.Context, evidence *slot
 	}
 }
 
-// readBack reads the slot of evidence, which may be nil, again after the writes that raced with it, on a store that may overwrite it.
+// needsReadBack reports whether a racing write may have replaced the slot of evidence, which may be nil.
+func (l *guardedLog) needsReadBack(evidence *slotEvidence) bool {
+	return evidence != nil && l.getProfile().MayOverwrite && !evidence.stamp.IsUncontested
+}
+
+// readBack reads the slot of evidence again after the writes that raced with it, if it needsReadBack.
 func (t *evidenceTracker) readBack(ctx context.Context, evidence *slotEvidence) error {
-	if evidence == nil || !t.log.getProfile().MayOverwrite {
+	if !t.log.needsReadBack(evidence) {
 		return nil
 	}
 	epoch, err := t.awaitReadBackEpoch(ctx, evidence)
@@ -156,9 +163,9 @@ func (t *evidenceTracker) readBack(ctx context.Context, evidence *slotEvidence) 
 	return t.startConfirmation(epoch, evidence)(ctx)
 }
 
-// findSlotToReadBack returns the evidence of slot if that is the last applied one, on a store that may overwrite it. The writer of a later slot has read it back.
+// findSlotToReadBack returns the evidence of slot if that is the last applied one, and needsReadBack. The writer of a later slot has read it back.
 func (t *evidenceTracker) findSlotToReadBack(slot uint64) *slotEvidence {
-	if last := t.getWindow()[0]; last != nil && last.slot == slot && t.log.getProfile().MayOverwrite {
+	if last := t.getWindow()[0]; t.log.needsReadBack(last) && last.slot == slot {
 		return last
 	}
 	return nil
@@ -172,8 +179,14 @@ func (c *WriteChecks) GetReadBackDuration() time.Duration {
 	return c.log.getReadBackDelay() + c.log.runtime.GetLatency().Read
 }
 
-// AwaitReadBack returns once slot has been read back or has an applied successor. It proves the absence of that successor meanwhile.
-func (c *WriteChecks) AwaitReadBack(ctx context.Context, slot uint64) error {
+// AwaitFinalPredecessor returns once slot is final and another writer's exclusive period after it has ended,
+// or once it has an applied successor. It proves the absence of that successor beside the read-back.
+func (c *WriteChecks) AwaitFinalPredecessor(ctx context.Context, slot uint64) error {
+	if last := c.evidence.getWindow()[0]; last != nil && last.slot == slot && !c.periods.isLastProposal(last.appliedSlot) {
+		if _, err := c.periods.awaitPeriodEnd(ctx, last); err != nil {
+			return err
+		}
+	}
 	last := c.evidence.findSlotToReadBack(slot)
 	if last == nil {
 		return nil
@@ -183,7 +196,7 @@ func (c *WriteChecks) AwaitReadBack(ctx context.Context, slot uint64) error {
 		return err
 	}
 	reads := c.evidence.startReads([]*slotEvidence{last}, func(*slotEvidence) Epoch { return epoch })
-	if len(reads) > 0 {
+	if len(reads) > 0 && !c.periods.expectsUncontestedWrite(slot+1) {
 		c.absence.requestProof(ctx, slot+1)
 	}
 	return reads.awaitAll(ctx)

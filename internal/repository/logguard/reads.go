@@ -50,7 +50,7 @@ func (c *ReadChecks) ReplaceState(state *repostate.State) { c.log.state.Store(st
 
 // HandleState takes each applied state, in order. epoch is that of the request that showed its slot, or 0.
 func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromCheckpoint bool) {
-	c.log.state.Store(state)
+	previous := c.log.state.Swap(state)
 	if logstore.IsCheckpointDue(state) {
 		c.log.expectedCheckpointSlot.Store(state.Slot)
 	}
@@ -59,8 +59,10 @@ func (c *ReadChecks) HandleState(state *repostate.State, epoch Epoch, isFromChec
 	}
 	added := &slotEvidence{appliedSlot: getAppliedSlot(state), isFromCheckpoint: isFromCheckpoint, epoch: epoch, appliedAt: time.Now(), receivedAt: time.Now()}
 	isReset := state.LastReset.Slot == state.Slot
-	if isFromCheckpoint && !isReset { // A reader also applies a Reset like a checkpoint, although nobody has read it back.
-		added.checkpointEpoch = c.log.startEpoch()
+	added.keepsRefs = !isFromCheckpoint && !isReset && state.Sequence == previous.Sequence
+	// The writer of a checkpoint has waited for the racing writes. A Reset is applied like a checkpoint, although nobody has read it back.
+	if isFromCheckpoint && !isReset {
+		added.readBackEpoch = c.log.startEpoch()
 	}
 	c.evidence.addSlot(added, isReset)
 }

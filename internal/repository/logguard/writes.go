@@ -26,17 +26,20 @@ type WriteChecks struct {
 	log      *guardedLog
 	evidence *evidenceTracker
 	absence  *absenceProver
+	periods  *periodTracker
 }
 
 // NewWriteChecks returns the checks for the writes that follow the slots of reader.
 func (g *Guard) NewWriteChecks(reader SlotReader) *WriteChecks {
-	return &WriteChecks{log: g.log, evidence: g.evidence, absence: &absenceProver{log: g.log, reader: reader}}
+	return &WriteChecks{log: g.log, evidence: g.evidence, absence: &absenceProver{log: g.log, reader: reader}, periods: &periodTracker{log: g.log}}
 }
 
 // PrepareSlot starts the reads that may otherwise delay a write of slot, or that may show it to be detached.
 func (c *WriteChecks) PrepareSlot(slot uint64) {
 	c.renewEvidence()
-	c.absence.renewProof(slot)
+	if !c.periods.expectsUncontestedWrite(slot) {
+		c.absence.renewProof(slot)
+	}
 }
 
 func (c *WriteChecks) renewEvidence() {
@@ -67,9 +70,9 @@ func (c *WriteChecks) DuplicateAttachmentCheck() {
 	c.evidence.duplicateRead(c.evidence.getWindow()[MaxDetachedSlotCount-1], copyCount)
 }
 
-// GuardCreate calls create, which creates slot, and after its success apply, with the epoch of the write. It returns objstore.ErrExists
-// instead if it finds that slot or a later one. lastContactAt is when the store last answered a request on the log.
-func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactAt time.Time, create func(context.Context) error, apply func(Epoch)) error {
+// GuardCreate calls create, which creates the slot of proposal, and after its success apply, with the epoch of the write. It returns objstore.ErrExists
+// instead if it finds that slot or a later one, and may return ErrPeriodEnded. lastContactAt is when the store last answered a request on the log.
+func (c *WriteChecks) GuardCreate(ctx context.Context, proposal *Proposal, lastContactAt time.Time, create func(context.Context) error, apply func(Epoch)) error {
 	predecessor := c.evidence.getWindow()[0]
 	c.evidence.suspectAfterGap(predecessor, lastContactAt)
 	sentAt, epoch, unlock := time.Now(), c.log.getEpoch(), func() {}
@@ -77,14 +80,19 @@ func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactA
 	var checkedAt atomic.Pointer[time.Time]
 	err := checkEachAttempt(ctx, func(attemptContext context.Context) error {
 		sentAt = time.Now()
-		return create(objstore.WithWriteCheck(attemptContext, func() error { return c.absence.recheckAbsence(ctx, slot, *checkedAt.Load()) }))
+		return create(objstore.WithWriteCheck(attemptContext, func() error {
+			if proposal.stamp.IsUncontested {
+				return proposal.checkSendDeadline()
+			}
+			return c.absence.recheckAbsence(ctx, proposal.slot, *checkedAt.Load())
+		}))
 	}, func(ctx context.Context, failure error) (err error) {
 		unlock() // The check may wait for the exclusive lock.
-		if err = c.checkSlotWrite(ctx, slot, failure); err == nil {
+		if err = c.checkSlotWrite(ctx, proposal, failure); err == nil {
 			checkedAt.Store(new(time.Now()))
 			unlock, err = c.log.slotWrites.lockShared(ctx)
 		}
-		return cmp.Or(err, c.log.getError())
+		return cmp.Or(err, c.log.getError(), proposal.checkSendDeadline())
 	})
 	c.evidence.suspectAfterGap(predecessor, sentAt)
 	if err != nil {
@@ -99,8 +107,14 @@ func (c *WriteChecks) GuardCreate(ctx context.Context, slot uint64, lastContactA
 	return nil
 }
 
-// checkSlotWrite precedes each attempt to create slot. failure is that of the last attempt, or nil.
-func (c *WriteChecks) checkSlotWrite(ctx context.Context, slot uint64, failure error) error {
+// checkSlotWrite precedes each attempt to create the slot of proposal. failure is that of the last attempt, or nil.
+func (c *WriteChecks) checkSlotWrite(ctx context.Context, proposal *Proposal, failure error) (err error) {
+	slot, minProofTime := proposal.slot, time.Time{}
+	if last := c.evidence.getWindow()[0]; last != nil && last.slot+1 == slot && !proposal.followsOwnSlot {
+		if minProofTime, err = c.periods.awaitPeriodEnd(ctx, last); err != nil {
+			return err
+		}
+	}
 	if err := c.evidence.confirmSuspects(ctx); err != nil {
 		return err
 	}
@@ -109,7 +123,10 @@ func (c *WriteChecks) checkSlotWrite(ctx context.Context, slot uint64, failure e
 			return cmp.Or(err, objstore.ErrExists)
 		}
 	}
-	return c.absence.checkAbsence(ctx, slot)
+	if head, _ := c.absence.reader.GetHead(); proposal.stamp.IsUncontested && head < slot && failure == nil {
+		return nil
+	}
+	return c.absence.checkAbsence(ctx, slot, minProofTime)
 }
 
 // ListConfirmedLog precedes a checkpoint of lastSlot, which would hide a lost slot before it. It returns the top of the log.

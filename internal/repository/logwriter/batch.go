@@ -37,9 +37,9 @@ type batch struct {
 	mark      commitpolicy.Mark
 	// largeByteCount is the size of the manifests above maxSmallManifestSize.
 	largeByteCount int
-	// precedesSlowSlot means that the slot is written for its mark, even if it decides nothing.
-	precedesSlowSlot bool
-	isDuplicated     bool
+	// mayBeEmpty means that the slot is written for its mark, even if it decides nothing.
+	mayBeEmpty   bool
+	isDuplicated bool
 }
 
 func (b *batch) listProposals() []repostate.Proposal {
@@ -61,6 +61,9 @@ func fitsLargeManifestLimit(heldByteCount, size int) bool {
 
 // planBatch returns the batch for action, which is a Write of the slot after state.
 func (d *driver) planBatch(action *commitpolicy.Action, state *repostate.State) batch {
+	if action.IsEmpty {
+		return batch{mark: action.Mark, mayBeEmpty: true}
+	}
 	d.queue.ready = slices.DeleteFunc(d.queue.ready, d.hasReplacedAnchor)
 	proposals := slices.Concat(d.listBacklog(), d.queue.ready)
 	planned := batch{mark: action.Mark, isDuplicated: action.IsDuplicated}
@@ -83,7 +86,7 @@ func (d *driver) planBatch(action *commitpolicy.Action, state *repostate.State) 
 	extension := max(time.Duration(planned.largeByteCount)*slotTimePerByte, 2*d.lostSlowSlotDuration, action.Mark.TimeoutExtension)
 	planned.mark.IsCombining, planned.mark.IsTakeover = true, false
 	planned.mark.TimeoutExtension = min(extension, d.client.options.Tuning.MaxTimeoutExtension)
-	return batch{proposals: slices.DeleteFunc(planned.proposals, isLargeProposal), mark: planned.mark, precedesSlowSlot: true}
+	return batch{proposals: slices.DeleteFunc(planned.proposals, isLargeProposal), mark: planned.mark, mayBeEmpty: true}
 }
 
 // limitLargeProposals returns proposals without the newest large ones that exceed the limit, and the size of the other large ones.

@@ -27,7 +27,7 @@ type driver struct {
 	policy commitpolicy.Policy
 	// failure is the first error of an action of policy.
 	failure error
-	// extendingSlot is the last slot that was proposed with batch.precedesSlowSlot.
+	// extendingSlot is the last slot that was proposed to extend the timeouts before a slow one.
 	extendingSlot uint64
 	// lostSlowSlotDuration is how long the last slow slot took if it lost its race, and otherwise 0.
 	lostSlowSlotDuration time.Duration
@@ -66,13 +66,17 @@ func (d *driver) runPolicy(ctx context.Context) error {
 func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 	state, queue := current.State, d.queue.describe()
 	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled(keys.GetPrefix(keys.UploadsRoot, d.name))
+	readBackDuration := d.log.GetReadBackDuration()
+	if state.IsUncontested {
+		readBackDuration = 0
+	}
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.process.GetLatency(), Backlog: d.describeBacklog(), Queue: queue,
 		ProbesDelayWrites: d.store.GetProfile().LocksKeys, ListingsAreSerial: d.store.GetProfile().SerializesListings, Jitter: d.getJitter(state.Slot),
-		ReadBackDuration: d.log.GetReadBackDuration(), IsStoreOverloaded: d.client.process.IsStoreOverloaded(),
+		ReadBackDuration: readBackDuration, UsesExclusivePeriods: d.usesExclusivePeriods(), IsStoreOverloaded: d.client.process.IsStoreOverloaded(),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
-			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(),
+			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested,
 		},
 	}
 }
@@ -93,7 +97,7 @@ func (d *driver) startWrite(ctx context.Context, action *commitpolicy.Action, st
 	}
 	policy := d.policy
 	d.client.process.StartTask(func(context.Context) {
-		err := d.log.AwaitReadBack(ctx, state.Slot)
+		err := d.log.AwaitFinalPredecessor(ctx, state.Slot)
 		d.events.post(func() {
 			switch {
 			case policy != d.policy:

@@ -35,13 +35,13 @@ type Log interface {
 
 	// PrepareAppend starts the reads that would delay a write of slot.
 	PrepareAppend(slot uint64)
-	// AwaitReadBack returns once no racing write can replace slot, or its successor is applied. It must precede each write of that
-	// successor, unless GetReadBackDuration, its usual duration for a new slot, is 0.
-	AwaitReadBack(ctx context.Context, slot uint64) error
+	// AwaitFinalPredecessor returns once no racing write can replace slot and no other writer has an exclusive period after it, or its successor
+	// is applied. It must precede each write of that successor, unless GetReadBackDuration, its usual duration for a contested slot, is 0.
+	AwaitFinalPredecessor(ctx context.Context, slot uint64) error
 	GetReadBackDuration() time.Duration
 	// AwaitWritableSlot returns once the slot after state may be written, or is applied. With needsSync, it reads newer slots while it waits.
 	AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error
-	// AppendRecord tries to create the slot after state, with two requests if isDuplicated. It returns false and nil if the slot exists.
+	// AppendRecord tries to create the slot after state, with two requests if isDuplicated. It returns false and nil if the slot exists, or must be proposed again.
 	AppendRecord(ctx context.Context, state *repostate.State, record *repostate.SlotRecord, isDuplicated bool) (isWon bool, err error)
 }
 

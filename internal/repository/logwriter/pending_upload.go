@@ -49,6 +49,12 @@ type pendingUpload struct {
 	err    error
 }
 
+// isSmallPush reports whether p is a push whose upload takes about one round trip.
+func (p *pendingUpload) isSmallPush() bool {
+	operation := p.proposal.Operation
+	return operation.Push != nil && p.manifestSize <= maxSmallManifestSize && (operation.Pack == nil || operation.Pack.Size <= maxShardedSize)
+}
+
 // storeUpload stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64, checkAccess func(context.Context) error) (*pendingUpload, error) {
@@ -84,6 +90,11 @@ func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation,
 	}
 	pending := w.registerUpload(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window, check)
 	w.log.StartLookAhead()
+	if w.usesExclusivePeriods() && pending.isSmallPush() {
+		w.mutex.Lock()
+		w.startCommitterLocked()
+		w.mutex.Unlock()
+	}
 	if storedPack != nil {
 		pending.packSource = w.newPackSource(body, hash)
 	}
@@ -251,6 +262,7 @@ func (w *Writer) describeBacklog() (backlog commitpolicy.Backlog) {
 	for _, pending := range w.pendingUploads {
 		if pending.storedAt.IsZero() {
 			backlog.UploadingCount++
+			backlog.HasUploadingPush = backlog.HasUploadingPush || pending.isSmallPush()
 			continue
 		}
 		if backlog.StoredCount == 0 || pending.storedAt.Before(backlog.Since) {

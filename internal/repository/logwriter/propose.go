@@ -34,7 +34,7 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	if err != nil {
 		return false, err
 	}
-	if len(record.Decisions) == 0 && !planned.precedesSlowSlot {
+	if len(record.Decisions) == 0 && !planned.mayBeEmpty {
 		return false, nil
 	}
 	record.ReadLatencyMilliseconds = toMilliseconds(w.client.process.Speed.GetLatency())
@@ -68,7 +68,7 @@ func (w *Writer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 	return repostate.Stamp{
 		Time: repostate.NewTimestamp(w.client.options.ReadWallClock()), WriterID: w.writerID, Combining: mark.IsCombining, IsTakeover: mark.IsTakeover,
 		ListingIntervalMilliseconds: toMilliseconds(mark.ListingInterval), TimeoutExtensionMilliseconds: toMilliseconds(mark.TimeoutExtension),
-		LastShardedSlot: mark.LastShardedSlot, IsEstablished: mark.IsEstablished,
+		LastShardedSlot: mark.LastShardedSlot, IsEstablished: mark.IsEstablished, ExclusiveMilliseconds: toMilliseconds(mark.ExclusivePeriod),
 	}
 }
 
@@ -79,7 +79,7 @@ func getMark(current Position) commitpolicy.Mark {
 		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.SlotInterval, LastShardedSlot: stamp.LastShardedSlot,
 		ListingInterval:  time.Duration(stamp.ListingIntervalMilliseconds) * time.Millisecond,
 		TimeoutExtension: time.Duration(stamp.TimeoutExtensionMilliseconds) * time.Millisecond,
-		IsEstablished:    stamp.IsEstablished,
+		IsEstablished:    stamp.IsEstablished, ExclusivePeriod: stamp.GetExclusivePeriod(),
 	}
 }
 

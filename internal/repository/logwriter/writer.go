@@ -65,6 +65,11 @@ func (w *Writer) getState() *repostate.State {
 	return current.State
 }
 
+// usesExclusivePeriods returns commitpolicy.Observation.UsesExclusivePeriods.
+func (w *Writer) usesExclusivePeriods() bool {
+	return w.store.GetProfile().MayOverwrite && w.client.options.Strategy == Cooperative && !w.client.options.IsShortLived
+}
+
 // startCommitterLocked ensures that one goroutine works for the stored uploads.
 func (w *Writer) startCommitterLocked() {
 	if w.committer != nil {
@@ -76,13 +81,13 @@ func (w *Writer) startCommitterLocked() {
 	w.client.process.StartTask(func(ctx context.Context) { w.runCommitter(ctx, driver) })
 }
 
-// runCommitter runs the strategy's policy until no upload waits.
+// runCommitter runs the strategy's policy until no upload waits. Its first run may precede the end of the first upload.
 func (w *Writer) runCommitter(ctx context.Context, driver *driver) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer driver.queue.setCharge(0)
 	failureCount, failedSlot := 0, uint64(0)
-	for w.continueCommitting() {
+	for isRequired := true; isRequired; isRequired = w.continueCommitting() {
 		err := driver.runPolicy(ctx)
 		if err == nil {
 			continue

@@ -36,8 +36,8 @@ func (a *appender) PrepareAppend(slot uint64) { a.checks.PrepareSlot(slot) }
 
 func (a *appender) GetReadBackDuration() time.Duration { return a.checks.GetReadBackDuration() }
 
-func (a *appender) AwaitReadBack(ctx context.Context, slot uint64) error {
-	return a.checks.AwaitReadBack(ctx, slot)
+func (a *appender) AwaitFinalPredecessor(ctx context.Context, slot uint64) error {
+	return a.checks.AwaitFinalPredecessor(ctx, slot)
 }
 
 func (a *appender) AwaitWritableSlot(ctx context.Context, state *repostate.State, needsSync bool) error {
@@ -68,6 +68,7 @@ func (a *appender) waitForReservedSlot(ctx context.Context, state *repostate.Sta
 }
 
 func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, record *repostate.SlotRecord, isDuplicated bool) (isWon bool, err error) {
+	proposal := a.checks.ProposeRecord(state, record)
 	encoded := record.Seal()
 	a.tail.publishProposal(record, encoded)
 	locksKeys, isOwnPredecessor := a.store.Bucket.GetProfile().LocksKeys, state.WriterID == record.WriterID
@@ -86,11 +87,13 @@ func (a *appender) AppendRecord(ctx context.Context, state *repostate.State, rec
 	if isDuplicated && isOwnPredecessor {
 		a.checks.DuplicateAttachmentCheck()
 	}
-	switch isWon, err := a.createSlotWithCopies(ctx, record, encoded, copyCount); {
+	switch isWon, err := a.createSlotWithCopies(ctx, proposal, record, encoded, copyCount); {
 	case isWon:
 		return true, nil
 	case err == nil:
 		a.prober.ObserveHead(record.Slot, time.Time{})
+		return false, nil
+	case errors.Is(err, logguard.ErrPeriodEnded): // The next proposal waits like that of any other writer.
 		return false, nil
 	default:
 		_, syncErr := a.reader.ReadState(ctx, Fresh)
@@ -104,22 +107,22 @@ func (a *appender) followsSlowSlot() bool {
 }
 
 // createSlotWithCopies runs createSlot copyCount times at once, and waits for all of them.
-func (a *appender) createSlotWithCopies(ctx context.Context, record *repostate.SlotRecord, encoded []byte, copyCount int) (isWon bool, _ error) {
+func (a *appender) createSlotWithCopies(ctx context.Context, proposal *logguard.Proposal, record *repostate.SlotRecord, encoded []byte, copyCount int) (isWon bool, _ error) {
 	wins, errs := make([]bool, copyCount), make([]error, copyCount)
 	var copies sync.WaitGroup
 	for index := 1; index < copyCount; index++ {
-		copies.Go(func() { wins[index], errs[index] = a.createSlot(ctx, record, encoded) })
+		copies.Go(func() { wins[index], errs[index] = a.createSlot(ctx, proposal, record, encoded) })
 	}
-	wins[0], errs[0] = a.createSlot(ctx, record, encoded)
+	wins[0], errs[0] = a.createSlot(ctx, proposal, record, encoded)
 	copies.Wait()
 	return slices.Contains(wins, true), errors.Join(errs...)
 }
 
 // createSlot is the commit point. It applies record if the store creates its slot. It returns false and nil if the slot exists.
-func (a *appender) createSlot(ctx context.Context, record *repostate.SlotRecord, encoded []byte) (isWon bool, _ error) {
+func (a *appender) createSlot(ctx context.Context, proposal *logguard.Proposal, record *repostate.SlotRecord, encoded []byte) (isWon bool, _ error) {
 	known, _ := a.reader.WatchPosition()
 	var sentAt time.Time
-	err := a.checks.GuardCreate(ctx, record.Slot, known.GetLastContactTime(), func(ctx context.Context) error {
+	err := a.checks.GuardCreate(ctx, proposal, known.GetLastContactTime(), func(ctx context.Context) error {
 		sentAt = time.Now()
 		return a.store.Bucket.Create(objstore.WithConditionCheck(ctx), keys.GetSlotKey(a.store.Name, record.Slot), encoded)
 	}, func(epoch logguard.Epoch) {

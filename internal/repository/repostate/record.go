@@ -26,12 +26,20 @@ type Stamp struct {
 	WriterID uint64 `cbor:"2,keyasint"`
 	// Combining means that the writer goes on deciding other instances' uploads.
 	Combining bool `cbor:"3,keyasint,omitempty"`
-	// The remaining fields are those of a commitpolicy.Mark.
+	// The next fields are those of a commitpolicy.Mark.
 	IsTakeover                   bool   `cbor:"4,keyasint,omitempty"`
 	ListingIntervalMilliseconds  uint16 `cbor:"5,keyasint,omitempty"`
 	TimeoutExtensionMilliseconds uint16 `cbor:"6,keyasint,omitempty"`
 	LastShardedSlot              uint64 `cbor:"7,keyasint,omitempty"`
 	IsEstablished                bool   `cbor:"8,keyasint,omitempty"`
+	ExclusiveMilliseconds        uint16 `cbor:"140,keyasint,omitempty"`
+	// IsUncontested means that the slot was sent within the exclusive period of its predecessor, so no write with other bytes races with it.
+	IsUncontested bool `cbor:"141,keyasint,omitempty"`
+}
+
+// GetExclusivePeriod returns the time in which only the writer of the slot may send the next one.
+func (s Stamp) GetExclusivePeriod() time.Duration {
+	return time.Duration(s.ExclusiveMilliseconds) * time.Millisecond
 }
 
 // SlotRecord is the content of a slot.

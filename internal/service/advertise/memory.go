@@ -55,7 +55,7 @@ func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, 
 	*reservation = admission.Reservation{}
 	listing, err := c.loadListing(ctx, repo, state, plan, &memory)
 	if err == nil {
-		err = repo.Log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp)
+		err = repo.Log.Verdicts.AwaitFinalRefs(ctx, state.Slot, state.Stamp)
 	}
 	if err != nil {
 		memory.release()
