@@ -80,6 +80,19 @@ func (a *StateAccount) AdmitRead(ctx context.Context) (release func(), err error
 	if err := admission.AwaitStoreCapacity(ctx, string(a.name)); err != nil {
 		return nil, err
 	}
+	return a.admitLoad(ctx)
+}
+
+// AdmitFetch is AdmitRead for a fetch or a ref listing. It does not wait for the store while its sync adds
+// no request, or it would use up the admissions of the pushes. See journal/bugs/ref-listings-delay-pushes.md.
+func (a *StateAccount) AdmitFetch(ctx context.Context) (release func(), err error) {
+	if a.log.Activity.LimitsSyncs() {
+		return a.admitLoad(ctx)
+	}
+	return a.AdmitRead(ctx)
+}
+
+func (a *StateAccount) admitLoad(ctx context.Context) (release func(), err error) {
 	charge, release := a.openCharge(ctx)
 	if charge != nil && !a.tryAdmitUnsizedLoad(ctx, charge) {
 		if err := a.awaitLoadAdmission(ctx, charge); err != nil {

@@ -85,6 +85,9 @@ func (a *Activity) prefersTail(current Position, age logruntime.RoundTrips) bool
 	}
 }
 
+// LimitsSyncs reports whether the store throttles the busy log, whose syncs then have a fixed rate however many requests share them.
+func (a *Activity) LimitsSyncs() bool { return a.isRateLimited() && a.IsBusy() }
+
 // getRoundInterval returns the least time between two syncs. Each needs a read that finds no slot, so with
 // one for each request a busy log would exceed the rate of its prefix. See journal/syncs-per-slot.md.
 func (a *Activity) getRoundInterval() time.Duration {

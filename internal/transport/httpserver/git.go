@@ -187,7 +187,7 @@ func admitRequest(selected *route, request gitRequest) (release func(), err erro
 	case selected == &advertiseFetchRoute || selected == &fetchRoute:
 		ctx, cancel := uploadpack.WithSilentWaitTimeout(ctx)
 		defer cancel()
-		return request.repository.Account.AdmitRead(ctx)
+		return request.repository.Account.AdmitFetch(ctx)
 	case request.Method == http.MethodGet || request.endpoint == lfsBatchPath:
 		return request.repository.Account.AdmitRead(ctx)
 	default:

@@ -109,7 +109,7 @@ func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name 
 		return s.options.Repositories.Open(target)
 	}
 	source := s.options.Repositories.Open(name)
-	release, err := source.Account.AdmitRead(ctx)
+	release, err := source.Account.AdmitFetch(ctx)
 	if err != nil {
 		return s.reportError(err)
 	}
