@@ -63,6 +63,8 @@ type scenario struct {
 	isCold bool
 	// cloneRate is the clones per second during spread. Each syncs twice, and reads cloneReadCount uploads.
 	cloneRate, cloneReadCount int
+	// listingRate is the ref listings per second during spread. Each waits for its admission, and syncs once.
+	listingRate int
 	// timeout replaces defaultTimeout for one attempt. A client makes up to retryCount more.
 	timeout    time.Duration
 	retryCount int
@@ -207,7 +209,23 @@ func (e *execution) runClients() {
 	startClients(0, e.pushCount, interval{end: e.spread}, e.runPusher)
 	startClients(1, e.tailPushCount, e.tail, func(index int, random *rand.Rand) { e.runPusher(e.pushCount+index, random) })
 	startClients(2, int(float64(e.cloneRate)*e.spread.Seconds()), interval{end: e.spread}, e.runClone)
+	startClients(3, int(float64(e.listingRate)*e.spread.Seconds()), interval{end: e.spread}, e.runRefListing)
 	group.Wait()
+}
+
+func (e *execution) runRefListing(_ int, random *rand.Rand) {
+	startAt, server := time.Now(), e.instances[random.IntN(e.instanceCount)]
+	var err error
+	if !server.logs[0].Activity.LimitsSyncs() { // As in repository.StateAccount.AdmitFetch.
+		err = server.limiter.AwaitCapacity(e.t.Context(), string(server.logs[0].Store.Name))
+	}
+	if err == nil {
+		_, err = server.logs[0].ReadState(e.t.Context(), repolog.Fresh)
+	}
+	assert.NoError(e.t, err)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.result.tailLatencies = append(e.result.tailLatencies, time.Since(startAt))
 }
 
 // runClone ignores errors: it is only load. As in a fetch, its pack reads have priority Low.

@@ -15,7 +15,7 @@ type combiner struct {
 	activeAt    time.Time
 	lastWriteAt time.Time
 	nextWriteAt time.Time
-	// isTentative means that the role began with an empty slot, and ends with the next one unless other uploads are found.
+	// isTentative means that the role began with an empty slot, and no second upload is known. It then ends with the next slot.
 	isTentative bool
 	// lastSlot is that of the write that ends the role, or 0.
 	lastSlot uint64
@@ -30,10 +30,10 @@ func newCombiner(s *step, arrivalRate float64, listingLimit int) *combiner {
 	}
 }
 
-// newTentativeCombiner follows an empty claim. Its first write waits for the read-back anyway, so it chooses its mark just before that.
+// newTentativeCombiner follows an empty claim. One listing during the read-back of that shows whether a burst has begun.
 func newTentativeCombiner(s *step) *combiner {
-	c := newCombiner(s, float64(1/s.tuning.MaxListingInterval), s.tuning.MaxConcurrentListings)
-	c.isTentative, c.nextWriteAt = true, s.Now.Add(s.ReadBackDuration-s.Latency.Read)
+	c := newCombiner(s, s.tuning.MinDuplicatedRate, s.tuning.MaxConcurrentListings)
+	c.isTentative, c.lister.nextListingAt = true, s.Now.Add(s.Latency.Read)
 	return c
 }
 
@@ -56,6 +56,9 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Backlog.StoredCount > 0 || !s.Queue.isEmpty() {
 		c.activeAt = s.Now
 	}
+	if s.Log.Slot > c.startSlot || s.Queue.FoundCount > 0 || s.Backlog.UploadingCount+s.Backlog.StoredCount > 1 {
+		c.isTentative = false
+	}
 	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout+s.getIdleExtension()), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
 		switch {
 		case s.holdsPeriod() && s.canWrite():
@@ -72,8 +75,10 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Queue.CanRead {
 		return &Action{Kind: ReadManifests}
 	}
-	if action := c.lister.chooseListing(s, c.isAtOnset(s) && s.Log.IsOwn); action != nil {
-		return action
+	if !c.isTentative || c.lister.startedCount == 0 {
+		if action := c.lister.chooseListing(s, c.isAtOnset(s) && s.Log.IsOwn); action != nil {
+			return action
+		}
 	}
 	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()+s.ReadBackDuration
 	isRacing := !s.Log.IsOwn && s.Backlog.StoredCount > 0
@@ -101,20 +106,27 @@ func (c *combiner) handleResult(action *Action, result Result) {
 
 func (c *combiner) chooseWrite(s *step) *Action {
 	isEmpty := s.Backlog.StoredCount+s.Queue.ReadyCount == 0
-	if !s.canWrite() || isEmpty && !s.isRenewalDue() || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
+	if c.isTentative {
+		if s.canWrite() && (!isEmpty && c.lister.hasListedWindow || s.isRenewalDue() || !isEmpty && !s.holdsPeriod()) {
+			return c.newLastWrite(s, isEmpty)
+		}
+		return nil
+	}
+	needsRenewal := c.lister.lastEndAt.After(c.lastWriteAt) && s.isRenewalDue()
+	if !s.canWrite() || isEmpty && !needsRenewal || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
 		return nil
 	}
 	if s.Now.Before(c.nextWriteAt) {
 		s.wakeBy(c.nextWriteAt)
 		return nil
 	}
-	if c.isTentative && s.Log.Slot == c.startSlot && c.lister.hasListedWindow && s.Queue.FoundCount == 0 && s.Backlog.UploadingCount+s.Backlog.StoredCount <= 1 {
-		return c.newLastWrite(s, isEmpty)
-	}
 	mark := Mark{
-		ExclusivePeriod: s.getExclusivePeriod(), IsCombining: true, IsEstablished: s.Log.Slot >= c.startSlot+s.tuning.EstablishedSlotCount,
+		IsCombining: true, IsEstablished: s.Log.Slot >= c.startSlot+s.tuning.EstablishedSlotCount,
 		SlotInterval: s.getSlotInterval(), LastShardedSlot: s.getLastShardedSlot(),
 		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
+	}
+	if s.Queue.FoundCount > 0 || c.lister.hasListedWindow { // If its listings fail, the others must win slots themselves.
+		mark.ExclusivePeriod = s.getExclusivePeriod()
 	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
 	s.pacedWrites <<= 1

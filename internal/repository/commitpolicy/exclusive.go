@@ -37,7 +37,7 @@ func (s *step) isRenewalDue() bool {
 // takeover: listings then probably fail, and every waiting instance must win a slot of its own.
 func (s *step) newTakeoverMark() Mark {
 	mark := Mark{IsCombining: true, IsTakeover: true, LastShardedSlot: s.getLastShardedSlot()}
-	if !s.Log.Mark.IsTakeover || s.Log.Mark.TimeoutExtension == 0 {
+	if !s.Log.Mark.IsTakeover {
 		mark.ExclusivePeriod = s.getExclusivePeriod()
 	}
 	return mark
@@ -46,9 +46,8 @@ func (s *step) newTakeoverMark() Mark {
 // expectsBurst reports whether an empty slot should claim the combiner's role while a push is uploaded. The first
 // pushes of a burst then share its read-back, and no advertisement waits for that. A quiet push would only pay for it.
 func (s *step) expectsBurst() bool {
-	isShared := s.Backlog.UploadingCount > 1 || !s.Log.IsOwn && s.isWithin(s.tuning.SharedUseAge, s.Log.ReadAt)
-	return s.Backlog.HasUploadingPush && isShared && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining &&
-		s.isWithin(s.tuning.MaxViewAge, s.Log.FreshAt)
+	isShared := s.Backlog.UploadingCount > 1 || !s.Log.IsOwn && s.isWithin(s.tuning.SharedUseAge, getLater(s.Log.ReadAt, s.Log.ColdPushAt))
+	return s.Backlog.HasUploadingPush && isShared && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining
 }
 
 // isResignation reports whether the last slot has ended the role of a combiner.

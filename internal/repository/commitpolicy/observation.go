@@ -40,6 +40,8 @@ type Log struct {
 	FreshAt time.Time
 	// ReadAt is when the instance last served a read of the repository.
 	ReadAt time.Time
+	// ColdPushAt is when a pack arrived although the instance had not read the log. Another one has then served the advertisement.
+	ColdPushAt time.Time
 	// BatchSize is the number of decisions in Slot, or 0 if that is unknown.
 	BatchSize int
 	// DecidedCount is the number of decided uploads whose window is open. Listings include them.

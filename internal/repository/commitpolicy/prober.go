@@ -21,6 +21,9 @@ func (p *prober) chooseProbe(s *step) *Action {
 			}
 		}
 		p.nextSlot = p.lastSlot + 1
+		if s.hasFallenBehind() {
+			return s.chooseCatchUp()
+		}
 		dueAt := s.estimateNextSlotTime()
 		if roundAt := getLater(dueAt, p.roundAt.Add(s.getProbeInterval())); s.Now.Before(roundAt) {
 			s.wakeBy(roundAt)
@@ -32,6 +35,13 @@ func (p *prober) chooseProbe(s *step) *Action {
 		}
 		p.roundAt, p.nextSlot, p.lastSlot = s.Now, 0, lastSlot
 	}
+}
+
+// hasFallenBehind reports whether the sparse probes of a locking store have found only old slots of a combiner, and no absent one after them.
+func (s *step) hasFallenBehind() bool {
+	maxAge := s.tuning.MaxBusyViewAge.multiply(s.Latency.Read) + s.getTimeoutAllowance()
+	return s.ProbesDelayWrites && s.Log.hasForeignCombiner() && s.inFlight.countKind(Probe) == 0 &&
+		s.Log.FreshAt.Before(s.Log.WrittenAt) && s.Now.Sub(s.Log.WrittenAt) > maxAge
 }
 
 func (s *step) repeatsProbes() bool {

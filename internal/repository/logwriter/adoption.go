@@ -17,9 +17,6 @@ import (
 // maxRequiredKeyCount bounds the sequential reads for one upload, during which a combiner may be unable to write a slot.
 const maxRequiredKeyCount = 8
 
-// liveAuthorWindow admits only the direct write of the author. See journal/bugs/deletion-waits-for-window-on-minio.md.
-const liveAuthorWindow = 1
-
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
@@ -88,16 +85,6 @@ func requiresLiveAuthor(operation *repostate.Operation) bool {
 		operation.RetireLFSObjects != nil || operation.ReleaseLFSKeys != nil ||
 		operation.Replace != nil && len(operation.Replace.Holders) > 0 ||
 		operation.AddLFSObjects != nil && len(operation.AddLFSObjects.Objects) > maxRequiredKeyCount
-}
-
-// getInitialWindow is Strategy.getInitialWindow, except if requiresLiveAuthor. A combiner that starts after the anchor refuses such an operation,
-// and on a store with a read-back its author wins no race. Only the next upload, which has a newer anchor, can then be decided.
-func (w *Writer) getInitialWindow(operation *repostate.Operation) uint64 {
-	strategy := w.client.options.Strategy
-	if strategy == Cooperative && w.log.GetReadBackDuration() > 0 && requiresLiveAuthor(operation) && !w.getState().Combining {
-		return liveAuthorWindow
-	}
-	return strategy.getInitialWindow(operation.Pack != nil)
 }
 
 // checkRequiredKeys returns errForeignHistory unless the store has every key of listRequiredKeys.

@@ -25,8 +25,15 @@ type baselineListing struct {
 }
 
 // ExpectUpload starts a baselineListing, if the pack that has just arrived may be among the first of a burst.
+// With exclusive periods it prepares a claim instead, whose read-back leaves time to hash those uploads.
 func (w *Writer) ExpectUpload() {
 	current, _ := w.log.WatchPosition()
+	if w.usesExclusivePeriods() {
+		if current.State.Slot == 0 {
+			w.coldPushAt.Store(new(time.Now()))
+		}
+		return
+	}
 	previous := w.baseline.Load()
 	if !w.needsBaseline(current) || previous != nil && !previous.mayHaveRestarted() {
 		return

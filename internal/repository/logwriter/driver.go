@@ -76,7 +76,8 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 		ReadBackDuration: readBackDuration, UsesExclusivePeriods: d.usesExclusivePeriods(), IsStoreOverloaded: d.client.process.IsStoreOverloaded(),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
-			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested,
+			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, ColdPushAt: *d.coldPushAt.Load(),
+			DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested,
 		},
 	}
 }

@@ -107,7 +107,7 @@ func (s *Submission) SubmitOperation(ctx context.Context, operation repostate.Op
 		defer w.startUploadMarker(ctx)()
 	}
 	var source *PackSource
-	window := w.getInitialWindow(&operation)
+	window := w.client.options.Strategy.getInitialWindow(operation.Pack != nil)
 	if s.isExpired {
 		window = min(max(2*s.window, cooperativeWindow/2), maxWindow)
 	}

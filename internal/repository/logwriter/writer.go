@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,6 +36,8 @@ type Writer struct {
 	lastBatchSize atomic.Int64
 	// baseline is nil until ExpectUpload has started one.
 	baseline atomic.Pointer[baselineListing]
+	// coldPushAt is commitpolicy.Log.ColdPushAt.
+	coldPushAt atomic.Pointer[time.Time]
 	// uploadPermits admits maxConcurrentUploads small uploads.
 	uploadPermits *semaphore.Weighted
 
@@ -47,11 +50,13 @@ type Writer struct {
 
 // NewWriter returns the Writer of log. The caller passes each applied record to DeliverVerdicts, and skips none up to FindLastRequiredSlot.
 func (c *Client) NewWriter(name reponame.Name, store objstore.Store, log Log, guard Guard) *Writer {
-	return &Writer{
+	w := &Writer{
 		client: c, name: name, store: store, log: log, guard: guard, writerID: c.process.DrawRandom(),
 		pendingUploads: map[repostate.UploadID]*pendingUpload{},
 		uploadPermits:  semaphore.NewWeighted(maxConcurrentUploads),
 	}
+	w.coldPushAt.Store(new(time.Time))
+	return w
 }
 
 // IsOwnSlot reports whether w wrote the slot with stamp.
