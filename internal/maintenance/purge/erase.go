@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -69,7 +70,7 @@ func (p *Purger) eraseSlots(ctx context.Context, repo lineage.SyncedRepository) 
 	nonce := repo.Log.Runtime.DrawNonce()
 	last := repo.State.NewErasure(repostate.Stamp{Time: repostate.NewTimestamp(p.Clock.ReadTime()), WriterID: binary.BigEndian.Uint64(nonce[:])})
 	// This is the commit point. Every later state follows from this slot alone.
-	if isStored, err := objstore.CreateOrCompare(ctx, p.Store, keys.GetSlotKey(name, last.Slot), last.Seal()); err != nil {
+	if isStored, err := logguard.CreateSlot(ctx, p.Store, name, last.Slot, last.Seal()); err != nil {
 		return err
 	} else if !isStored {
 		return fmt.Errorf("the erasure was %w in slot %d; run it again", job.ErrSuperseded, last.Slot)

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -174,7 +175,7 @@ func (e *executor) deleteReportedSlots(ctx context.Context, d *draft) error {
 func (e *executor) createSlots(ctx context.Context, d *draft, records []*repostate.SlotRecord) error {
 	for _, record := range records {
 		key := keys.GetSlotKey(d.name, record.Slot)
-		if isStored, err := objstore.CreateOrCompare(ctx, e.store, key, record.Encode()); err != nil || !isStored {
+		if isStored, err := logguard.CreateSlot(ctx, e.store, d.name, record.Slot, record.Encode()); err != nil || !isStored {
 			return fmt.Errorf("create %s: %w", key, cmp.Or(err, ErrBucketInUse))
 		}
 	}

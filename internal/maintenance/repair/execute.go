@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -81,8 +82,9 @@ func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute
 			if isRestored = original != nil; !isRestored {
 				content = (&repostate.SlotRecord{Slot: record.Slot, IsPlaceholder: true, LastResetSlot: p.stored.lastReset.Slot}).Encode()
 			}
-			if isStored, err := p.createSlot(ctx, record.Slot, content); err != nil {
-				return nil, err
+			// The slot was written before, so no exclusive period covers it.
+			if isStored, err := objstore.CreateOrCompare(ctx, p.store, keys.GetSlotKey(p.name, record.Slot), content); err != nil {
+				return nil, fmt.Errorf("create slot %d of %s: %w", record.Slot, p.name, err)
 			} else if !isStored {
 				return nil, fmt.Errorf("%w: slot %d of %s: %w", ErrPlanOutdated, record.Slot, p.name, objstore.ErrExists)
 			}
@@ -213,9 +215,9 @@ func (p *Plan) findListedHead(ctx context.Context) (uint64, error) {
 	return 0, nil
 }
 
-// createSlot reports whether slot holds content afterwards.
+// createSlot appends slot, and reports whether it holds content afterwards.
 func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (isStored bool, err error) {
-	if isStored, err = objstore.CreateOrCompare(ctx, p.store, keys.GetSlotKey(p.name, slot), content); err != nil {
+	if isStored, err = logguard.CreateSlot(ctx, p.store, p.name, slot, content); err != nil {
 		return false, fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
 	}
 	return isStored, nil

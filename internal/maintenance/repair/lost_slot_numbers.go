@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -28,12 +29,17 @@ func (p *Plan) skipLostSlotNumbers(ctx context.Context, log *repolog.Log) error 
 	return err
 }
 
-// findLastLostSlot returns an upper bound. Each lost slot has decided an upload that no slot of the repaired log decides.
+// findLastLostSlot returns an upper bound. Each lost slot has decided an upload that no slot of the repaired
+// log decides, except that empty ones may begin, renew or end an exclusive period before and after each of those.
 func (p *Plan) findLastLostSlot(ctx context.Context, log *repolog.Log) (uint64, error) {
 	windows, err := log.Writer.ListUndecidedWindows(ctx, p.state)
-	lastSlot, lastExpiry := p.state.Slot+uint64(len(windows)), p.state.Slot
+	emptyCount := uint64(0)
+	if p.store.GetProfile().MayOverwrite && (len(windows) > 0 || p.state.ExclusiveMilliseconds > 0) {
+		emptyCount = commitpolicy.MaxEmptySlotCount
+	}
+	lastSlot, lastExpiry := p.state.Slot+uint64(len(windows))*(1+emptyCount), p.state.Slot
 	for _, window := range windows {
 		lastSlot, lastExpiry = max(lastSlot, window.Base+1), max(lastExpiry, window.Expiry)
 	}
-	return min(lastSlot, lastExpiry), err
+	return min(lastSlot, lastExpiry) + emptyCount, err
 }

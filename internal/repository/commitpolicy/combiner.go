@@ -17,6 +17,10 @@ type combiner struct {
 	nextWriteAt time.Time
 	// isTentative means that the role began with an empty slot, and no second upload is known. It then ends with the next slot.
 	isTentative bool
+	// tentativeUntil, unless zero, is the earliest time for that slot.
+	tentativeUntil time.Time
+	// renewalCount counts the empty slots since the last batch.
+	renewalCount int
 	// lastSlot is that of the write that ends the role, or 0.
 	lastSlot uint64
 }
@@ -30,10 +34,13 @@ func newCombiner(s *step, arrivalRate float64, listingLimit int) *combiner {
 	}
 }
 
-// newTentativeCombiner follows an empty claim. One listing during the read-back of that shows whether a burst has begun.
+// newTentativeCombiner follows an empty claim. Its listings during the read-back of that show whether a burst has begun.
 func newTentativeCombiner(s *step) *combiner {
 	c := newCombiner(s, s.tuning.MinDuplicatedRate, s.tuning.MaxConcurrentListings)
 	c.isTentative, c.lister.nextListingAt = true, s.Now.Add(s.Latency.Read)
+	if s.Backlog.UploadingCount+s.Backlog.StoredCount == 0 { // The first uploads are still to come.
+		c.tentativeUntil = s.Now.Add(s.ReadBackDuration)
+	}
 	return c
 }
 
@@ -56,7 +63,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Backlog.StoredCount > 0 || !s.Queue.isEmpty() {
 		c.activeAt = s.Now
 	}
-	if s.Log.Slot > c.startSlot || s.Queue.FoundCount > 0 || s.Backlog.UploadingCount+s.Backlog.StoredCount > 1 {
+	if s.Log.Slot > c.startSlot || s.Queue.FoundCount+s.Backlog.UploadingCount+s.Backlog.StoredCount > 1 {
 		c.isTentative = false
 	}
 	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout+s.getIdleExtension()), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
@@ -75,7 +82,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Queue.CanRead {
 		return &Action{Kind: ReadManifests}
 	}
-	if !c.isTentative || c.lister.startedCount == 0 {
+	if !c.isTentative || c.lastSlot == 0 && s.inFlight.countKind(List) == 0 {
 		if action := c.lister.chooseListing(s, c.isAtOnset(s) && s.Log.IsOwn); action != nil {
 			return action
 		}
@@ -107,12 +114,9 @@ func (c *combiner) handleResult(action *Action, result Result) {
 func (c *combiner) chooseWrite(s *step) *Action {
 	isEmpty := s.Backlog.StoredCount+s.Queue.ReadyCount == 0
 	if c.isTentative {
-		if s.canWrite() && (!isEmpty && c.lister.hasListedWindow || s.isRenewalDue() || !isEmpty && !s.holdsPeriod()) {
-			return c.newLastWrite(s, isEmpty)
-		}
-		return nil
+		return c.chooseTentativeWrite(s, isEmpty)
 	}
-	needsRenewal := c.lister.lastEndAt.After(c.lastWriteAt) && s.isRenewalDue()
+	needsRenewal := c.renewalCount < maxRenewalCount && c.lister.lastEndAt.After(c.lastWriteAt) && s.isRenewalDue()
 	if !s.canWrite() || isEmpty && !needsRenewal || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
 		return nil
 	}
@@ -128,6 +132,9 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	if s.Queue.FoundCount > 0 || c.lister.hasListedWindow { // If its listings fail, the others must win slots themselves.
 		mark.ExclusivePeriod = s.getExclusivePeriod()
 	}
+	if c.renewalCount++; !isEmpty {
+		c.renewalCount = 0
+	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
 	s.pacedWrites <<= 1
 	if mark.SlotInterval > 0 {
@@ -137,6 +144,15 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
 		(c.isAtOnset(s) || float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read))
 	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated, IsEmpty: isEmpty}
+}
+
+// chooseTentativeWrite ends the role once a listing has found no second upload, or before the period of the claim ends.
+func (c *combiner) chooseTentativeWrite(s *step, isEmpty bool) *Action {
+	isAlone := c.lister.hasListedWindow && !s.Now.Before(c.tentativeUntil)
+	if s.canWrite() && (s.isRenewalDue() || !isEmpty && (isAlone || !s.holdsPeriod())) {
+		return c.newLastWrite(s, isEmpty)
+	}
+	return nil
 }
 
 // newLastWrite ends the role with a slot that states no exclusive period, so that no other instance waits for one.

@@ -11,7 +11,7 @@ type contender struct {
 	ranking *Ranking
 	// claimedSlot is that of the last write that claims the combiner's role, or 0.
 	claimedSlot uint64
-	// isClaimEmpty means that this write was sent beside the first upload, before any sign of another one.
+	// isClaimEmpty means that this write precedes the first upload.
 	isClaimEmpty bool
 	// rankedSlot is the slot that was next at the start of the last ranking.
 	rankedSlot uint64

@@ -5,6 +5,13 @@ import "time"
 // On a store that may overwrite a slot, a slot is read back unless its writer sends it within the exclusive period of its
 // own previous one. So a combiner renews its period until it ends the role with a last slot. See journal/exclusive-periods.md.
 
+const (
+	// maxRenewalCount consecutive renewals cover the idle timeout of an established combiner.
+	maxRenewalCount = 3
+	// MaxEmptySlotCount adds the slot that ends a role and the one that claims the next. Only claims that no upload follows can exceed it.
+	MaxEmptySlotCount = maxRenewalCount + 2
+)
+
 // getExclusivePeriod returns the period for the next slot of a combiner. A slow one states none, or nobody could replace it.
 func (s *step) getExclusivePeriod() time.Duration {
 	period := min(max(s.Latency.toTimeoutWithoutListings(s.tuning.FollowedAge), s.tuning.MinCombinerIdleTimeout), s.tuning.MaxExclusivePeriod)
@@ -43,11 +50,11 @@ func (s *step) newTakeoverMark() Mark {
 	return mark
 }
 
-// expectsBurst reports whether an empty slot should claim the combiner's role while a push is uploaded. The first
+// expectsBurst reports whether an empty slot should claim the combiner's role before a push is stored. The first
 // pushes of a burst then share its read-back, and no advertisement waits for that. A quiet push would only pay for it.
 func (s *step) expectsBurst() bool {
 	isShared := s.Backlog.UploadingCount > 1 || !s.Log.IsOwn && s.isWithin(s.tuning.SharedUseAge, getLater(s.Log.ReadAt, s.Log.ColdPushAt))
-	return s.Backlog.HasUploadingPush && isShared && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining
+	return s.Backlog.ExpectsPush && isShared && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining
 }
 
 // isResignation reports whether the last slot has ended the role of a combiner.

@@ -76,8 +76,8 @@ type Backlog struct {
 	Since time.Time
 	// HasPush is false if all the stored ones are maintenance or administration.
 	HasPush bool
-	// HasUploadingPush reports that a small push is being uploaded.
-	HasUploadingPush bool
+	// ExpectsPush reports that a small push is being uploaded, or that a cold instance has just served the advertisement of one.
+	ExpectsPush bool
 }
 
 // Queue describes the uploads of other instances that listings have found.

@@ -35,7 +35,7 @@ func awaitStoredPeriodEnd(ctx context.Context, store objstore.Store, name repona
 		return nil
 	}
 	sentAt, period := time.Now(), maxAssumedPeriod
-	frame, err := objstore.CorruptionCheck{Store: store}.Get(ctx, keys.GetSlotKey(name, slot), objstore.Range{})
+	frame, err := objstore.CorruptionCheck{Store: store}.TryGet(ctx, keys.GetSlotKey(name, slot), objstore.Range{})
 	if errors.Is(err, objstore.ErrNotFound) {
 		return nil
 	} else if err != nil && !errors.Is(err, objstore.ErrCorrupt) {

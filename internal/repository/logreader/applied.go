@@ -202,6 +202,9 @@ func (a *appliedLog) setStateLocked(state *repostate.State, slotInterval time.Du
 	if a.current.State.Slot > 0 && state.LastReset.Slot != a.current.State.LastReset.Slot && a.completedRoundNumber.Load() > 0 {
 		a.isReplaced.Store(true)
 	}
+	if a.current.State.Slot == 0 {
+		a.current.LoadedAt = time.Now()
+	}
 	a.history.ObserveState(state)
 	if a.current.State.Slot > 0 && state.Floor > a.current.State.Floor {
 		a.current.floorRaisedAt = time.Now()

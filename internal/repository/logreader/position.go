@@ -22,6 +22,8 @@ type Position struct {
 	FreshAt time.Time
 	// listedAt is when the last listing was sent that showed a slot. It may have omitted later ones.
 	listedAt time.Time
+	// LoadedAt is when the Reader applied its first slot or checkpoint.
+	LoadedAt time.Time
 	// FirstAbsentSlot is the first slot that the Reader knew to be absent, or 0.
 	FirstAbsentSlot uint64
 	// headAbsentAt is an instant at which head did not exist yet.

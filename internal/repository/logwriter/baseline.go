@@ -30,7 +30,7 @@ func (w *Writer) ExpectUpload() {
 	current, _ := w.log.WatchPosition()
 	if w.usesExclusivePeriods() {
 		if current.State.Slot == 0 {
-			w.coldPushAt.Store(new(time.Now()))
+			w.signs.coldPushAt.Store(new(time.Now()))
 		}
 		return
 	}

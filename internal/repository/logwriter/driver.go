@@ -76,7 +76,7 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 		ReadBackDuration: readBackDuration, UsesExclusivePeriods: d.usesExclusivePeriods(), IsStoreOverloaded: d.client.process.IsStoreOverloaded(),
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
-			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, ColdPushAt: *d.coldPushAt.Load(),
+			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, ColdPushAt: loadTime(&d.signs.coldPushAt),
 			DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested,
 		},
 	}

@@ -54,6 +54,8 @@ type Position struct {
 	FreshAt, WrittenAt, ReadAt time.Time
 	// FetchAt is when a request other than a push last asked for a fresh state.
 	FetchAt time.Time
+	// LoadedAt is when the Log ceased to be cold.
+	LoadedAt time.Time
 	// SlotInterval is 0 unless the last slot is paced. DueSlotCount slots have then probably followed it.
 	SlotInterval time.Duration
 	DueSlotCount int

@@ -49,12 +49,6 @@ type pendingUpload struct {
 	err    error
 }
 
-// isSmallPush reports whether p is a push whose upload takes about one round trip.
-func (p *pendingUpload) isSmallPush() bool {
-	operation := p.proposal.Operation
-	return operation.Push != nil && p.manifestSize <= maxSmallManifestSize && (operation.Pack == nil || operation.Pack.Size <= maxShardedSize)
-}
-
 // storeUpload stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64, checkAccess func(context.Context) error) (*pendingUpload, error) {
@@ -91,9 +85,7 @@ func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation,
 	pending := w.registerUpload(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window, check)
 	w.log.StartLookAhead()
 	if w.usesExclusivePeriods() && pending.isSmallPush() {
-		w.mutex.Lock()
-		w.startCommitterLocked()
-		w.mutex.Unlock()
+		w.startClaim()
 	}
 	if storedPack != nil {
 		pending.packSource = w.newPackSource(body, hash)
@@ -257,12 +249,13 @@ func (w *Writer) FindLastRequiredSlot(state *repostate.State, target *repostate.
 }
 
 func (w *Writer) describeBacklog() (backlog commitpolicy.Backlog) {
+	backlog.ExpectsPush = w.hasJustAdvertised()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, pending := range w.pendingUploads {
 		if pending.storedAt.IsZero() {
 			backlog.UploadingCount++
-			backlog.HasUploadingPush = backlog.HasUploadingPush || pending.isSmallPush()
+			backlog.ExpectsPush = backlog.ExpectsPush || pending.isSmallPush()
 			continue
 		}
 		if backlog.StoredCount == 0 || pending.storedAt.Before(backlog.Since) {

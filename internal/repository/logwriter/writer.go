@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,8 +35,7 @@ type Writer struct {
 	lastBatchSize atomic.Int64
 	// baseline is nil until ExpectUpload has started one.
 	baseline atomic.Pointer[baselineListing]
-	// coldPushAt is commitpolicy.Log.ColdPushAt.
-	coldPushAt atomic.Pointer[time.Time]
+	signs    pushSigns
 	// uploadPermits admits maxConcurrentUploads small uploads.
 	uploadPermits *semaphore.Weighted
 
@@ -50,13 +48,11 @@ type Writer struct {
 
 // NewWriter returns the Writer of log. The caller passes each applied record to DeliverVerdicts, and skips none up to FindLastRequiredSlot.
 func (c *Client) NewWriter(name reponame.Name, store objstore.Store, log Log, guard Guard) *Writer {
-	w := &Writer{
+	return &Writer{
 		client: c, name: name, store: store, log: log, guard: guard, writerID: c.process.DrawRandom(),
 		pendingUploads: map[repostate.UploadID]*pendingUpload{},
 		uploadPermits:  semaphore.NewWeighted(maxConcurrentUploads),
 	}
-	w.coldPushAt.Store(new(time.Time))
-	return w
 }
 
 // IsOwnSlot reports whether w wrote the slot with stamp.
@@ -68,11 +64,6 @@ func (w *Writer) GetProposedSlot() uint64 { return w.proposedSlot.Load() }
 func (w *Writer) getState() *repostate.State {
 	current, _ := w.log.WatchPosition()
 	return current.State
-}
-
-// usesExclusivePeriods returns commitpolicy.Observation.UsesExclusivePeriods.
-func (w *Writer) usesExclusivePeriods() bool {
-	return w.store.GetProfile().MayOverwrite && w.client.options.Strategy == Cooperative && !w.client.options.IsShortLived
 }
 
 // startCommitterLocked ensures that one goroutine works for the stored uploads.

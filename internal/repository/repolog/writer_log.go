@@ -18,7 +18,7 @@ type writerLog struct {
 
 func exportPosition(current logreader.Position) logwriter.Position {
 	exported := logwriter.Position{
-		State: current.State, Head: current.Head, FirstAbsentSlot: current.FirstAbsentSlot,
+		State: current.State, Head: current.Head, FirstAbsentSlot: current.FirstAbsentSlot, LoadedAt: current.LoadedAt,
 		FreshAt: current.FreshAt, WrittenAt: current.WrittenAt, ReadAt: current.ReadAt, FetchAt: current.FetchAt, SlotInterval: current.SlotInterval,
 	}
 	if current.IsPaced() {

@@ -5,6 +5,7 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ func (b leanBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInp
 	return b.Posix.GetBucketAcl(ctx, input)
 }
 
-// GetObject resolves the path once and reads one extended attribute. It leaves other
+// GetObject resolves the path once and reads two extended attributes. It leaves other
 // buckets, conditional reads and unusual errors to versitygw, which has validated the key.
 func (b leanBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	if *input.Bucket != b.bucket || input.IfMatch != nil || input.IfNoneMatch != nil {
@@ -64,6 +65,9 @@ func openRange(file *os.File, rangeHeader string) (*s3.GetObjectOutput, error) {
 	output := &s3.GetObjectOutput{
 		ContentLength: &length, ETag: new(string(etag)), LastModified: new(info.ModTime()),
 		Body: fileRange{io.NewSectionReader(file, offset, length), file},
+	}
+	if encoded, err := (meta.XattrMeta{}).RetrieveAttribute(file, "", "", "metadata"); err == nil {
+		_ = json.Unmarshal(encoded, &output.Metadata) // Without its key digest, a client confirms the object by a listing.
 	}
 	if isPartial {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, info.Size()))

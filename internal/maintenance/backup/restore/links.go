@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logguard"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -125,6 +126,7 @@ func (w *worker) appendFences(ctx context.Context, name reponame.Name, state *re
 		records, state = append(records, record), state.Apply(record)
 	}
 	return parallel.ForEach(ctx, transfer.NewRequestPool(), records, func(ctx context.Context, record *repostate.SlotRecord) error {
-		return createIfAbsent(ctx, w.target, keys.GetSlotKey(name, record.Slot), record.Encode())
+		_, err := logguard.CreateSlot(ctx, w.target, name, record.Slot, record.Encode())
+		return err
 	})
 }
