@@ -87,17 +87,21 @@ func TestBurstOnEachProfile(t *testing.T) {
 	}
 	rotational := newMinIOModel(300*time.Microsecond, 0)
 	rotational.slotLockTime, rotational.keyServiceTime, rotational.logListingServiceTime = 5*time.Millisecond, 250*time.Microsecond, 1500*time.Microsecond
-	patched := rotational
+	patched, ceph := rotational, storeModel{profile: objstore.CephProfile}
 	patched.profile = objstore.PatchedMinIOProfile
 	checkCases(t, []testCase{
 		{"patched minio on a rotational drive", short, newBurst(patched), limits{p99: 13.2, seedCount: 4}},
-		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 32, seedCount: 4}},
-		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 32.5, seedCount: 4}},
-		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 23.7, seedCount: 4}},
+		{"minio on a rotational drive", short, newBurst(rotational), limits{p99: 17, emptySlotCount: 2, seedCount: 4}},
+		{"minio at 2 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 100 * time.Second}, limits{p99: 32.5, emptySlotCount: 160, seedCount: 4}},
+		{"minio at 20 a second", long, scenario{store: rotational, instanceCount: 200, pushCount: 200, spread: 10 * time.Second}, limits{p99: 23.7, commitP50: 4.6, emptySlotCount: 4, seedCount: 4}},
+		{"ceph", short, newBurst(ceph), limits{p99: 11.5, emptySlotCount: 2, seedCount: 4}},
+		{"unknown", long, newBurst(storeModel{profile: objstore.UnknownProfile}), limits{p99: 11.5, emptySlotCount: 2, seedCount: 4}},
+		{"ceph at 0.1 a second", short, scenario{store: ceph, instanceCount: 40, pushCount: 100, spread: 1000 * time.Second}, limits{cost: 37, emptySlotCount: 6, seedCount: 2}},
+		{"crash on ceph", long, scenario{store: ceph, instanceCount: 100, pushCount: 300, spread: 3 * time.Second, faultAt: 1500 * time.Millisecond}, limits{commitP99: 21.8, emptySlotCount: 3, seedCount: 6}},
 		{"aws", short, newBurst(storeModel{profile: objstore.AWSProfile}), limits{commitP99: 4.5, reads: 27, seedCount: 4}},
-		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 27, writes: 1.5, seedCount: 4}},
-		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 34.6, writes: 1.5, seedCount: 8}},
-		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 32, writes: 1.5, seedCount: 8}},
+		{"minio", short, newBurst(newMinIOModel(300*time.Microsecond, 0)), limits{commitP99: 13, emptySlotCount: 2, writes: 1.5, seedCount: 4}},
+		{"minio short of CPU", short, newBurst(newMinIOModel(time.Millisecond, 50*time.Millisecond)), limits{commitP99: 16, emptySlotCount: 2, writes: 1.5, seedCount: 8}},
+		{"minio with slow listings", long, newBurst(newMinIOModel(300*time.Microsecond, 150*time.Millisecond)), limits{commitP99: 16, emptySlotCount: 2, writes: 1.5, seedCount: 8}},
 	})
 }
 

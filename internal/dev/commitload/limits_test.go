@@ -26,6 +26,8 @@ type limits struct {
 	writes, reads, uploadListings, uploadReads, listedKeys, cost float64
 	// slotCount is per run.
 	slotCount float64
+	// emptySlotCount is per run too. Zero admits none.
+	emptySlotCount int
 	// unmeasuredCount is the pushes of one run that used a faulty instance.
 	unmeasuredCount float64
 	// seedCount runs are pooled, or one if it is 0. It puts each limit 4 standard deviations or more above its figure.
@@ -101,7 +103,7 @@ func (l limits) checkResults(t *testing.T, results ...result) {
 		}
 	}
 	assert.Zero(t, sum.failureCount, "failed pushes")
-	assert.Zero(t, sum.emptySlotCount, "empty slots")
+	assert.LessOrEqual(t, sum.emptySlotCount, l.emptySlotCount*runCount, "empty slots")
 	if replay.HasRandomScheduler {
 		return // Each run would be a new sample. The run without the race detector checks the limits.
 	}

@@ -29,10 +29,21 @@ type burstScenario struct {
 	pushInterval, uploadDuration      time.Duration
 	// startDelay, unless 0, is the time from the submission to the start of the busy processes. replyDelay follows the storing of an upload.
 	startDelay, replyDelay time.Duration
+	// uploadSlotCount slots are written before an upload is stored.
+	uploadSlotCount uint64
 }
 
 func newBurstScenario(profile objstore.Profile) burstScenario {
 	return burstScenario{profile: profile, instanceCount: 3, clientsPerInstance: 4, pushInterval: testLatency, uploadDuration: 12 * testLatency}
+}
+
+func waitUntilSlotExists(ctx context.Context, store objstore.Store, slot uint64) {
+	for ctx.Err() == nil {
+		if _, err := store.Get(ctx, keys.GetSlotKey(testRepository, slot), objstore.Range{}); err == nil {
+			return
+		}
+		time.Sleep(testLatency / 5)
+	}
 }
 
 func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operation) (result Result, duration time.Duration) {
@@ -42,6 +53,7 @@ func (s burstScenario) submitOperation(t *testing.T, operation repostate.Operati
 		slowReplyStore := objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if strings.HasPrefix(request.Key, keys.UploadsRoot) && request.Kind == objstore.KindPut {
 				defer time.Sleep(s.replyDelay)
+				waitUntilSlotExists(ctx, memory, 1+s.uploadSlotCount)
 			}
 			return send(ctx)
 		})
@@ -97,8 +109,10 @@ func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
 	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.UnknownProfile} {
 		for _, clientCount := range []int{1, 4} {
 			for _, pushInterval := range []time.Duration{testLatency, 5 * testLatency, 10 * testLatency} {
-				scenario := burstScenario{profile: profile, instanceCount: 1, clientsPerInstance: clientCount, pushInterval: pushInterval, uploadDuration: 50 * testLatency}
-				assert.True(t, scenario.isFirstUploadDecided(t, 100), "%+v", scenario)
+				for _, slotCount := range []uint64{4, 8} {
+					scenario := burstScenario{profile: profile, instanceCount: 1, clientsPerInstance: clientCount, pushInterval: pushInterval, uploadSlotCount: slotCount}
+					assert.True(t, scenario.isFirstUploadDecided(t, 100), "%+v", scenario)
+				}
 			}
 		}
 	}
