@@ -1,4 +1,4 @@
-package simulation
+package simulation_test
 
 import (
 	"os"
@@ -30,7 +30,7 @@ func TestMutationsOfExclusivePeriodsAreDetected(t *testing.T) {
 				t.Skip("the mutation applies; set SIMULATION_MUTATIONS=1 to build and run it")
 			}
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", mutation.testName, "../../repository/repolog")
-			command.Env = append(os.Environ(), "TEST_LONG=1")
+			command.Env = append(os.Environ(), "TAKEOVER_SEEDS=300")
 			output, _ := command.CombinedOutput() // The run must fail.
 			require.Contains(t, string(output), "an overwritten slot")
 		})

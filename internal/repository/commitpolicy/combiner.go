@@ -70,7 +70,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 		switch {
 		case s.holdsPeriod() && s.canWrite():
 			return c.newLastWrite(s, true)
-		case s.inFlight.countKind(List) > 0, s.holdsPeriod():
+		case s.inFlight.countKind(List) > 0, s.holdsPeriod() && s.inFlight.countKind(Write) > 0:
 			return nil
 		default:
 			return &Action{Kind: Stop}

@@ -1,10 +1,12 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -88,10 +90,9 @@ func runStallingInstances(t *testing.T, seed uint64) (acknowledgedCount int) {
 // The store ignores the condition of every write, and each instance stalls, so takeovers race with the writes of a combiner.
 func TestTakeoversOnAnOverwritingStoreLoseNoAcknowledgedPush(t *testing.T) {
 	t.Parallel()
-	seedCount, acknowledgedCount := 20, 0
-	if os.Getenv("TEST_LONG") != "" {
-		seedCount = 300
-	}
+	seedCount, err := strconv.Atoi(cmp.Or(os.Getenv("TAKEOVER_SEEDS"), "20"))
+	require.NoError(t, err)
+	acknowledgedCount := 0
 	for seed := range uint64(seedCount) {
 		synctest.Test(t, func(t *testing.T) { acknowledgedCount += runStallingInstances(t, seed) })
 	}
