@@ -202,10 +202,10 @@ func TestOnlyTheFirstSlotOfACombinerIsContestedAndItsLastStatesNoPeriod(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		var pushes sync.WaitGroup
-		for index, delay := range []time.Duration{0, 10, 20, 400, 600, 1000, 1400} {
+		for index, delay := range []int{0, 10, 20, 400, 600, 1000, 1400} {
 			log := openLog(t, storetest.NewRecorder(objstore.WithProfile(memory, objstore.CephProfile), testLatency), Options{})
 			pushes.Go(func() {
-				time.Sleep(delay * time.Millisecond)
+				time.Sleep(time.Duration(delay) * time.Millisecond)
 				assert.NoError(t, pushToColdInstance(t, log, 100+index))
 			})
 		}
