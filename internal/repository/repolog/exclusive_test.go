@@ -22,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logguard"
+	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -120,11 +121,11 @@ func readStamps(t *testing.T, memory objstore.Store, firstSlot uint64) (stamps [
 }
 
 // raceWithDelayedCombiner holds the write of slot 3, which follows a claim, for queueDelay before
-// its write check and for transitDelay after it. Another instance applies the claim at once, and tries to take over.
+// its write check and for transitDelay after it. Another instance applies the claim at once, and writes the next slot as early as it may.
 func raceWithDelayedCombiner(t *testing.T, queueDelay, transitDelay time.Duration) (areBothAcknowledged bool) {
 	memory, _ := newHistory(t, 1)
 	store := newOverwritingStore(memory)
-	rival := openLog(t, store, Options{})
+	rival := openLog(t, store, Options{Strategy: logwriter.Group})
 	syncLog(t, rival)
 	var wasDelayed atomic.Bool
 	var rivalErr error

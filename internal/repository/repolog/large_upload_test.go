@@ -2,7 +2,6 @@ package repolog
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -135,9 +133,6 @@ func TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds(t *testing.T
 	scenario := newBurstScenario(objstore.MinIOProfile)
 	scenario.uploadDuration, scenario.startDelay, scenario.replyDelay = 0, time.Second, 1500*time.Millisecond
 	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
-	var violation error
-	if _, duration := scenario.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push}); duration >= 5*time.Second {
-		violation = fmt.Errorf("the push took %s, expected under 5 s", duration)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation, "the push took")
+	_, duration := scenario.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push})
+	assert.Less(t, duration, 5*time.Second)
 }
