@@ -551,7 +551,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [Merges ignored the reservation of a slow merge that they did not serve](merges-ignore-reservation.md)
 - [One path index blocked the repacks of all repositories](path-index-blocks-repacks.md)
 - [Random throttling beside event streams delayed requests for minutes](random-throttling-starves-requests.md)
-- [Ref listings on a throttled log delay some requests by seconds (open)](ref-listings-delay-pushes.md)
+- [Ref listings on a throttled log delay some requests by seconds (partly open)](ref-listings-delay-pushes.md)
 - [A reservation rejected a push whose ref never changed (partly open)](reservation-rejects-unchanged-ref.md)
 - [A single instance skipped whole sweeps](single-instance-skips-sweep.md)
 - [On MinIO, a slow instance never finished a ref listing beside a fast writer](slow-reader-never-reaches-head.md)
