@@ -58,6 +58,8 @@ type queuedCall struct {
 	isUnbatched bool
 	// unservedIDs holds the listed requests that precede a pruning.
 	unservedIDs []repostate.MergeRequestID
+	// slowKey is the key of own if the instance was slow when it stored that, and otherwise empty.
+	slowKey string
 	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
 	failure error
 	// lease is nil until the call has tried to merge.
@@ -96,7 +98,8 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	var start errgroup.Group
 	start.Go(panicguard.Wrap(func() error { return c.target.syncState(ctx) }))
 	if !c.own.RequiresUnchangedRef {
-		start.Go(panicguard.Wrap(func() error { return c.queue.storeRequest(ctx, c.own) }))
+		start.Go(panicguard.Wrap(func() error { return c.announceRequest(ctx) }))
+		defer c.deleteSlowRequest(ctx)
 		defer c.queue.startRenewals(ctx, c.own)()
 	}
 	if err := start.Wait(); err != nil {
@@ -170,7 +173,7 @@ func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 	rank, _ := slices.BinarySearchFunc(entries, c.queue.getKey(c.own.MergeRequestHeader), func(entry queueEntry, ownKey string) int {
 		return strings.Compare(entry.key, ownKey)
 	})
-	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))), nil
+	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))+c.getSlowInstanceDelay()), nil
 	c.olderEntries = entries[:rank]
 	if len(entries) == 0 {
 		c.others = []*repostate.MergeRequest{}
