@@ -200,7 +200,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
 | [instance-links](instance-links.md) | Model a link per instance; do not order store reads any further | Burst p99 at 40 MB/s: 1.10 times, also with ideal priority |
 | [congested-links](congested-links.md) | Cancel a late hint and read only the bases; clones yield on a congested link | Burst p99 on shared links, in virtual time: 881 to 614 ms, 1,782 to 960 ms |
-| [slow-instances](slow-instances.md) | Measure a tenth of the instances at ten times the store latency | Push p99 on the others: unchanged; live packs double |
+| [slow-instances](slow-instances.md) | Compare read latency with the log's writers; a slow instance leaves merges and the balancer's rotation | Detected after 3 s of traffic |
 | [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |
 | [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
 | [full-target](full-target.md) | The mixed workload at scale 1, lost machines, 4 million repositories and the peak rate | Scale 0.3 holds; scale 1 saturates the test store |

@@ -45,6 +45,20 @@ On a congested link, a cold push reads 384 KiB of the hint, what was in flight o
 **Bases in one round, by their IDs,** were not built. A reader that has no state knows no size, so offsets in one object need a fixed, padded table. One key per range of IDs needs no padding,
 but a push has about nine bases: nine more GETs on every cold instance, also for the small repositories that have no such keys and [exhaust the read quota](reads-at-the-quota.md). The instance would also stay cold.
 
+## Real processes
+
+`burst-clones` on 32 otherwise idle cores, seeds 1-3 in alternation. The later commit also has unrelated changes.
+
+| | Before | After |
+|---|---|---|
+| Push p99 | 378, 375, 397 | 398, 378, 379 |
+| With `--instance-bandwidth 10`: push p99 | 1,660, 1,030, 1,100 | 993, 966, 958 |
+| ...push p50 | 436, 443, 545 | 559, 463, 484 |
+| ...depth-1 clone p99 | 1,410, 1,160, 1,140 | 1,030, 1,020, 1,020 |
+| ...GB read, with canceled responses counted whole | 6.05, 5.92, 6.04 | 6.24, 6.12, 6.14 |
+
+**The gain is much smaller than in the model.** The model has no hedges, and a trace shows them repeating the hint's first range and loads of 2 MiB on the saturated link. That is the probable cause; it was not tested.
+
 ## The hints that an update writes
 
 The uploads above the newest layer now have their own hint, so that of the layers changes only with each eighth update. 300 updates of about 18 KB each wrote 83 KB of the former, 72 KB of the latter and 36 KB of the base's hint per update.

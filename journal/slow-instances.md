@@ -32,8 +32,37 @@ These counts come from one run each on a busy machine, with `--shape small`.
   The advertisement and the validation each had a p99 of about 3 s, which is five of its round trips.
 - **A slow combiner loses its role at once.** With 30 instances and 100 pushes a second, we made the combiner slow. Another instance wrote the slots from 0.4 s later on.
 
+## The design
+
+Each slot states the median of its writer's last 15 small reads. An instance compares its own with that of each slot that it applies.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is the reference? | The log's writers, at the same time | A fixed limit, or the instance's own past: both remove instances when the whole store is slow. |
+| When is it confirmed? | By a slot written 1.5 s later, and by reads that started after the first comparison | Any later slot: an idle log's slots precede a slowdown of the store. Any reads: the simulation's single pauses then made instances slow. |
+| How does the balancer learn it? | The body `slow` of `/storez`. HAProxy already treats any body but `ok` as draining, and fails open at half of the fleet, so no rule changed. | Status 503, which aborts the pushes in progress |
+| How does it recover without traffic? | The health check reads twice a second, and the status expires after 5 minutes | A short expiry, which exposes clients again each time |
+| Who runs its pack merges? | A flag in its upload passes them to another uploader of the slot, or else to the slot's writer | Declining alone: the takeover comes after 64 slots |
+| Who builds its batch of API merges? | Its request sorts 3 s later in the queue, and it waits 1.5 s for another call | Waiting alone: the next call would wait for the oldest request |
+| The combiner's role | No change: the followers' timeout removes a combiner with 4 or 10 times the latency | |
+
+In virtual time, a cold instance with 4, 10 and 30 times the latency was slow after 2.0, 2.9 and 4.4 s of traffic, before the rule on later reads. An API merge behind the request of a slow instance took 0.8 s, against 2.3 s.
+
+**Starved of CPU.** One of 10 real instances was stopped for a share of each period, at 100 pushes a second, in one run each on a busy machine.
+
+| Stopped for | Push p99 of all, ms | Reported |
+|---|--:|---|
+| 90 of 100 ms | 541 | no |
+| 98 of 100 ms | 946 | **no** |
+| 280 of 300 ms | 1,660 | after 2.9 s |
+
+**Behind HAProxy,** one run on a busy machine had 20 instances, of which 6 were slow, at 200 pushes a second. The p99 of its windows of 10 s was 5,270, 6,450 and 401 ms.
+The requests that wait on a slow instance add keys to the repository's hash, which reach further slow instances: three were found in turn.
+
 ## What remains
 
-- Without a balancer that avoids them, 27% of the pushes meet a slow instance. Behind HAProxy, this was not measured.
-- Slow instances still own pack merges and repacks. We did not measure large pushes, fetches of pushes, which wait for merges, API merges, or instances that lack CPU time.
-- We did not trace the additional PUTs in the table. Hedges and expired windows are the candidates.
+- An instance needs about 3 s of traffic to find out. Behind HAProxy that happens when the hash first reaches it, at any time of a run, and again every 5 minutes.
+- The only writer of a repository has nothing to compare with. Only the balancer could compare it with instances that share no log.
+- Without a balancer that avoids them, 27% of the pushes meet a slow instance.
+- A slow instance still refreshes the tree cache after its own updates of the default branch, and takes its share of the sweeps and of the merge queue's candidates.
+- We did not trace the additional PUTs in the first table. Hedges and expired windows are the candidates.
