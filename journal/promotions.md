@@ -46,8 +46,8 @@ With stock git, segments of 7,800 objects, 7,200 commits and one of three instan
 reached the default branch, and to 44 MiB if a tenth did. `git gc` gave 88 and 41 MiB. Both keep the poor deltas of `git fast-import`: `git repack -adf` gave 14 and 16 MiB.
 A clone of all branches took 3.5 s with the backlog and 2.5 s after it. These are single runs on a loaded machine, before the last two rules were final.
 
-**Open.** The regrouping after a backlog still rewrites each segment, one at a time, because only a segment's own role records that it was regrouped. That repeats the 13 hours
-for one busy hour, although clones no longer wait for it. A field in the log for the last regrouped sequence number would let it skip the segments that lose no blob.
+**Regrouping.** At first it rewrote each segment of a backlog, one at a time, because only a segment's own role recorded that it was regrouped. That repeated the 13 hours for one busy hour.
+It now keeps the segments that lose no blob, and `advance_regrouping` records how far it has come. `TestRegroupingSkipsTheSegmentsOfShortBranches` had 8 of 8 segments rewritten, and allows one.
 
 ## Gain
 
@@ -92,4 +92,3 @@ At 100 pushes a second, one run never had a backlog: the repack kept 540-700 MiB
 
 - The repack of a group still looks for parents in every live pack, so its reads grow with the backlog. So do those of a promotion with the segments, and with the age of the oldest merged branch.
 - Promotions run one at a time. A default branch that gains more than one repack takes still falls behind until the load ends.
-- Backpressure on live uploads was not built. [A bounded delay](bugs/compaction-falls-behind.md) did not lower the rate, and bounded groups removed the threshold that it was to guard.

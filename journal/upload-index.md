@@ -94,7 +94,7 @@ The map of pushes by ref, the per-request copy of the live packs, and the skippi
 
 ## What remains
 
-- An old or absent ID still costs a read of every merged pack's table, unless it is a have of a confirmed range.
+- An old or absent ID costs a read of every merged pack that the [routing index](routing-index.md) does not cover.
 - A push of more than 256 objects has no filter, and is found in the newest merged packs.
 - A pruning raises the validation floor, which hides all earlier uploads.
 - A stateful client of protocol v0 sends its haves after its wants, which are therefore resolved in the newest merged packs.

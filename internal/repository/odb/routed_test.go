@@ -74,6 +74,7 @@ func checkOldCommits(f *odbtest.Fixture, view *odb.View) {
 	isFound, err := view.LocateOldCommits(f.Context, ids)
 	require.NoError(f.T, err)
 	require.False(f.T, isFound[len(f.Commits)])
+	view.GetReader().Locator.ExpectOldCommits()
 	infos, err := view.LookupCommits(f.Context, ids)
 	require.NoError(f.T, err)
 	for index, id := range f.Commits {

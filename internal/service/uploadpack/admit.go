@@ -49,5 +49,7 @@ func (s *session) reserveSilently(ctx context.Context, byteCount int64) error {
 // discardReadData drops the blocks and commits that the source holds, before its reservation is released.
 func (s *source) discardReadData() {
 	s.objects = s.objects.NewSource(s.objects.GetReader().Packs).OpenView()
-	s.walker = revwalk.NewWalker(s.objects)
+	if s.walker = revwalk.NewWalker(s.objects); s.expectsOldCommits {
+		s.expectOldCommits()
+	}
 }

@@ -34,7 +34,11 @@ func (f *fetch) locateOldCommits(ctx context.Context, wants []object.ID) error {
 // selectOldBases returns the haves on which the wants build, if those are old branches of a few commits without a merge.
 // Otherwise it returns haves. Git lists its commits newest first, so it has no later commit of such a branch.
 func (f *fetch) selectOldBases(ctx context.Context, haves []object.ID) (bases []object.ID, _ error) {
-	if !f.hasOldWants || len(haves) <= maxRoutedHaveCount || len(f.query.Haves) > 0 || len(f.query.Wants.Commits) != len(f.request.wants) ||
+	if f.hasOldWants && len(haves) <= maxRoutedHaveCount {
+		f.expectOldCommits()
+		return haves, nil
+	}
+	if !f.hasOldWants || len(f.query.Haves) > 0 || len(f.query.Wants.Commits) != len(f.request.wants) ||
 		f.request.waitsForDone || f.request.limitsHistory() || len(f.request.shallow) > 0 {
 		return haves, nil
 	}
@@ -49,7 +53,13 @@ func (f *fetch) selectOldBases(ctx context.Context, haves []object.ID) (bases []
 		}
 		bases = append(bases, base)
 	}
+	f.expectOldCommits()
 	return object.SortIDs(bases), nil
+}
+
+func (s *source) expectOldCommits() {
+	s.expectsOldCommits = true
+	s.objects.GetReader().Locator.ExpectOldCommits()
 }
 
 // findOldBase follows the only parents of id through covered packs, and returns the first have. It returns the zero ID if it finds none.

@@ -58,9 +58,14 @@ func TestColdFetchOfAnOldBranchReadsNoOtherMergedPack(t *testing.T) {
 	runAtTenTimesThePacks(t, func(t *testing.T, b *busyRepository) {
 		versions := b.pushOldBranch(manyPackCount, storedpack.MaxFilteredObjects+1)
 		b.updateRoutingIndex(storedpack.MaxFilteredObjects)
+		b.addCopies(storedpack.MaxFilteredObjects+1, 24) // They await their merges.
 		require.NoError(b.t, b.writer.Repositories.Open(busyName).Log.Settle(b.t.Context()))
 		for name, fetch := range map[string]fetchFunc{"v2": fetchWithV2, "stateless v0": fetchWithStatelessV0, "stateful v0": fetchWithStatefulV0} {
-			for _, haves := range [][]object.ID{nil, newUnknownHaves(256)} {
+			unknown := newUnknownHaves(256)
+			if name == "stateful v0" { // It gets an answer for every 256 haves, and the base must be among the first.
+				unknown = unknown[1:]
+			}
+			for _, haves := range [][]object.ID{nil, unknown} {
 				reads := measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[0], haves...)
 
 				assert.LessOrEqual(t, len(reads.Requests), 5, "%s with %d unknown haves", name, len(haves))

@@ -40,6 +40,8 @@ type source struct {
 	walker  *revwalk.Walker
 	// prefersHead makes objects search the tree cache of the default branch first.
 	prefersHead bool
+	// expectsOldCommits outlasts discardReadData. It makes objects search the routing index for commits first.
+	expectsOldCommits bool
 	// pushRange, unless nil, is the result of pushQuery on state. objects then searches its uploads first.
 	pushQuery pushQuery
 	pushRange *repository.PushRange

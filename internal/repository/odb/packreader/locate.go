@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -41,6 +42,8 @@ type Locator struct {
 // searchState is shared by the locators of a Reader.
 type searchState struct {
 	routes routing.Reader
+	// expectsOldCommits is set by ExpectOldCommits.
+	expectsOldCommits atomic.Bool
 	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
 	commitLocations sync.Map
 	// nearestPacks maps an ordinal to its packlist.List.ListNearestPacks.

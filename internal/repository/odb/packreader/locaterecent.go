@@ -102,6 +102,9 @@ func (l *Locator) locateRecent(access *blockcache.Access, id *object.ID, row *st
 			return at, err
 		}
 	}
+	if at, err := l.locateExpectedOldCommit(access, id, row); at != packlist.NoLocation || err != nil {
+		return at, err
+	}
 	at, err := l.locateAnyCopy(access, l.index.Packs.ListRecentSearchOrder(), id, row)
 	if at == packlist.NoLocation && (err == nil || errors.Is(err, blockcache.ErrDeferred)) {
 		if at, coveredErr := l.locateCoveredCommit(access, id, row); at != packlist.NoLocation || err == nil {

@@ -105,6 +105,23 @@ func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) (isFoun
 	return isFound, cmp.Or(err, detached.getError())
 }
 
+// ExpectOldCommits makes later searches for commits read the routing index and then the segments, before the recent packs.
+func (l *Locator) ExpectOldCommits() { l.expectsOldCommits.Store(true) }
+
+func (l *Locator) locateExpectedOldCommit(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
+	if l.routingTable != routing.Commits || !l.expectsOldCommits.Load() {
+		return packlist.NoLocation, nil
+	}
+	if at, err := l.locateCovered(access, id, row); at != packlist.NoLocation || err != nil {
+		return at, err
+	}
+	segments := make([]int, l.index.Packs.CountOptimizedPacks())
+	for ordinal := range segments {
+		segments[ordinal] = ordinal
+	}
+	return l.locateAnyCopy(access, segments, id, row)
+}
+
 // maxEarlyGraphBytes covers the commit graph of about 10,000 pushes.
 const maxEarlyGraphBytes = 1 << 20
 
