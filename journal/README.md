@@ -73,6 +73,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [fetch-deltas](fetch-deltas.md) | Try deltas against the client's version of a path | git.git at depth 50: 5.2 to 1.2 times git's bytes |
 | [client-objects](client-objects.md) | Compare only the changed paths; use only near bitmaps | A one-commit fetch no longer grows with the history or the tree |
 | [upload-index](upload-index.md) | Read recent objects from their uploads, through an index of the slots | A fetch of a push beside 5,000 merged packs: over 200 ms to about 3 ms |
+| [routing-index](routing-index.md) | Stored runs map old IDs to their packs, and old packs get locations on demand | An old branch beside 770 packs: 774 reads to 5; at full size, 27-34 |
+| [backpressure](backpressure.md) | Each instance admits pushes at a falling rate while merges are behind | No push is refused, or waits for over 30 s |
 | [path-index](path-index.md) | An inverted index of changed paths in each compacted pack | One file of golang/go, cold: 19 to 1.4 s |
 | [checkouts](checkouts.md) | Cache the closure of each subtree | A blobless checkout of 500,000 files: 845 to 40 ms of CPU |
 | [fetch-encoding](fetch-encoding.md) | Cheaper encoding of objects whose base is not sent | Repeated depth-50 clone of curl: 10.2 to 6.1 ms of CPU |
