@@ -211,6 +211,22 @@ func TestPartialPruningDefersAPackThatIsMostlyReachable(t *testing.T) {
 	})
 }
 
+func TestPruningStaysPartialIfRepacksHaveMixedTheRecentPacksWithOldOnes(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushAndDeleteBranch(c, topicCommit)
+		time.Sleep(pruningDelay)
+		pushRecentBranches(c, project, "recent")
+		c.RequireCollect(project, maintenance.Policy{Retention: 100 * maintenance.DefaultRetention, Exhaustive: true})
+		packs := c.Sync(project).Packs
+		require.Len(t, packs, 1)
+
+		c.prunePartially(project)
+
+		assert.Equal(t, packs, c.Sync(project).Packs)
+	})
+}
+
 func TestPartialPruningCopiesOnlyObjectsWithoutAnIntactCopyInASegment(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ isDamaged, isResumed bool }{{false, false}, {true, false}, {false, true}, {true, true}} {

@@ -32,7 +32,7 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 		return prunePlan{}, err
 	}
 	overdueAt := p.Clock.ReadTime().Add(-p.Policy.Retention).Add(-p.Policy.Retention) // Their sum may overflow a Duration.
-	deferrableSlot, err := p.findFirstSlotAfter(ctx, overdueAt, s.surveyed, func(pack *repostate.Pack) uint64 { return pack.Slot })
+	deferrableSlot, err := p.findFirstSlotAfter(ctx, overdueAt, s.surveyed)
 	if err != nil {
 		return prunePlan{}, err
 	}

@@ -41,7 +41,7 @@ type prunePlan struct {
 func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePlan, error) {
 	if s, err := p.chooseScope(ctx, state); err != nil {
 		return prunePlan{}, err
-	} else if s.isPartial() {
+	} else if s.isPartial {
 		return p.planPartialPrune(ctx, s)
 	}
 	lease, err := reserveSurveyMemory(ctx, state)

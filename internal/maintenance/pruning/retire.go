@@ -50,7 +50,7 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	_, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(unreadablePacks))
 	s, err := p.chooseScope(ctx, state)
-	if unchecked.isPartial = s.isPartial(); err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
+	if unchecked.isPartial = s.isPartial; err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
 		return nil, err
 	}
 	values, err := p.loadRoots(ctx, s, len(unreadablePacks) > 0)
@@ -67,7 +67,7 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	if isLarge && unchecked.isPlanned && len(unreadablePacks)+len(unchecked.packs) == 0 && p.areUnreferenced(ctx, state, droppedIDs, roots, rootPacks) {
 		return nil, nil
 	}
-	if s.isPartial() {
+	if s.isPartial {
 		var referrers []*repostate.Pack
 		referrers, rootPacks = job.SplitPacks(rootPacks, job.NewPackMatcher(s.recent))
 		if roots, err = p.selectRoots(ctx, s, roots, referrers); err != nil {

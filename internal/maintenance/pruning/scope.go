@@ -18,9 +18,11 @@ import (
 // maxPendingRootCount bounds the IDs that wait for their lookup. The lists of consecutive packs have most IDs in common.
 const maxPendingRootCount = 1 << 20
 
-// scope divides the live packs of state, each group oldest first. A pruning is partial if recent is not empty.
+// scope divides the live packs of state, each group oldest first.
 type scope struct {
 	state *repostate.State
+	// isPartial means that the pruning may leave unreachable objects. Otherwise it surveys every pack.
+	isPartial bool
 	// surveyed holds the packs whose objects the pruning compares with the reachable ones.
 	surveyed []*repostate.Pack
 	// recent holds the packs whose objects were all pushed within the retention period.
@@ -28,35 +30,29 @@ type scope struct {
 	recent []*repostate.Pack
 }
 
-func (s scope) isPartial() bool { return len(s.recent) > 0 }
-
-// chooseScope surveys every pack in an exhaustive run, or if the recent packs fit one segment.
+// chooseScope surveys every pack in an exhaustive run, or if the packs that became live within the retention period fit one segment.
+// The recent ones alone would not show a busy repository, whose repacks may mix each of them with an old segment.
 func (p *Pruner) chooseScope(ctx context.Context, state *repostate.State) (scope, error) {
-	whole := scope{state: state, surveyed: state.Packs}
-	getFirstSlot := func(pack *repostate.Pack) uint64 {
-		if pack.Condemned || state.IsInherited(pack) {
-			return 0
-		}
-		return pack.GetFirstSlot()
-	}
-	dated, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return getFirstSlot(pack) > 0 })
-	if p.Policy.Exhaustive || p.Policy.Retention == 0 || buildqueue.MeasurePacks(dated).IsWithin(p.queues.MaxSize) {
+	whole, own := scope{state: state, surveyed: state.Packs}, job.ListMergeablePacks(state)
+	if p.Policy.Exhaustive || p.Policy.Retention == 0 || buildqueue.MeasurePacks(own).IsWithin(p.queues.MaxSize) {
 		return whole, nil
 	}
-	recentSlot, err := p.findFirstSlotAfter(ctx, p.Clock.ReadTime().Add(-p.Policy.Retention), dated, getFirstSlot)
-	recent, surveyed := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool { return getFirstSlot(pack) >= recentSlot })
-	if err != nil || buildqueue.MeasurePacks(recent).IsWithin(p.queues.MaxSize) {
+	recentSlot, err := p.findFirstSlotAfter(ctx, p.Clock.ReadTime().Add(-p.Policy.Retention), own)
+	added, _ := job.SplitPacks(own, func(pack *repostate.Pack) bool { return pack.Slot >= recentSlot })
+	if err != nil || buildqueue.MeasurePacks(added).IsWithin(p.queues.MaxSize) {
 		return whole, err
 	}
-	return scope{state: state, surveyed: surveyed, recent: recent}, nil
+	recent, _ := job.SplitPacks(added, func(pack *repostate.Pack) bool { return pack.GetFirstSlot() >= recentSlot })
+	_, surveyed := job.SplitPacks(state.Packs, job.NewPackMatcher(recent))
+	return scope{state: state, isPartial: true, surveyed: surveyed, recent: recent}, nil
 }
 
-// findFirstSlotAfter bisects the slots of packs for the first one that was written after cutoff. It returns math.MaxUint64 if none was.
+// findFirstSlotAfter bisects the slots and first slots of packs for the first one that was written after cutoff. It returns math.MaxUint64 if none was.
 // A wrong clock changes only which packs a pruning takes, and never which objects it retains.
-func (p *Pruner) findFirstSlotAfter(ctx context.Context, cutoff time.Time, packs []*repostate.Pack, getSlot func(*repostate.Pack) uint64) (uint64, error) {
-	slots := make([]uint64, len(packs))
-	for index, pack := range packs {
-		slots[index] = getSlot(pack)
+func (p *Pruner) findFirstSlotAfter(ctx context.Context, cutoff time.Time, packs []*repostate.Pack) (uint64, error) {
+	var slots []uint64
+	for _, pack := range packs {
+		slots = append(slots, pack.Slot, cmp.Or(pack.GetFirstSlot(), pack.Slot))
 	}
 	slices.Sort(slots)
 	firstSlot := uint64(math.MaxUint64)
