@@ -7,7 +7,7 @@ per retention period T, and the sweeps of several instances did it at once. Each
 
 ## Design
 
-The operations are still `condemn` and `retire`. A sweep's pruning is *partial* if the *recent* packs, whose oldest push is younger than T, exceed one segment.
+The operations are still `condemn` and `retire`. A sweep's pruning is *partial* if the packs that became live within T exceed one segment. A pack is *recent* if its oldest push is younger than T.
 
 | Part | Choice | Instead of |
 |---|---|---|
@@ -17,6 +17,7 @@ The operations are still `condemn` and `retire`. A sweep's pruning is *partial* 
 | The walk | The existing one, from the roots that old packs hold, so bitmaps cover the default branch | A walk that stops at recent packs. It needs the reference list of every old segment too. |
 | Inputs | An old pack of which the pruning drops three objects for each that it copies, or that has been live for 2 T and holds any garbage | Every pack of age T. With branches that live for T/2, all their objects would be copied. |
 | Objects that a segment has too, such as thin bases and promoted objects | Not copied, once their entries there have been read past the cache | Reading the segments whole: a few thin bases would read the whole history |
+| Memory | One `condemn` takes four segments of objects, the newest first, and the run repeats. Older packs rarely refer to newer ones, so a long dead branch is not copied. | The oldest first, which every later batch keeps alive |
 | Before `retire` | No walk, unless a ref, a retained value or a new pack names a dropped object | |
 | Discard lists | The times and lost values of up to 16,384 slots, under `derived/`. The hash of the last slot identifies the history. | Aligned ranges, which leave the last one to be read again |
 | Who prunes | The sweep that holds a claim. A regrouping waits for it, since each of its steps rejects a plan. | |
@@ -29,7 +30,41 @@ An exhaustive model of the protocol with zero grace and arbitrary pauses found n
 
 **Caches.** Only uploads up to the slot of the newest condemned pack leave the upload index. A layer of the tree cache stays usable if the default branch reached its commit when a partial pruning was planned.
 
+## Results
+
+Single runs on a shared machine that was 73-97% busy, so only the bytes count. P is the size of a push. Each run passed the checks of the benchmark.
+
+    export PACKLOG_ALLOW_SHORT_PERIODS=true PACKLOG_SWEEP_INTERVAL=10s
+    common="--seed 1 --shape default --instances 4 --agent-branches 2000 --merge-rate 0.4 --checkout-rate 2 --streams 0 --repositories 1 --fleet-rate 0 --creation-rate 0 --slow-rate 0 --error-rate 0"
+    PACKLOG_GRACE=30s PACKLOG_RETENTION=2m packlog-bench mixed $common --push-rate 50 --agents 250 --old-fetch-rate 1                          # long branches
+    PACKLOG_GRACE=20s PACKLOG_RETENTION=90s packlog-bench mixed $common --push-rate 80 --agents 80 --old-fetch-rate 0 --branch-lifetime 5s     # short branches
+
+| Workload | Commit | Pruning: P read; written | All causes | Stored GiB at the end; drift |
+|---|---|---:|---:|---:|
+| Long branches, 12 min | `5930b0b7`, before | 4.02; 2.53 | 8.7; 7.1 | 10.4; 1.46 |
+| | The same with only this change | 0.60; 0.30 | 6.7; 5.8 | 7.7; 1.54, still filling |
+| Long branches, 20 min | `374b35ad` | 0.73; 0.53 | 6.0; 5.4 | 7.1; 1.03 |
+| Short branches, 8 min | `4a018017`, with batches | 0.30; 0.09 | 4.4; 4.3 | 4.7; 1.03 |
+
+**That misses the computed 0.1 and 0.04 P.** With long branches, the benchmark's sample of 1,000 old branches holds 800 MB that are never mostly garbage, and is rewritten every 2 T.
+With short ones, a pruning takes about 40 s of pushes, and copies the branches that continue in the next pack: 10%. That share falls with T. Each run also spends its first 1.25 T without pruning, which lowers all figures.
+In the last two windows of the 20 minutes, push p99 rose from 0.56 to 10-16 s, as did that of every other operation, while other jobs raised the machine's load average to 300.
+
+`TestRequestsOfAPruningBesidePushesDoNotGrowWithTheLog` counts 53-54 requests, besides polls of the log, after 260 and after 2,600 retained slots. It starts from the lists of a crashed pruning.
+
+## What failed
+
+- **We first made a pruning partial only if the recent packs exceeded a segment.** While repacks keep up, they merge each small output of a pruning with recent pushes, so no pack counted as recent.
+  The run of 20 minutes had one such pruning, which rewrote 3 GB.
+- **A run that had held the claim never waited for another.** Its regrouping then rejected the next pruning's plan, minutes later.
+
 ## Costs elsewhere
 
-- An unreachable object in a pack that is mostly reachable now stays for up to 2 T longer. `gc NAME` and purges still survey everything.
+- An unreachable object in a pack that is mostly reachable now stays for up to 2 T longer, counted from the last rewrite of that pack. `gc NAME` and purges still survey everything.
 - An old copy of an object that only a recent pack needs is dropped without a read of that pack's copy.
+
+## What remains
+
+- The survey reads the indexes of all old packs, so it grows with the history of the default branch. Each batch reads one list per recent pack.
+- One instance does all the work, and the first partial pruning parses every recent pack and reads every retained slot.
+- A rescue above one segment still cancels the pruning, and `gc NAME` can still restart beside traffic.
