@@ -110,6 +110,7 @@ func (c *cluster) collectWhileBusy(name reponame.Name) maintenance.Report {
 }
 
 func TestPackMergeNeitherReadsNorWritesLargeBlobs(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const count, size = 8, 1 << 20
 		commits, merger := c.pushLargeBlobs(count, size), c.startInstance()
@@ -135,6 +136,7 @@ func TestPackMergeNeitherReadsNorWritesLargeBlobs(t *testing.T) {
 }
 
 func TestPackMergeCopiesTheBlobsThatDetachmentDoesNotSelect(t *testing.T) {
+	t.Parallel()
 	base := []byte(newRandomContent(1, 200<<10))
 	var withDelta packtest.Builder
 	withDelta.AddObject(object.TypeBlob, base)
@@ -159,6 +161,7 @@ func TestPackMergeCopiesTheBlobsThatDetachmentDoesNotSelect(t *testing.T) {
 }
 
 func TestOnlyARepositoryWhoseRepacksLagGetsAttachments(t *testing.T) {
+	t.Parallel()
 	for minUnoptimizedBytes, isExpected := range map[int64]bool{0: false, 1 << 20: true} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			c.pushLargeBlobs(1, 4<<20) // Its segment is large enough that no repack is due.
@@ -180,6 +183,7 @@ func TestOnlyARepositoryWhoseRepacksLagGetsAttachments(t *testing.T) {
 }
 
 func TestEveryReadFollowsAPointer(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100 << 10, 3 << 20, 9 << 20} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
 			content := newRandomContent(0, size)
@@ -214,6 +218,7 @@ func TestEveryReadFollowsAPointer(t *testing.T) {
 }
 
 func TestSettledRepositoryIsTheSameWithAndWithoutAttachments(t *testing.T) {
+	t.Parallel()
 	var segments []*repostate.Pack
 	for _, detachment := range []repack.Detachment{{}, largeBlobs} {
 		runOnCluster(t, func(_ *testing.T, c *cluster) {
@@ -229,6 +234,7 @@ func TestSettledRepositoryIsTheSameWithAndWithoutAttachments(t *testing.T) {
 }
 
 func TestCollectionKeepsAttachmentsUntilTheGracePeriodOfTheirOwnerEnds(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		commits := c.pushLargeBlobs(4, 100<<10)
 		smallKey := c.Push(project, "small", noCommit, topicCommit).Pack.Key
@@ -249,6 +255,7 @@ func TestCollectionKeepsAttachmentsUntilTheGracePeriodOfTheirOwnerEnds(t *testin
 }
 
 func TestCollectionKeepsTheWholeRangeOfADamagedAttachmentList(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		commits := c.PushAttachments(project, "topic")
 		attachmentKeys, owner := c.ListAttachmentKeys(project), c.Sync(project).Packs[len(c.Sync(project).Packs)-1]
@@ -267,6 +274,7 @@ func TestCollectionKeepsTheWholeRangeOfADamagedAttachmentList(t *testing.T) {
 }
 
 func TestPinsKeepAttachments(t *testing.T) {
+	t.Parallel()
 	const renamed reponame.Name = "team/renamed"
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		commits := c.PushAttachments(project, "topic")
@@ -290,6 +298,7 @@ func TestPinsKeepAttachments(t *testing.T) {
 }
 
 func TestPurgeDeletesTheAttachmentsThatHoldAnObject(t *testing.T) {
+	t.Parallel()
 	for description, selectID := range map[string]func(maintenancetest.Commit) object.ID{
 		"attached blob":          func(commit maintenancetest.Commit) object.ID { return commit.BlobID },
 		"commit beside the blob": func(commit maintenancetest.Commit) object.ID { return commit.ID },
@@ -313,6 +322,7 @@ func TestPurgeDeletesTheAttachmentsThatHoldAnObject(t *testing.T) {
 var parentlessSecret = maintenancetest.NewCommit("a secret without a parent")
 
 func TestRepeatedPushReplacesAnUnreadableAttachment(t *testing.T) {
+	t.Parallel()
 	for damage, damageKey := range map[string]func(*cluster, string){
 		"lost":      func(c *cluster, key string) { require.NoError(c.t, c.store.Delete(c.t.Context(), key)) },
 		"corrupted": func(c *cluster, key string) { c.corruptPack(key, 100<<10) },
@@ -357,6 +367,7 @@ func (c *cluster) requireAttachmentProblem(ownerKey, key string, isFoundQuickly 
 }
 
 func TestCollectionDeletesNothingWhileAnAttachmentIsMissing(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.PushAttachments(project, "topic")
 		lostKey := c.ListAttachmentKeys(project)[2]
@@ -372,6 +383,7 @@ func TestCollectionDeletesNothingWhileAnAttachmentIsMissing(t *testing.T) {
 
 // A client can compute the content of a pointer from the key of its upload.
 func TestPackMergeCopiesABlobWhosePointerEqualsAnotherBlob(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		commits := c.pushLargeBlobs(1, 100<<10)
 		owner := c.mergeLivePacks(c.Instance, 2, largeBlobs)
@@ -387,6 +399,7 @@ func TestPackMergeCopiesABlobWhosePointerEqualsAnotherBlob(t *testing.T) {
 }
 
 func TestAttachmentsSurviveAPauseAtEveryRequest(t *testing.T) {
+	t.Parallel()
 	var commits []maintenancetest.Commit
 	pushGroup := func(c *cluster) { commits = c.PushMergeGroup(project, "topic") }
 	pushAttachments := func(c *cluster) { commits = c.PushAttachments(project, "topic") }
