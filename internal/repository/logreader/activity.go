@@ -1,7 +1,6 @@
 package logreader
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/logruntime"
@@ -23,27 +22,11 @@ const (
 // minBackToBackDecisionCount is the Position.decisionCount from which a combiner writes a slot every round trip.
 const minBackToBackDecisionCount = 5
 
-// All instances share the rate of the log's prefix. See journal/high-rates.md.
-const (
-	// For throttledPeriod after a throttled probe, a Reader has one read of each slot
-	// in flight. That costs a sync a round trip or more, so the period is short.
-	throttledPeriod logruntime.RoundTrips = 8
-	// throttledAttemptCount narrow attempts of a sync then replace the wide ones.
-	throttledAttemptCount = 8
-	// For rateLimitedPeriod, it prefers the tail, shares more syncs and hedges no read of a paced slot.
-	rateLimitedPeriod = time.Minute
-	// A store also throttles single requests below its rate, so that period needs two within maxThrottledProbeDistance probes.
-	maxThrottledProbeDistance = 8
-)
-
 // Activity estimates the traffic of a log from its position and from the requests that arrive. The estimates affect only latency and cost.
 type Activity struct {
 	*dependencies
 	applied *appliedLog
-	// throttledAt is nil until the store has throttled a probe, and rateLimitedAt until it has throttled two within maxThrottledProbeDistance.
-	throttledAt, rateLimitedAt atomic.Pointer[time.Time]
-	// throttledProbeCount is probeCount at the last throttled attempt, or 0.
-	probeCount, throttledProbeCount atomic.Int64
+	throttleHistory
 }
 
 // ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
@@ -113,21 +96,7 @@ func (a *Activity) isUrgent(current Position) bool {
 	return a.runtime.GetAge(current.pushAt) < 1
 }
 
-// observeThrottling takes each throttled attempt of a probe.
-func (a *Activity) observeThrottling() {
-	a.throttledAt.Store(new(time.Now()))
-	count := a.probeCount.Load()
-	if previousCount := a.throttledProbeCount.Swap(count); previousCount > 0 && count-previousCount <= maxThrottledProbeDistance {
-		a.rateLimitedAt.Store(new(time.Now()))
-	}
-}
-
 func (a *Activity) isThrottled() bool {
 	throttledAt := a.throttledAt.Load()
 	return throttledAt != nil && a.runtime.GetAge(*throttledAt) < throttledPeriod
-}
-
-func (a *Activity) isRateLimited() bool {
-	rateLimitedAt := a.rateLimitedAt.Load()
-	return rateLimitedAt != nil && time.Since(*rateLimitedAt) < rateLimitedPeriod
 }
