@@ -17,10 +17,10 @@ type RoutingRun struct {
 }
 
 // Route gives the first position of a pack in a run. The pack is covered while State.RoutingRuns has that run.
+// It is stored as a map, because the encoder never omits an array, which would enlarge every manifest.
 type Route struct {
-	_      struct{} `cbor:",toarray"`
-	RunID  uint64
-	Offset uint32
+	RunID  uint64 `cbor:"1,keyasint"`
+	Offset uint32 `cbor:"2,keyasint"`
 }
 
 // RoutingRuns holds disjoint runs, oldest first. Each covers a live pack.
