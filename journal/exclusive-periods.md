@@ -63,6 +63,7 @@ The model, with the profile `ceph` and 40 instances, or 100 if a combiner fails.
 | The combiner crashes | 17.0 | 9.1 | 28.0 | 22.0 | 25.8 | 29.0 |
 | It becomes ten times slower | 16.6 | 5.5 | 28.0 | 25.9 | 25.0 | 32.1 |
 
+With real processes, that profile and 40 instances, one run each, `single --rotate` cost $47 before and after, against the prototype's $80. `steady --rate 1` went from $74 to $65, and its slowest of 40 pushes from 1,230 to 1,460 ms.
 A quiet push whose pack reaches a cold instance pays for one more slot and one listing of uploads, about $10 per million. With `ceph`, that listing replaces the baseline.
 
 ## Consequences
