@@ -52,6 +52,9 @@ Without a base among the haves, each unknown have still costs a read in every ru
 
 A fetch of a push beside 5,000 merged packs takes 1.9-2.0 ms (`BenchmarkFetchOfAPush`, two runs on a saturated machine, which gave 2.6 and 4.0 ms beside 65 and 290).
 
+With four real instances, segments of 12,000 objects and 22,000 small pushes in 110 s, the index read 5.7 MB and wrote 15.8 MB, and all 532 fetches of old branches had the right objects.
+Repositories without a backlog are unaffected. Before and after the first commit, `wake` made 397 and 404 GETs, and `history --pushes 2000` 106-146 and 93-154 in three runs each.
+
 ## Merges and fetches of the default branch
 
 The upload index had [moved cost to these](upload-index.md#gains). Labelling each load with its call stack showed that half of a merge's bytes are indexes of segments, which repacks keep replacing, and a third those of merged packs. Walks of history read most of both.
@@ -82,6 +85,7 @@ The index covers only a backlog, so it replaces none of [the four older paths](u
 - Each state still has every pack, and each instance classifies them once per slot that it serves.
 - A merge of runs starts again after a crash or a `condemn`. The largest reads 25 GB.
 - A request that walks through `k` packs without locations starts again `k` times. One that needs over a billion of their objects fails.
+- A store that answers 500 for a damaged file, as MinIO does, fails the searches of that run. Servers do not take such an error for damage.
 - Collection may delete a replaced run at once. A request that still uses it then reads the tables of its packs.
 
 ## Design of `seal`, which is not built
