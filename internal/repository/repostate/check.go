@@ -55,6 +55,8 @@ type Check struct {
 	Slot uint64
 	// ReportedSlot holds the last ReportCheck, or the Create of the rename that has copied the record.
 	ReportedSlot uint64
+	// RequestIDs is that of a Ref. It spares a keyed report the search of the last slots.
+	RequestIDs string
 }
 
 func (c Check) getKey() string  { return c.Key }
@@ -98,15 +100,33 @@ func (r *ReportCheck) evaluateOperation(state *State, operation *Operation) Verd
 	return Verdict{}
 }
 
-func (r *ReportCheck) apply(state draftState, _ *Operation) {
-	state.addCheck(getCheckKey(r.Commit, r.Name), r.State)
+func (r *ReportCheck) apply(state draftState, operation *Operation) {
+	requestIDs := joinRequestIDs(operation.RequestID.getFingerprint(), state.GetCheck(r.Commit, r.Name).RequestIDs)
+	state.addCheck(getCheckKey(r.Commit, r.Name), r.State, requestIDs)
 	if state.Checks.Len() > maxCheckCount+state.countQueueEntries()*maxRequiredCheckCount {
 		state.expireChecks(findEvictionHorizon(state.Checks, state.Slot))
 	}
 }
 
-func (s draftState) addCheck(key string, checkState CheckState) {
-	s.Checks.set(s.Slot, &Check{Key: key, State: checkState, Slot: s.Slot, ReportedSlot: s.Slot})
+func (s draftState) addCheck(key string, checkState CheckState, requestIDs string) {
+	s.Checks.set(s.Slot, &Check{Key: key, State: checkState, Slot: s.Slot, ReportedSlot: s.Slot, RequestIDs: requestIDs})
+}
+
+// findRequestInCheck returns the slot of the last report of the check of report if the request id has made one, and otherwise 0.
+func (s *State) findRequestInCheck(id RequestID, report *ReportCheck) uint64 {
+	if check := s.GetCheck(report.Commit, report.Name); id.isListedIn(check.RequestIDs) {
+		return check.ReportedSlot
+	}
+	return 0
+}
+
+// getCheckHorizon returns the last slot with a report of the check of report whose request s may have forgotten.
+// It ignores an evicted check, since every keyed report to a busy repository would otherwise search the slots.
+func (s *State) getCheckHorizon(report *ReportCheck) uint64 {
+	if check := s.GetCheck(report.Commit, report.Name); (Ref{RequestIDs: check.RequestIDs}).MayHaveForgottenRequests() {
+		return check.ReportedSlot
+	}
+	return s.DeletedSlot
 }
 
 // expireChecks drops the checks through horizon. It renews the required ones of candidates, which CI would not report again.

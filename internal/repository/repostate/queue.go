@@ -174,7 +174,7 @@ func (c *Create) InheritQueues(renamed RefView) {
 // adoptQueues outdates every build, so that CI learns of each candidate under the new name.
 func (s draftState) adoptQueues(create *Create) {
 	for _, check := range create.Checks {
-		s.addCheck(check.Key, check.State)
+		s.addCheck(check.Key, check.State, "")
 	}
 	for _, inherited := range create.Queues {
 		queue := &Queue{Ref: inherited.Ref, FirstEntrySince: s.Time}

@@ -148,10 +148,14 @@ func (s *State) FindRequest(operation *Operation) (slot uint64) {
 			}
 		}
 	}
-	if slot <= operation.ExpiredSlot && operation.Push != nil {
+	switch {
+	case slot > operation.ExpiredSlot:
+	case operation.Push != nil:
 		slot = s.findRequestInRef(operation.RequestID, findMarkedUpdate(operation.Push.Updates).Name)
-	} else if slot <= operation.ExpiredSlot && operation.Refusal != nil && operation.Refusal.Ref != "" {
+	case operation.Refusal != nil && operation.Refusal.Ref != "":
 		slot = s.findRequestInRef(operation.RequestID, operation.Refusal.Ref)
+	case operation.ReportCheck != nil:
+		slot = s.findRequestInCheck(operation.RequestID, operation.ReportCheck)
 	}
 	if slot <= operation.ExpiredSlot {
 		return 0
