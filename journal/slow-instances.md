@@ -56,7 +56,16 @@ In virtual time, a cold instance with 4, 10 and 30 times the latency was slow af
 | 98 of 100 ms | 946 | **no** |
 | 280 of 300 ms | 1,660 | after 2.9 s |
 
-**Behind HAProxy,** one run on a busy machine had 20 instances, of which 6 were slow, at 200 pushes a second. The p99 of its windows of 10 s was 5,270, 6,450 and 401 ms.
+**On 32 idle cores,** `sustained --rates 200 --agents 2000 --instances 40 --shape small` with seeds 1-3. No push failed. Only seed 3 hashed the repository to a slow instance, so the other two show nothing about the detection.
+
+| Routing; slow instances | Duration | Push p99, ms |
+|---|--:|---|
+| HAProxy; none | 15 s | 370, 370, 357 |
+| HAProxy; a tenth | The first 10 s | 330, 330, **3,500** |
+| | The second; the third | 386, 391, 403; 412, 398, 396 |
+| Random; a tenth | 15 s | 4,520, 4,410, 4,340; on healthy instances 381, 381, 397 |
+
+**With more slow instances,** one run behind HAProxy on a busy machine had 20 instances, of which 6 were slow, at 200 pushes a second. The p99 of its windows of 10 s was 5,270, 6,450 and 401 ms.
 The requests that wait on a slow instance add keys to the repository's hash, which reach further slow instances: three were found in turn.
 
 ## What remains

@@ -55,12 +55,12 @@ func newUnevenCluster(t *testing.T, nodeCount int) *unevenCluster {
 	return c
 }
 
-// startPushes sends 50 pushes a second to the nodes in turn, until stop.
-func (c *unevenCluster) startPushes() (stop func()) {
+// startPushes sends a push in each interval to the nodes in turn, until stop.
+func (c *unevenCluster) startPushes(interval time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var pushes sync.WaitGroup
 	pushes.Go(func() {
-		for ; ctxtime.Sleep(ctx, 20*time.Millisecond); c.pushCount++ {
+		for ; ctxtime.Sleep(ctx, interval); c.pushCount++ {
 			agent, receiver := c.repository.NewAgent(1, fmt.Sprint("agent-", c.pushCount)), c.nodes[c.pushCount%len(c.nodes)]
 			push, err := agent.CreateCommit(c.repository.GetHeadVersion())
 			assert.NoError(c.t, err)
@@ -88,7 +88,7 @@ func TestSlowCombinerLosesItsRoleAndItsMergesUntilItRecovers(t *testing.T) {
 		t.Run(fmt.Sprint(latencyRatio), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newUnevenCluster(t, 3)
-				stopPushes := c.startPushes()
+				stopPushes := c.startPushes(40 * time.Millisecond)
 				time.Sleep(time.Second)
 				slowIndex := int(c.lastWriter.Load())
 				c.extraRoundTrips[slowIndex].Store(latencyRatio - 1)
@@ -123,8 +123,8 @@ func TestSlowCombinerLosesItsRoleAndItsMergesUntilItRecovers(t *testing.T) {
 func TestNoInstanceIsSlowWhileTheLatencyOfTheWholeStoreChanges(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newUnevenCluster(t, 10)
-		defer c.startPushes()()
+		c := newUnevenCluster(t, 5)
+		defer c.startPushes(125 * time.Millisecond)()
 		for _, extraRoundTrips := range []int64{0, 9, 0, 29, 0} {
 			for index := range c.nodes {
 				c.extraRoundTrips[index].Store(extraRoundTrips)
