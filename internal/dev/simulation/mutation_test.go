@@ -56,7 +56,7 @@ var mutations = []struct {
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
 	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/logwriter/pending_upload.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
-		{"repository/logwriter/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
+		{"repository/logwriter/propose.go", "!planned.mayBeEmpty {", "!planned.mayBeEmpty {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/logreader/freshness.go",
 		"r.rounds.joinRoundAfter(c.earlierRoundCount)", "r.rounds.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
