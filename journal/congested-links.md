@@ -7,7 +7,7 @@ and then read ahead 1.4 MB more, to use a few KB. Clones filled the same links. 
 
 ## The model
 
-[The patch](congested-links.patch) gives the real nodes of `burstmodel` the fault proxy's [links](instance-links.md) in virtual time: `EXP=3 go test -run 'TestExp$' ./internal/dev/burstmodel`.
+[A patch](congested-links.patch) to `3a5b92d6` gives the real nodes of `burstmodel` the fault proxy's [links](instance-links.md) in virtual time: `EXP=3 go test -run 'TestExp$' ./internal/dev/burstmodel`.
 It uses the default repository, 100 cold instances, 150 pushes in 2 s and 250 clones in 2.5 s. The last column has 300 pushes and 50 clones, a tenth of the run on 1,000 instances.
 
 The shared links were chosen to be saturated, below the nominal 350 MB/s of the cluster's front ends. They then show its symptoms: a validation p90 of 201 ms and an advertisement p99 of 268 ms on the first.
