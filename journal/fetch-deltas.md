@@ -146,7 +146,7 @@ Public bug reports of other servers named fetches that the random histories neve
 | dulwich's request over SSH, 30,000 commits | Haves were answered only at a flush packet, which it never sends | A stateful session also answers after 256 haves | 1,500,184 | 13,034 | 784-3,134 |
 
 - Grouping by file name had been tried above, and saved 74 bytes, because that history has no such files. The random generator decided the result, not the idea.
-- The match by name is exempt from the limit of 1 MiB of speculative encoding, which would have ended after 6 of the 40 files. To keep that cheap, it skips incompressible files, files of a repack, and fetches of one commit, whose pusher has compared its files.
+- The match by name is exempt from the limit of 1 MiB of speculative encoding, which would have ended after 6 of the 40 files. To keep that cheap, it skips incompressible files, two files of one repack, and fetches of one commit, whose pusher has compared its files.
 - Grouping by extension, as git's name hash roughly does, was not built: nearly every new source file would then be inflated and compared with an unrelated one.
 - Protocol 0 said `ready` after a round whose unknown haves preceded the common ones, which saved a request. Git does not, and gitoxide hangs on it. The request is now spent.
 

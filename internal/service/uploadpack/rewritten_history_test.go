@@ -2,6 +2,7 @@ package uploadpack_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
@@ -82,15 +84,27 @@ func TestFetchOmitsHavesOfEveryType(t *testing.T) {
 }
 
 func TestFetchSendsSimilarFilesAtNewPathsAsDeltas(t *testing.T) {
-	for _, pathFormat := range []string{"checkpoints/%d/transcript.jsonl", "sessions/run-%04x.jsonl"} {
-		t.Run(pathFormat, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		pathFormat string
+		// repackedIndexes holds the pushes after which the uploads become a segment.
+		repackedIndexes []int
+	}{
+		"new directories":     {"checkpoints/%d/transcript.jsonl", nil},
+		"numbered names":      {"sessions/run-%04x.jsonl", nil},
+		"segment and uploads": {"checkpoints/%d/transcript.jsonl", []int{3}},
+		"several segments":    {"checkpoints/%d/transcript.jsonl", []int{0, 3, 6, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
 			f := newSizeFixture(t)
 			have := f.pushCommit("refs/heads/main", f.addCommits(nil, f.generateFiles()))
 			repotest.CompactPacks(t, f.repo, have)
 			tip, transcript := have, f.generateText(10000)
 			for index := range 10 { // Together they exceed the bytes that a fetch encodes on speculation.
 				transcript += f.generateText(50)
-				tip = f.pushCommit(fmt.Sprint("refs/heads/checkpoint-", index), f.addCommits([]object.ID{tip}, formatFile(fmt.Sprintf(pathFormat, index), transcript)))
+				tip = f.pushCommit(fmt.Sprint("refs/heads/checkpoint-", index), f.addCommits([]object.ID{tip}, formatFile(fmt.Sprintf(test.pathFormat, index), transcript)))
+				if slices.Contains(test.repackedIndexes, index) {
+					repotest.OptimizePacksExcept(t, f.repo, tip, odb.IsOptimized)
+				}
 			}
 
 			f.requireSmallFetch(tip, have, false)

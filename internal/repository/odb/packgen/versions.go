@@ -57,12 +57,17 @@ func (p *packPlanner) findSimilarVersion(at packlist.Location, row *storedpack.R
 		return
 	}
 	match := p.versionsByName.addVersion(serialPattern.ReplaceAllString(path.Base(objectPath), ""), version, row.Size/nameMatchSizeRatio)
-	ordinal, _ := p.source.Packs.SplitLocation(at)
 	isNewPath := p.similarVersion.IsZero() && p.hints.ClientVersions[version.id].IsZero()
-	// A repack has already compared the files of its pack.
-	if isNewPath && !match.IsZero() && isCompressible(row) && !odb.IsOptimized(p.source.Packs.GetPack(ordinal)) {
+	if isNewPath && !match.IsZero() && isCompressible(row) && !p.wereRepackedTogether(at, p.knownObjects[match].at) {
 		p.similarVersion, p.isNameMatch = match, true
 	}
+}
+
+// wereRepackedTogether reports whether a delta search has already compared the objects at two locations.
+func (p *packPlanner) wereRepackedTogether(first, second packlist.Location) bool {
+	firstOrdinal, _ := p.source.Packs.SplitLocation(first)
+	secondOrdinal, _ := p.source.Packs.SplitLocation(second)
+	return firstOrdinal == secondOrdinal && odb.IsOptimized(p.source.Packs.GetPack(firstOrdinal))
 }
 
 func isCompressible(row *storedpack.Row) bool { return row.Length <= row.Size/8*7 }
