@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
@@ -34,16 +33,13 @@ type referenceList struct {
 	IDs     []object.ID `cbor:"2,keyasint"`
 }
 
-// visitReferences calls visit, never concurrently, with the reference list of each of packs, which are live in state. If one of them has
+// visitReferences calls visit, concurrently, with the reference list of each of packs, which are live in state. If one of them has
 // been replaced and deleted, it also visits each pack that has become live since. So the lists always cover every object of packs.
 func (p *Pruner) visitReferences(ctx context.Context, state *repostate.State, packs []*repostate.Pack, visit func(*repostate.Pack, []object.ID) error) error {
-	var mutex sync.Mutex
 	for range job.MaxStepAttempts {
 		deletionErrors, err := job.MapConcurrently(ctx, inventory.IndexReadConcurrency, packs, func(ctx context.Context, pack *repostate.Pack) (error, error) {
 			ids, err := p.loadReferences(ctx, state, pack)
 			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
 				err = visit(pack, ids)
 			}
 			if key, _ := odb.FindUnreadablePack(err); errors.Is(err, odb.ErrPackMissing) && key == pack.Key {

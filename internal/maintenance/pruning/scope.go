@@ -80,7 +80,10 @@ func (p *Pruner) selectRoots(ctx context.Context, s scope, values []object.ID, r
 		roots, pending = object.SortIDs(append(roots, present...)), nil
 		return err
 	}
+	permit := make(chan struct{}, 1) // It is held during reads, so a wait for a mutex would stop virtual time.
 	err := p.visitReferences(ctx, s.state, referrers, func(_ *repostate.Pack, ids []object.ID) error {
+		permit <- struct{}{}
+		defer func() { <-permit }()
 		if pending = append(pending, ids...); len(pending) > maxPendingRootCount {
 			return lookUpPending()
 		}
