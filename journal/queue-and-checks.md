@@ -29,4 +29,23 @@ That has one trap: with `fast_forward`, an entry that is queued again after a fl
 
 ## Figures
 
-`packlog-bench queue --entries 900 --instances 64`, with 300 open entries, a CI of 2 s and 1% of the sources failing, landed 21 and 23 entries a second on a busy machine.
+`packlog-bench queue`: 300 open entries, a CI of 2 s, 1% of the sources failing, 900 to 1,500 entries, 32 cores, R of 57-65 ms. Each delay is a p99 from the start of the
+request until the event arrives. In brackets it ends at the time of the slot, which omits that slot's write and the 500 ms between the polls of the event stream.
+
+| Run | Landings a second | Entry to candidate, s | Last check to landing, s |
+|---|---|---|---|
+| Target | 10 | 1.5 | 1.5 |
+| First version, 16 instances | 25.2 | 1.09 (0.79) | 1.46 (1.08) |
+| First version, 200 instances, three runs | 17.4, 19.8, 19.9 | 10.1, 1.46, 1.50 | 7.3, 14.1, 13.3 |
+| The same, with 40 instances killed | 20.8 | 1.37 (1.00) | 13.6 (13.0) |
+| A check remembers its requests, 200 instances, two runs on a busy machine | 23.7, 24.3 | 1.31 (0.92), 1.47 (1.02) | 1.53 (0.95), 1.49 (0.95) |
+
+The benchmark sends an idempotency key with each call. Once 64 keyed reports had displaced the receipts, every instance searched the slots that it had skipped for an
+earlier copy, and those searches took up to 15 s. Each check now holds the fingerprints of its last requests, as a ref does: 245 slot reads became fewer than 10.
+The wrong guesses were a herd of cold builders, and a cold landing that reads its sources one by one. In virtual time, a cold instance lands 100 entries and rebuilds 199 in 6 R.
+
+A typical landing takes 17 R: 6 for the check's commit, 7 until the landing's slot, and 4 until the stream has it. The limit is two commits of 3 R each.
+Each failure costs a rebuild, 0.5 s for 300 entries, and another run of CI, so an entry has three candidates on average.
+
+A landing that failed for a damaged fork first stopped the queue for good, because an entry that has passed has no timeout. A landing now halves its batch as a build does,
+and an entry that cannot land is canceled at the timeout.
