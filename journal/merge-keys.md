@@ -47,6 +47,8 @@ Round trips of one call on a warm instance, in virtual time:
 | No change, without a key | 2 | 1 | 2 | 1 |
 | No change, with a key | 4 | 4 | 10 | 8 |
 
+`packlog-bench land`, whose calls have no keys, took 4.0, 2.0 and 2.3 s before, and 2.1, 2.1 and 2.2 s after.
+
 ## Costs
 
 - A keyed call that changes nothing now takes a slot. A client that polls a blocked merge through a balancer writes one per call.
@@ -68,5 +70,5 @@ Round trips of one call on a warm instance, in virtual time:
 | Four tests of clock steps, which listed the keys | The same steps, with a check of the table. Two collect one minute later, for the margin between clocks. One was an expected failure. |
 | `TestKeyedMergesOfAnInstanceWithAFastClockWriteDistinctClockMarkers` | Deleted with the markers |
 | `TestBlockedCallWithAnEarlierObservedSlotWritesNoSlot` | It requires no slot without a key, and with a key one slot that rejects no merge and has no event |
-| Four tests that paused a call at its first copy | They pause it at the upload of its request, which is now its first write |
+| Four tests that paused a call at its first copy | They pause it at the upload of its request, which is now its first write, or at the check of its credential |
 | The script `abandoned_merge_lands_replaced_commit` | It waits for two keys under `derived/`, and passes if it waits for one. `TestReplacedSourceIsNotMergedAfterItsReplacement` covers it. |

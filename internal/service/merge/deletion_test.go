@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -150,16 +151,18 @@ func TestQueuedMergeOfAPurgedBranchIsRejected(t *testing.T) {
 		other, paused, source := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("secret", base)
 		other.Push(testRepository, "main", maintenancetest.Commit{}, base)
 		other.Push(testRepository, "0", maintenancetest.Commit{}, source)
-		pause := paused.PauseBefore(isRequestUpload)
-		go func() {
-			<-pause.Reached
+		purgeSource := sync.OnceFunc(func() {
 			other.Push(testRepository, "0", source, maintenancetest.Commit{})
 			other.RequireCollect(testRepository, maintenance.Policy{Exhaustive: true})
-			pause.Resume()
-		}()
-		repo := paused.Open(testRepository)
+		})
+		request := newRequest(paused, repostate.ByMergeCommit, "0")
+		request.ID = 1
+		request.CheckCredential = func(context.Context, string, repostate.MergeCredential) error { // It first runs between the resolution and the queue.
+			purgeSource()
+			return nil
+		}
 		for range 2 {
-			_, err := paused.Node.Merger.MergeSources(t.Context(), repo, merge.Request{Actor: "agent", Ref: mainRef, Sources: []merge.Source{{Repository: repo, Revision: "0"}}, ID: 1})
+			_, err := sendRequest(t.Context(), paused, request)
 			assert.ErrorContains(t, err, source.ID.String()+" was pruned")
 			assert.NotErrorIs(t, err, repolog.ErrOutcomeUnknown)
 		}

@@ -93,7 +93,6 @@ func TestConflictingPathsOfACallAreBounded(t *testing.T) {
 }
 
 func TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
-	t.Parallel()
 	history, content := &historyWriter{}, files{}
 	for index := range 10_000 {
 		content[fmt.Sprintf("%d/%d", index%50, index)] = strconv.Itoa(index)
@@ -109,10 +108,7 @@ func TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree(t *testing.T) {
 				uploadToFork(t, instance, "of another branch")
 			}
 			for range 2 { // The first call fills the caches.
-				byteCount = odbtest.MeasureAllocation(func() {
-					_, err := sendKeyedRequest(t, instance)
-					require.NoError(t, err)
-				})
+				byteCount = odbtest.MeasureAllocation(func() { require.NoError(t, mergeFork(t.Context(), instance)) })
 			}
 		})
 		return byteCount
