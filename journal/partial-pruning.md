@@ -44,10 +44,13 @@ Single runs on a shared machine that was 73-97% busy, so only the bytes count. P
 | Long branches, 12 min | `5930b0b7`, before | 4.02; 2.53 | 8.7; 7.1 | 10.4; 1.46 |
 | | The same with only this change | 0.60; 0.30 | 6.7; 5.8 | 7.7; 1.54, still filling |
 | Long branches, 20 min | `374b35ad` | 0.73; 0.53 | 6.0; 5.4 | 7.1; 1.03 |
-| Short branches, 8 min | `4a018017`, with batches | 0.30; 0.09 | 4.4; 4.3 | 4.7; 1.03 |
+| Short branches, 8 min | `5930b0b7`, before | 3.30; 0.96 | 7.8; 5.0 | 4.9; 1.02 |
+| | `4a018017`, with batches | 0.30; 0.09 | 4.4; 4.3 | 4.7; 1.03 |
+| | `7d4f831d`, which has attachments, with the final test for a partial pruning | 0.27; 0.11 | 3.5; 3.1 | 3.4; 0.96 |
 
 **That misses the computed 0.1 and 0.04 P.** With long branches, the benchmark's sample of 1,000 old branches holds 800 MB that are never mostly garbage, and is rewritten every 2 T.
 With short ones, a pruning takes about 40 s of pushes, and copies the branches that continue in the next pack: 10%. That share falls with T. Each run also spends its first 1.25 T without pruning, which lowers all figures.
+Repacks wrote more after the change, 2.45 against 0.95 P with long branches and 0.76 against 0.45 with short ones: they kept up for longer, probably because prunings no longer occupied their queue.
 In the last two windows of the 20 minutes, push p99 rose from 0.56 to 10-16 s, as did that of every other operation, while other jobs raised the machine's load average to 300.
 
 `TestRequestsOfAPruningBesidePushesDoNotGrowWithTheLog` counts 53-54 requests, besides polls of the log, after 260 and after 2,600 retained slots. It starts from the lists of a crashed pruning.
@@ -56,6 +59,7 @@ In the last two windows of the 20 minutes, push p99 rose from 0.56 to 10-16 s, a
 
 - **We first made a pruning partial only if the recent packs exceeded a segment.** While repacks keep up, they merge each small output of a pruning with recent pushes, so no pack counted as recent.
   The run of 20 minutes had one such pruning, which rewrote 3 GB.
+- **A mutex around the reads of reference lists** stopped virtual time in one of 1,200 simulation seeds.
 - **A run that had held the claim never waited for another.** Its regrouping then rejected the next pruning's plan, minutes later.
 
 ## Costs elsewhere
