@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,11 @@ func TestRepairOfTheEmptyNewestSlotIsNotReportedAsProven(t *testing.T) {
 	cluster, store := startFixtureCluster(t)
 	name, operator := NewRepositoryName(), cluster.NewWorkspace(t)
 	pushInitialCommit(t, cluster.GetRemote(name))
+	// The instance stores this checkpoint after its answer. If that followed the deletion, it would prove the slot.
+	require.Eventually(t, func() bool {
+		_, err := store.Get(t.Context(), keys.GetLatestKey(reponame.Name(name)), objstore.Range{})
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 	require.NoError(t, store.Put(t.Context(), keys.GetSlotKey(reponame.Name(name), 1), objstore.NewBody(nil)))
 	require.NoError(t, store.Delete(t.Context(), append(maintenancetest.ListKeys(t, store, keys.GetCheckpointsPrefix(reponame.Name(name))), keys.GetLatestKey(reponame.Name(name)))...))
 	assert.Equal(t, exitcode.Usage, operator.TryPacklog("repair", name, "--prefer", "1234567", "--force").ExitCode)
