@@ -112,7 +112,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 |---|---|---|
 | [compaction-policy](compaction-policy.md) | Groups and owners are a function of the log | One merge instead of 200 equal ones |
 | [promotions](promotions.md) | A busy repository repacks only what its default branch reaches, and instances share the rest afterwards | Repacks and promotions write 0.17 P instead of 0.43, and keep up; a clone of all branches is 17% slower |
-| [attachments](attachments.md) | Pack merges leave large blobs in their uploads | A busy repository writes 6.8 GB instead of 14 |
+| [attachments](attachments.md) | Pack merges leave large blobs in their uploads | A busy repository writes 6.5 GB instead of 14 |
 | [repack](repack.md) | Keep pushed deltas, and search by path | 33.3 MB, against git's 33.6 MB |
 | [segments](segments.md) | History in packs of bounded size, by commit generation | A purge at 10 million objects writes 147 MiB |
 | [blob-segments](blob-segments.md) | Move the versions of a file into one segment | A clone of 10 million objects is 1.17 times git's pack, from 1.46 |

@@ -5,7 +5,7 @@
 A busy repository wrote about 4 times the pushed bytes, because each of four size classes of pack merges copied every blob again, and read it first.
 With `--realistic-sizes`, about 30% of the pushes hold 95% of the binary files' bytes (computed), and 98% of all bytes never reach the default branch.
 
-**The limit** is the upload itself: 1.14 P with its trailer and thin bases. P is the mean push.
+**The limit** is the upload itself: 1.1 P with its trailer and thin bases. P is the mean push.
 
 ## Design
 
@@ -28,22 +28,26 @@ A listing of 64,000 attachments took 6 requests at best instead of 64. A late up
 ## Gain
 
 `sustained --seed 1 --instances 40 --agents 1500 --rates 200 --duration 90s --realistic-sizes --fetch-pushes`. The first column is from [three quiet runs](time-table.md#other-workloads).
-The others are one run each on a saturated machine, with R at 77-91 ms, so trust their bytes and not their times. No operation failed.
+The next two are one run each of `317ebdae` on 32 idle cores, with R at 57 ms, and include other changes since then. No operation failed.
 
-| | Before, `d01b56c5` | Attachments | On MinIO | From 16 KiB | Aim |
-|---|--:|--:|--:|--:|--:|
-| GB read | 18.7-19.4 | 12.4 | 11.8 | 11.9 | 15 |
-| GB written | 13.8-14.1 | 6.8 | 5.9 | 5.9 | 7.5 |
-| Server CPU per push, ms | 29 | 21.8 | 18.3 | 18.9 | 25 |
-| Written in all, P | about 4 | 1.98 | 1.70 | 1.71 | 1.7 |
-| ...by pushes | | 1.14 | 1.13 | 1.14 | |
-| ...by pack merges of classes 0, 1, 2 and 3 | | 0.14, 0.11, 0.15, 0.14 | 0.13, 0.03, 0.14, 0.14 | 0.10, 0.08, 0.12, 0.11 | |
-| ...by repacks, until the backlog begins | | 0.22 | 0.11 | 0.08 | |
-| Read by pushes; fetches; pack merges, P | | 1.12; 1.17; 0.61 | 1.10; 1.17; 0.54 | 1.16; 1.18; 0.52 | |
+| | Before, `d01b56c5` | Attachments | On MinIO | Aim |
+|---|--:|--:|--:|--:|
+| GB read | 18.7-19.4 | 10.9 | 11.7 | 15 |
+| GB written | 13.8-14.1 | 6.5 | **7.53** | 7.5 |
+| Server CPU per push, ms | 28.9-29.3 | **28.7** | **26.0** | 25 |
+| Push p50; p99, ms | 318-326; 523-557 | 318; 509 | 364; 586 | |
+| Written in all, P | about 4 | **1.89** | **2.18** | 1.7 |
+| ...by pushes; by the log | | 1.09; 0.12 | 1.09; 0.11 | |
+| ...by pack merges of classes 0, 1, 2 and 3 | | 0.13, 0.14, 0.15, 0.14 | 0.13, 0.13, 0.15, 0.13 | |
+| ...by repacks, until the backlog begins | | 0.12 | 0.44 | |
+| Read by pushes; fetches; pack merges, P | | 0.75; 1.19; 0.65 | 0.81; 1.17; 0.62 | |
 
-The repacks are a fixed amount at the start, so a long run approaches 1.76 P. Of the rest, the largest part is the small objects, which each level of merges still copies.
-A threshold of 16 KiB saves 0.13 P of that. It lost, because 54% of the pushes would stay as keys instead of 30% (computed), and ordinary source files would cost a dependent read.
-The largest avoidable reads are now the bases of pushes.
+**The CPU time did not fall,** and was not profiled. The log makes 30 of the 36 reads per push, and the time is lower where it makes fewer.
+Runs on a saturated machine (R = 77-91 ms) had shown 18-22 ms, with 12-22 reads of the log, which misled us at first. They wrote 6.8 GB, and 5.9 GB on MinIO.
+
+Repacks run until the backlog begins, which varies from run to run. Without them, the writes are 1.74-1.77 P. The largest avoidable part is the small objects, which each level of merges still copies.
+In one saturated run each, a threshold of 16 KiB lowered the merges' writes from 0.54 to 0.41 P. It lost, because 54% of the pushes would stay as keys instead of 30% (computed),
+and ordinary source files would cost a dependent read.
 
 ## Checks
 
