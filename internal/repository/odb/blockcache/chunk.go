@@ -58,9 +58,9 @@ type load struct {
 	bypassedSuccess <-chan struct{}
 	// superseded is closed when File.AddExtents has supplied all blocks of the load.
 	superseded chan struct{}
-	// isYielding means that pacedSlot is loadQueue.yieldingSlots.
-	isYielding atomic.Bool
-	claimedAt  time.Time
+	// congestedLink is nil unless pacedSlot is loadQueue.yieldingSlots.
+	congestedLink atomic.Pointer[Link]
+	claimedAt     time.Time
 }
 
 func (l *load) markUrgent() {

@@ -13,6 +13,8 @@ const (
 	congestionPeriod = 2 * time.Second
 	// maxYieldingLoadsInFlight limits the bulk loads of all clones on a congested link, while pushes are in progress.
 	maxYieldingLoadsInFlight = 2
+	// yieldCheckInterval is how often a clone that waits for one of those checks whether it must still yield.
+	yieldCheckInterval = 500 * time.Millisecond
 )
 
 // Link tells whether the path between the process and the store is congested. That affects only the order and size of reads.

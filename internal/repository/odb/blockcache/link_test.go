@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 func TestClonesYieldOnlyDuringPushesOnACongestedLink(t *testing.T) {
@@ -63,6 +64,53 @@ func TestClonesYieldOnlyDuringPushesOnACongestedLink(t *testing.T) {
 
 			close(finished)
 			running.Wait()
+		})
+	}
+}
+
+func TestStalledLoadsOfOneCloneDelayOtherClonesOnlyBriefly(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRepositoryLimited, staysCongested bool
+		expectedDelay                       time.Duration
+	}{
+		"throttled repository": {isRepositoryLimited: true},
+		"congestion ends":      {expectedDelay: congestionPeriod + yieldCheckInterval},
+		"congestion lasts":     {staysCongested: true, expectedDelay: 10 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := newLoadQueue()
+			queue.link.GetRoundTrip = func() time.Duration { return 50 * time.Millisecond }
+			queue.link.ReportCongestion()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			cloneContext := admission.WithBulk(ctx, admission.Bulk{StartedAt: time.Now(), HasBurst: func() bool { return true }, IsSmall: true})
+			runLoad := func(read func(*load)) {
+				claimed := newChunk(chunkKey{}, blocksPerChunk).addLoadLocked(0, blocksPerChunk)
+				queue.assignPacedSlot(cloneContext, claimed, nil)
+				claimed.addWaiter(cloneContext)
+				assert.NoError(t, queue.runLoad(claimed, func() error {
+					read(claimed)
+					return nil
+				}))
+			}
+			for range maxYieldingLoadsInFlight {
+				go runLoad(func(claimed *load) {
+					if test.isRepositoryLimited {
+						claimed.leaveQueue()
+					}
+					for ctxtime.Sleep(ctx, time.Second) {
+						if test.staysCongested {
+							queue.link.ReportCongestion()
+						}
+					}
+				})
+			}
+			synctest.Wait()
+			startedAt := time.Now()
+
+			runLoad(func(*load) {})
+
+			assert.Equal(t, test.expectedDelay, time.Since(startedAt), name)
 		})
 	}
 }

@@ -46,16 +46,31 @@ func (q *loadQueue) assignPacedSlot(ctx context.Context, claimed *load, readerSl
 		claimed.pacedSlot = readerSlot
 	} else if claimed.isBulk() && q.link.IsCongested() && admission.YieldsToPushes(ctx) {
 		claimed.pacedSlot = q.yieldingSlots
-		claimed.isYielding.Store(true)
+		claimed.congestedLink.Store(&q.link)
 	}
 }
 
 // addWaiter starts l at the priority of ctx's work, and at once unless that work would take turns for it too.
 func (l *load) addWaiter(ctx context.Context) {
-	if !l.isPacedFor(ctx) && (!l.isYielding.Load() || !admission.YieldsToPushes(ctx)) {
-		l.markUrgent()
+	if !l.isPacedFor(ctx) {
+		l.markUrgentAfterYielding(ctx)
 	}
 	l.promotion.AddWaiter(ctx)
+}
+
+// markUrgentAfterYielding repeats its check, because the loads in loadQueue.yieldingSlots may be stalled reads of another repository.
+func (l *load) markUrgentAfterYielding(waiter context.Context) {
+	if link := l.congestedLink.Load(); link == nil || !link.IsCongested() || !admission.YieldsToPushes(waiter) {
+		l.markUrgent()
+		return
+	}
+	time.AfterFunc(yieldCheckInterval, func() {
+		select {
+		case <-l.done:
+		default:
+			l.markUrgentAfterYielding(waiter)
+		}
+	})
 }
 
 // isThrottled reports whether claimed must wait for a paced slot, or for the single one of a congested link.
@@ -82,6 +97,7 @@ func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 		case <-claimed.urgent:
 		}
 	}
+	isReaderSlot := slots == claimed.pacedSlot && slots != q.yieldingSlots
 	var slowLoadTimer *time.Timer
 	stopReadTimer := func() {}
 	if claimed.isBulk() {
@@ -94,11 +110,11 @@ func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 		if slowLoadTimer != nil && !slowLoadTimer.Stop() {
 			q.slowLoadCount.Add(-1)
 		}
-		if hasSlot && slots != claimed.pacedSlot {
+		if hasSlot && !isReaderSlot {
 			<-slots
 		}
 	})
-	if hasSlot && slots == claimed.pacedSlot {
+	if hasSlot && isReaderSlot {
 		defer func() { <-slots }()
 	}
 	defer claimed.leaveQueue()
