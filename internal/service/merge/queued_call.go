@@ -170,7 +170,7 @@ func (c *queuedCall) awaitsOtherBuilder() bool {
 func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 	c.builder.releaseIfOwned(c)
 	entries, err := c.listOtherEntries(ctx, maxRank)
-	rank, _ := slices.BinarySearchFunc(entries, c.queue.getKey(c.own.MergeRequestHeader), func(entry queueEntry, ownKey string) int {
+	rank, _ := slices.BinarySearchFunc(entries, cmp.Or(c.slowKey, c.queue.getKey(c.own.MergeRequestHeader)), func(entry queueEntry, ownKey string) int {
 		return strings.Compare(entry.key, ownKey)
 	})
 	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))+c.getSlowInstanceDelay()), nil

@@ -1,8 +1,11 @@
 package merge_test
 
 import (
+	"context"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -22,13 +26,9 @@ func TestMergeDoesNotWaitForTheOlderRequestOfASlowInstance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
 		healthy := maintenancetest.StartInstance(t, storetest.NewRecorder(store, roundTrip))
-		slow := maintenancetest.StartInstance(t, storetest.NewRecorder(store, 10*roundTrip))
-		for round := 0; !slow.Node.Logs.IsSlow(); round++ {
-			require.Less(t, round, 10)
-			branch := "other-" + strconv.Itoa(round)
-			healthy.Push(testRepository, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
-			slow.Sync(testRepository)
-		}
+		slow := maintenancetest.StartSlowInstance(t, store, node.Options{})
+		healthy.Sync(testRepository)
+		slow.Sync(testRepository)
 		measureMerge := func(instance *maintenancetest.Instance, branch string) time.Duration {
 			startedAt := time.Now()
 			_, err := squashBranch(t.Context(), instance, branch)
@@ -55,5 +55,36 @@ func TestMergeDoesNotWaitForTheOlderRequestOfASlowInstance(t *testing.T) {
 		assert.Equal(t, 2, batchCount)
 		assert.Zero(t, countRequests())
 		measureMerge(slow, "3") // No other call merges it.
+	})
+}
+
+func TestCallsOfSlowInstancesShareOneBatch(t *testing.T) {
+	const instanceCount = 6
+	newStore := exportBranches(t, newAgentHistory(instanceCount).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		var uploadCount atomic.Int64
+		store := objstore.Intercept(newStore(t), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) {
+				uploadCount.Add(1)
+			}
+			return send(ctx)
+		})
+		var instances []*maintenancetest.Instance
+		for range instanceCount {
+			instances = append(instances, maintenancetest.StartSlowInstance(t, store, node.Options{}))
+		}
+		uploadCount.Store(0)
+
+		var calls sync.WaitGroup
+		for index, instance := range instances {
+			calls.Go(func() {
+				_, err := squashBranch(t.Context(), instance, strconv.Itoa(index))
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		calls.Wait()
+
+		assert.EqualValues(t, 1, uploadCount.Load())
 	})
 }
