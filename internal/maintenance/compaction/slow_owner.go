@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -44,4 +45,10 @@ func (c *Compactor) AdoptDeclinedMerges(name reponame.Name, record *repostate.Sl
 			c.scheduleMerge(name, group)
 		}
 	}
+}
+
+// leavesJobsToOthers reports whether the watcher of a slow instance should claim no job. The writer of the last slot always has a
+// watcher, so that one does not decline: all instances that serve the repository may be slow, as in a distant region.
+func leavesJobsToOthers(repo *repository.Repository) bool {
+	return repo.Log.Runtime.Speed.IsSlow() && !repo.Log.Writer.IsOwnSlot(repo.Log.NewCursor().State.Stamp)
 }

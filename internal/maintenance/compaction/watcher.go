@@ -80,7 +80,7 @@ func (w *watcher) watchRepository(ctx context.Context) error {
 		if cached := repo.Log.NewCursor().State; cached.Slot > 0 && !w.needsWatcher(w.planCompaction(cached)) {
 			return nil
 		}
-		if repo.Log.Runtime.Speed.IsSlow() {
+		if leavesJobsToOthers(repo) {
 			hasRunJob = false
 			continue
 		}
