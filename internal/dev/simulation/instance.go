@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/logruntime"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -177,6 +178,9 @@ func (h *errorHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
 func (h *errorHandler) WithGroup(string) slog.Handler      { return h }
 
 func (h *errorHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == logruntime.SlowInstanceMessage { // It reports the injected delays, and no error.
+		return nil
+	}
 	text := fmt.Sprint(record.Message, slices.Collect(record.Attrs))
 	if h.instance.ctx.Err() == nil && ctx.Err() == nil && !hasInjectedCause(text) && !h.instance.simulation.hasLostSlots.Load() {
 		h.instance.simulation.recorder.reportViolation(checkErrorHasCause, "%s logged: %s", h.instance.name, text)

@@ -18,8 +18,12 @@ type Runtime struct {
 	Logger *slog.Logger
 	// ReadWallClock gives the timestamps of slots and the age of uploads.
 	ReadWallClock func() time.Time
-	Speed         SpeedMonitor
-	latency       latencyMeter
+	// ReadProbeKey reads a key that belongs to no repository. Set it before the first ObserveWriter.
+	ReadProbeKey func(context.Context) (isAnswered bool)
+	Speed        SpeedMonitor
+	latency      latencyMeter
+	// speedProbedAt is nil until startSpeedProbe.
+	speedProbedAt atomic.Pointer[time.Time]
 	// overloadedAt is nil until ObserveOverload.
 	overloadedAt atomic.Pointer[time.Time]
 

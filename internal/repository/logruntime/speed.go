@@ -26,6 +26,8 @@ const (
 // SpeedMonitor compares the read latency of the process with the one that the writers of slots state.
 // That latency includes the waits for CPU time. The status affects only who does shared work, never an outcome.
 type SpeedMonitor struct {
+	timerLag timerLagMeter
+
 	mutex   sync.Mutex
 	samples []speedSample
 	// slowUntil is in the past unless the process is slow, and writerLatency is the latency that last showed that.
@@ -41,6 +43,7 @@ type speedSample struct {
 }
 
 func (m *SpeedMonitor) addSample(duration time.Duration) {
+	m.timerLag.startMeasurement()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.samples) == maxSpeedSampleCount {
@@ -50,9 +53,39 @@ func (m *SpeedMonitor) addSample(duration time.Duration) {
 	if !m.isSlowLocked() {
 		return
 	}
-	if latency := m.getLatencyLocked(time.Time{}); latency > 0 && latency < max(recoveredRatio*m.writerLatency, m.writerLatency+minSlowExcess/2) {
+	if latency := m.getLatencyLocked(time.Time{}); latency > 0 {
+		m.checkRecoveryLocked(latency)
+	}
+}
+
+func isMuchSlower(latency, writerLatency time.Duration) bool {
+	return latency > max(slowRatio*writerLatency, writerLatency+minSlowExcess)
+}
+
+func isRecovered(latency, writerLatency time.Duration) bool {
+	return latency < max(recoveredRatio*writerLatency, writerLatency+minSlowExcess/2)
+}
+
+func (m *SpeedMonitor) checkRecoveryLocked(latency time.Duration) {
+	if isRecovered(latency, m.writerLatency) {
 		m.slowUntil, m.contradictedAt = time.Time{}, time.Time{}
 	}
+}
+
+func (m *SpeedMonitor) observeRecoveryProbe(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.checkRecoveryLocked(latency)
+}
+
+func (m *SpeedMonitor) observeConfirmationProbe(latency, writerLatency time.Duration) (hasBecomeSlow bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isSlowLocked() || !isMuchSlower(latency, writerLatency) {
+		return false
+	}
+	m.slowUntil, m.writerLatency, m.contradictedAt = time.Now().Add(maxSlowPeriod), writerLatency, time.Time{}
+	return true
 }
 
 // GetLatency returns the median duration of the last small reads, or 0 if too few are recent.
@@ -73,7 +106,7 @@ func (m *SpeedMonitor) getLatencyLocked(startedAfter time.Time) time.Duration {
 		return 0
 	}
 	slices.Sort(durations)
-	return durations[len(durations)/2]
+	return durations[len(durations)/2] + m.timerLag.getPenalty()
 }
 
 // IsSlow reports whether the process is much slower than the other writers of its logs.
@@ -87,39 +120,37 @@ func (m *SpeedMonitor) isSlowLocked() bool { return time.Now().Before(m.slowUnti
 
 // ObserveWriter takes the latency that another process has stated in a slot with the time writtenAt, or 0.
 func (r *Runtime) ObserveWriter(writerLatency time.Duration, writtenAt time.Time) {
-	if writerLatency == 0 {
-		return
-	}
-	if latency, hasBecomeSlow := r.Speed.compareWithWriter(writerLatency, writtenAt, r.ReadWallClock()); hasBecomeSlow {
-		r.Logger.Info("this instance is slow, and leaves merges to others: check its CPU time and its path to the store",
-			"read_latency_ms", latency.Milliseconds(), "writer_read_latency_ms", writerLatency.Milliseconds())
+	if writerLatency > 0 && r.Speed.compareWithWriter(writerLatency, writtenAt, r.ReadWallClock()) {
+		r.confirmSlowness(writerLatency)
 	}
 }
 
-func (m *SpeedMonitor) compareWithWriter(writerLatency time.Duration, writtenAt, wallTime time.Time) (latency time.Duration, hasBecomeSlow bool) {
+// compareWithWriter renews or ends the status of a slow process. Only a probe starts that status.
+func (m *SpeedMonitor) compareWithWriter(writerLatency time.Duration, writtenAt, wallTime time.Time) (needsProbe bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Since(m.contradictedAt) > maxEvidenceAge {
 		m.contradictedAt = time.Time{}
 	}
-	if latency = m.getLatencyLocked(m.contradictedAt); latency == 0 { // Only later reads confirm it, since one pause prolongs all that are in flight.
-		return 0, false
+	latency := m.getLatencyLocked(m.contradictedAt) // Only later reads confirm it, since one pause prolongs all that are in flight.
+	if latency == 0 {
+		return false
 	}
-	wasSlow, isSlower := m.isSlowLocked(), latency > max(slowRatio*writerLatency, writerLatency+minSlowExcess)
+	wasSlow, isSlower := m.isSlowLocked(), isMuchSlower(latency, writerLatency)
 	if wasSlow {
-		isSlower = latency >= max(recoveredRatio*writerLatency, writerLatency+minSlowExcess/2)
+		isSlower = !isRecovered(latency, writerLatency)
 	}
 	switch {
 	case isSlower == wasSlow:
 	case m.contradictedAt.IsZero():
 		m.contradictedAt, m.contradictedWallTime = time.Now(), wallTime
-		return latency, false
+		return false
 	case time.Since(m.contradictedAt) < confirmationPeriod || writtenAt.Sub(m.contradictedWallTime) < confirmationPeriod:
-		return latency, false
+		return false
 	}
 	m.slowUntil, m.contradictedAt = time.Time{}, time.Time{}
-	if isSlower {
+	if isSlower && wasSlow {
 		m.slowUntil, m.writerLatency = time.Now().Add(maxSlowPeriod), writerLatency
 	}
-	return latency, isSlower && !wasSlow
+	return isSlower && !wasSlow
 }

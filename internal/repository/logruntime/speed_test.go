@@ -1,18 +1,22 @@
 package logruntime
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 const usualLatency = 50 * time.Millisecond
 
 // readAndCompare has three reads take latency, and then reads a slot of slotAge, until period has passed.
 func readAndCompare(r *Runtime, period, latency, writerLatency, slotAge time.Duration) {
+	r.ReadProbeKey = func(ctx context.Context) bool { return ctxtime.Sleep(ctx, latency) }
 	for end := time.Now().Add(period); time.Now().Before(end); {
 		time.Sleep(latency + time.Millisecond)
 		for range minSpeedSampleCount {
@@ -20,6 +24,7 @@ func readAndCompare(r *Runtime, period, latency, writerLatency, slotAge time.Dur
 		}
 		r.ObserveWriter(writerLatency, time.Now().Add(-slotAge))
 	}
+	r.tasks.Wait()
 }
 
 func TestProcessIsSlowOnlyIfItStaysMuchSlowerThanCurrentWriters(t *testing.T) {
@@ -49,6 +54,7 @@ func TestOnePauseDoesNotMakeAProcessSlow(t *testing.T) {
 		readAndCompare(r, time.Second, time.Minute, usualLatency, 0)
 		time.Sleep(confirmationPeriod + time.Millisecond)
 		r.ObserveWriter(usualLatency, time.Now())
+		r.tasks.Wait()
 		assert.False(t, r.Speed.IsSlow())
 	})
 }
@@ -65,6 +71,30 @@ func TestSlowStatusEnds(t *testing.T) {
 			assert.True(t, r.Speed.IsSlow(), name)
 			endStatus(r)
 			assert.False(t, r.Speed.IsSlow(), name)
+		})
+	}
+}
+
+func TestOnlyRepeatedLongTimerLagsRaiseTheReadLatency(t *testing.T) {
+	const longLag = 80 * time.Millisecond
+	for name, test := range map[string]struct {
+		lags            []time.Duration
+		expectedPenalty time.Duration
+	}{
+		"starved":   {[]time.Duration{0, longLag, longLag, 2 * longLag}, lagsPerRead * longLag},
+		"one pause": {[]time.Duration{0, 0, time.Minute}, 0},
+		"busy":      {[]time.Duration{longLag / 2, longLag / 2, longLag / 2}, 0},
+		"recovered": {[]time.Duration{longLag, longLag, longLag, 0}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var monitor SpeedMonitor
+			for _, lag := range test.lags {
+				monitor.timerLag.addSample(lag)
+			}
+			for range minSpeedSampleCount {
+				monitor.addSample(usualLatency)
+			}
+			assert.Equal(t, usualLatency+test.expectedPenalty, monitor.GetLatency(), name)
 		})
 	}
 }

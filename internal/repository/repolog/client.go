@@ -6,7 +6,6 @@ import (
 	"cmp"
 	cryptorand "crypto/rand"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -61,8 +60,6 @@ type Client struct {
 	bucket  objstore.Store
 	readers logreader.Client
 	writers *logwriter.Client
-	// speedProbedAt is nil until CheckSlowness sends a read.
-	speedProbedAt atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client for the logs in store.
@@ -83,6 +80,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
 	runtime := logruntime.New(options.Logger, options.ReadWallClock, *options.RandomSeed)
+	runtime.ReadProbeKey = newProbeKeyReader(store)
 	client := &Client{options: options, runtime: runtime, readers: logreader.Client{Runtime: runtime}}
 	unmeteredBucket := client.interruptions.WrapBucket(store, runtime.ObserveOverload)
 	client.bucket = runtime.MeterStore(unmeteredBucket)

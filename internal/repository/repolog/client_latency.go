@@ -2,16 +2,10 @@ package repolog
 
 import (
 	"context"
-	"time"
+	"errors"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
-)
-
-// A slow process without traffic sends one read in each speedProbeInterval, and cancels it after speedProbeTimeout.
-const (
-	speedProbeInterval = 500 * time.Millisecond
-	speedProbeTimeout  = 5 * time.Second
 )
 
 // GetLatency returns the mean duration of this process's small requests to the store.
@@ -20,18 +14,13 @@ func (c *Client) GetLatency() commitpolicy.Latency { return c.runtime.GetLatency
 // IsSlow is that of logruntime.SpeedMonitor.
 func (c *Client) IsSlow() bool { return c.runtime.Speed.IsSlow() }
 
-// CheckSlowness is IsSlow for a health check. A balancer sends a slow process no traffic, so this starts the reads that show its recovery.
-func (c *Client) CheckSlowness() (isSlow bool) {
-	if !c.IsSlow() {
-		return false
+// CheckSlowness is that of logruntime.Runtime.
+func (c *Client) CheckSlowness() (isSlow bool) { return c.runtime.CheckSlowness() }
+
+// newProbeKeyReader returns a logruntime.Runtime.ReadProbeKey.
+func newProbeKeyReader(store objstore.Store) func(context.Context) bool {
+	return func(ctx context.Context) bool {
+		_, err := store.Get(ctx, objstore.PingKey, objstore.Range{})
+		return err == nil || errors.Is(err, objstore.ErrNotFound)
 	}
-	probedAt := c.speedProbedAt.Load()
-	if (probedAt == nil || time.Since(*probedAt) >= speedProbeInterval) && c.speedProbedAt.CompareAndSwap(probedAt, new(time.Now())) {
-		c.runtime.StartTask(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, speedProbeTimeout)
-			defer cancel()
-			_, _ = c.bucket.Get(ctx, objstore.PingKey, objstore.Range{}) // Only its duration matters.
-		})
-	}
-	return true
 }

@@ -73,8 +73,8 @@ func (c *cluster) SignURL(_ context.Context, key string, _ time.Duration) (strin
 
 func (*cluster) GetScheme() string { return "http" }
 
-// expectedWarning matches a refused request, which its client reports, and work that a restart has canceled.
-var expectedWarning = regexp.MustCompile(`level=WARN msg=request|context canceled`)
+// expectedWarning matches a refused request, which its client reports, work that a restart has canceled, and a lack of CPU time.
+var expectedWarning = regexp.MustCompile(`level=WARN msg=request|context canceled|msg="this instance is slow`)
 
 // Write receives the warnings and errors of all instances.
 func (c *cluster) Write(line []byte) (int, error) {
