@@ -142,7 +142,7 @@ func canReject(earlier, later *candidate) bool {
 	switch {
 	case cause.Refusal != nil:
 		return cause.RequestID == operation.RequestID
-	case sharesRequestKey(cause, operation):
+	case sharesRequestKey(cause, operation), dropsUnobservedKeys(cause, operation):
 		return true
 	case operation.MergeAnswer != nil && operation.Push == nil:
 		return false
@@ -168,6 +168,11 @@ func canReject(earlier, later *candidate) bool {
 func sharesRequestKey(cause, operation *repostate.Operation) bool {
 	causeKeys := cause.ListRequestKeys()
 	return slices.ContainsFunc(operation.ListRequestKeys(), func(key repostate.RequestID) bool { return slices.Contains(causeKeys, key) })
+}
+
+// dropsUnobservedKeys reports whether cause drops keys that were decided after the observed slot of operation, which decides a key.
+func dropsUnobservedKeys(cause, operation *repostate.Operation) bool {
+	return cause.ExpireRecords != nil && cause.ExpireRecords.KeysThroughSlot > operation.GetObservedSlot() && len(operation.ListRequestKeys()) > 0
 }
 
 // supersedesMerges reports whether cause sets State.EmptyMergeSlot.

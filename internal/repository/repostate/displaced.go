@@ -16,7 +16,7 @@ func (s *State) GetPushHorizon() uint64 { return getReceiptHorizon(s.Receipts.Pu
 // GetRequestHorizon returns the last slot that may hold an accepted copy of operation which FindRequest does not find.
 func (v RefView) GetRequestHorizon(operation *Operation) uint64 {
 	switch {
-	case operation.QueueChange != nil: // State.RequestIndex has every keyed addition.
+	case operation.QueueChange != nil: // State.RequestKeys has every keyed addition.
 		return min(v.GetPushHorizon(), v.DeletedSlot)
 	case operation.ReportCheck != nil:
 		return min(getReceiptHorizon(v.Receipts.Others), v.getCheckHorizon(operation.ReportCheck))

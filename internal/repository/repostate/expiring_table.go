@@ -20,6 +20,9 @@ type ExpireRecords struct {
 }
 
 func (e *ExpireRecords) evaluateOperation(state *State, _ *Operation) Verdict {
+	if e.ThroughSlot == 0 { // State.RequestKeys has records in every status.
+		return Verdict{}
+	}
 	return state.checkActive()
 }
 

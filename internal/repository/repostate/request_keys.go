@@ -5,9 +5,6 @@ import "slices"
 // State.RequestKeys names the slot with the verdict on each keyed merge call and each keyed addition to a merge queue.
 // The log accepts only the first operation that decides a key. See journal/merge-keys.md.
 
-// maxRequestKeyCount bounds State.RequestKeys. An eviction keeps three quarters, which is an hour of 25 keys a second.
-const maxRequestKeyCount = 120_000
-
 // FindRequestKey returns the last slot that has decided key, or 0.
 func (s *State) FindRequestKey(key RequestID) (slot uint64) {
 	record, _ := s.RequestKeys.Get(key.getIndexKey())
@@ -16,6 +13,11 @@ func (s *State) FindRequestKey(key RequestID) (slot uint64) {
 
 // ListRequestKeySlots returns, in ascending order, the distinct slots in State.RequestKeys.
 func (s *State) ListRequestKeySlots() []uint64 { return sortDistinct(listRecordSlots(s.RequestKeys)) }
+
+// FindRequestKeyQuartile returns the horizon that would drop the oldest quarter of State.RequestKeys, which must not be empty.
+func (s *State) FindRequestKeyQuartile() (slot uint64) {
+	return findEvictionHorizon(s.RequestKeys, s.Slot+1)
+}
 
 // ListRequestKeys returns the keys that the operation decides if it is accepted.
 func (o *Operation) ListRequestKeys() (keys []RequestID) {
@@ -48,17 +50,17 @@ func (s *State) checkRequestKeys(operation *Operation) Verdict {
 	for _, key := range operation.ListRequestKeys() {
 		if slot := s.FindRequestKey(key); slot > operation.GetObservedSlot() {
 			return Verdict{Code: Superseded, ChangedSlot: slot, Message: "a copy of the request has been decided"}
+		} else if horizon := s.RecordHorizons.RequestKeys; horizon > operation.GetObservedSlot() {
+			return Verdict{Code: Superseded, ChangedSlot: horizon, Message: "idempotency keys that were decided during the request have expired"}
 		}
 	}
 	return Verdict{}
 }
 
+// addRequestKeys evicts no key, because a copy could then apply again. The service bounds the table by refusing new keys.
 func (s draftState) addRequestKeys(operation *Operation) {
 	for _, key := range operation.ListRequestKeys() {
 		s.RequestKeys.set(s.Slot, &IndexedRequest{Key: key.getIndexKey(), Slot: s.Slot})
-	}
-	if s.RequestKeys.Len() > maxRequestKeyCount {
-		s.expireRequestKeys(findEvictionHorizon(s.RequestKeys, s.Slot))
 	}
 }
 

@@ -35,6 +35,11 @@ func (b *Branch) ResolveRequest(ctx context.Context, write *commit.Write, reques
 	if err != nil {
 		return nil, err
 	}
+	if request.ID != 0 {
+		if err := b.target.admitRequestKey(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err = b.target.resolveRequest(ctx, write, request, resolved)
 	return resolved, cmp.Or(err, repoadmin.CheckVerdict(b.target.repo.Name, resolved.Refusal), authorizeDeletions(resolved.Sources, request.AuthorizeDeletion))
 }

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -15,7 +16,9 @@ import (
 type refHistory struct {
 	target              *target
 	afterSlot, lastSlot uint64
-	outcomes            map[repostate.MergeRequestID][]slotOutcome
+	// startSlot is that of the state in which the call has looked up its own key.
+	startSlot uint64
+	outcomes  map[repostate.MergeRequestID][]slotOutcome
 	// rewindSlot is the last slot that deleted the ref or removed commits from it.
 	rewindSlot uint64
 	// mergeSlotByCommit and mergedCommitsByRef describe the sources that were merged.
@@ -40,6 +43,8 @@ func newOutcome(request *repostate.MergeRequest, refusal repostate.Verdict) repo
 	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: refusal}
 	if request.ID.GetKey() != 0 {
 		outcome.ObservedSlot = request.ObservedSlot
+		// The log keeps the refusal, and a client chooses the length of a name that does not exist.
+		outcome.Refusal.Ref, outcome.Refusal.Message = fmt.Sprintf("%.2000s", refusal.Ref), fmt.Sprintf("%.4000s", refusal.Message)
 	}
 	return outcome
 }
@@ -51,7 +56,7 @@ func newUnloggedRefusal(request *repostate.MergeRequest, refusal repostate.Verdi
 func newRefHistory(target *target) *refHistory {
 	slot := target.state.Slot
 	return &refHistory{
-		target: target, afterSlot: slot, lastSlot: slot, outcomes: map[repostate.MergeRequestID][]slotOutcome{},
+		target: target, afterSlot: slot, lastSlot: slot, startSlot: slot, outcomes: map[repostate.MergeRequestID][]slotOutcome{},
 		mergeSlotByCommit: map[object.ID]uint64{}, mergedCommitsByRef: map[string][]object.ID{},
 	}
 }
@@ -152,8 +157,10 @@ func (h *refHistory) isDecided(request repostate.MergeRequestHeader) bool {
 }
 
 // hasDecidedKey reports whether request or a concurrent copy has a verdict on its key, which need not be in a push.
+// It is also true if the call was paused for so long that the state may have dropped such a verdict.
 func (h *refHistory) hasDecidedKey(request repostate.MergeRequestHeader) bool {
-	return h.target.state.FindRequestKey(request.ID.GetKey()) > request.ObservedSlot
+	state, key := h.target.state, request.ID.GetKey()
+	return key != 0 && (state.FindRequestKey(key) > request.ObservedSlot || state.RecordHorizons.RequestKeys > max(request.ObservedSlot, h.startSlot))
 }
 
 // isObsolete reports whether the ref is no longer the one that entry was meant for. The history must cover its observed slot.

@@ -27,10 +27,15 @@ func (c *call) decideOnce(ctx context.Context) (slotOutcome, error) {
 	if err := c.checkNoVersion3Key(ctx); err != nil {
 		return slotOutcome{}, err
 	}
+	if err := c.target.admitRequestKey(ctx); err != nil {
+		return slotOutcome{}, err
+	}
 	outcome, err := c.decideRequest(ctx)
 	if err == nil && outcome.isUnlogged {
 		answer := &repostate.MergeAnswer{Key: c.request.ID, Outcome: &outcome.MergeOutcome, BasisSlot: outcome.basisSlot}
-		err = c.target.commitAnswer(ctx, answer, c.resolved.ObservedSlot)
+		if err = c.target.commitAnswer(ctx, answer, c.history.startSlot); !getRefusal(err).IsAccepted() { // That rejection is not the answer to the call.
+			err = markOutcomeUnknown(err)
+		}
 	}
 	if err != nil && c.target.syncState(ctx) == nil { // A concurrent copy may have caused err.
 		if first, findErr := c.findFirstOutcome(ctx); findErr != nil || first != nil {

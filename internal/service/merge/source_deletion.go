@@ -83,8 +83,8 @@ func (d *sourceDeletion) getKey() repostate.RequestID {
 	if d.request.ID.GetKey() == 0 {
 		return 0
 	}
-	// An earlier use of the request's key has observed an earlier slot.
-	return repostate.NewRequestID(d.request.Actor, "delete_sources", d.request.ID[:], binary.AppendUvarint(nil, d.request.ObservedSlot))
+	// An earlier use of the request's key was decided in an earlier slot. It may have stated the same observed slot.
+	return repostate.NewRequestID(d.request.Actor, "delete_sources", d.request.ID[:], binary.AppendUvarint(nil, d.decidedSlot))
 }
 
 // commitDeletions also records the values of IsSourceDeleted of a keyed request, so that every copy returns those, whatever happens to the branches.

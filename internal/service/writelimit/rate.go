@@ -29,7 +29,7 @@ const maxPushWait = 10 * time.Second
 // because a request that a proxy repeats on a second instance counts again. See journal/bugs/shared-write-rate-admits-double-burst.md.
 const sharedBudgetPeriod = 2 * time.Minute
 
-// RateError reports a write above Limits.MaxWritesPerMinute. It wraps ErrExceeded.
+// RateError reports a write above Limits.MaxWritesPerMinute, in which case it wraps ErrExceeded, or above a rate of its repository.
 type RateError struct {
 	error
 	RetryAfterSeconds int
@@ -168,8 +168,13 @@ func (b *budget) reserveRetryDelay() time.Duration {
 }
 
 func newRateError(policy Policy, retryDelay time.Duration) error {
+	return NewRateError(newError("max-writes-per-minute", "subject %q exceeds a rate of %d", policy.Subject, policy.MaxWritesPerMinute), retryDelay)
+}
+
+// NewRateError returns a RateError whose message is that of cause, followed by retryDelay.
+func NewRateError(cause error, retryDelay time.Duration) error {
 	seconds := max(1, int(math.Ceil(retryDelay.Seconds())))
-	return RateError{newError("max-writes-per-minute", "subject %q exceeds a rate of %d; retry in %d s", policy.Subject, policy.MaxWritesPerMinute, seconds), seconds}
+	return RateError{fmt.Errorf("%w; retry in %d s", cause, seconds), seconds}
 }
 
 func (b *budget) getRefillTime(writeCount float64) time.Duration {
