@@ -45,6 +45,8 @@ func (h *randomHistory) runVersion4Action(action string, name reponame.Name, ste
 		h.removeLFSObject(name, step)
 	case "delete tags":
 		h.deleteTags(name, step)
+	case "keyed merge":
+		h.mergeWithKeys(name, label, step)
 	case "supersede merges":
 		h.Submit(name, repostate.Operation{SupersedeMerges: &repostate.SupersedeMerges{}})
 	}

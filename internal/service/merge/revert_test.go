@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -205,4 +207,42 @@ func TestRevertOfABranchNameUndoesNoCommitAfterTheObservedSlot(t *testing.T) {
 		}
 		assert.Equal(t, readTree(t, instance, readBranch(t, instance, "1").ID), readTree(t, instance, readMain(instance).ID))
 	})
+}
+
+func TestRevertAfterAPurgeRestoresAFileWithItsLFSObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		instance := maintenancetest.StartInstance(t, store)
+		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
+		instance.Fork(testRepository, testFork)
+		uploadToFork(t, instance, "model")
+		added := maintenancetest.NewCommit(formatPointer("model"), base)
+		instance.Push(testFork, "0", maintenancetest.Commit{}, added)
+		require.NoError(t, mergeFork(t.Context(), instance))
+		merged := readMain(instance)
+		undone := requireResults(t, instance, newRequest(instance, repostate.ByRevert, "main"))[0]
+		purgeRepository := func() {
+			_, err := instance.Purge(t.Context(), testRepository, nil, maintenance.Observer{})
+			require.NoError(t, err)
+		}
+
+		purgeRepository()
+		restored := requireResults(t, instance, newRequest(instance, repostate.ByRevert, undone.Tip.String()))[0]
+		assert.Equal(t, readTree(t, instance, merged.ID), readTree(t, instance, restored.Tip))
+		assert.Equal(t, 1, maintenancetest.RequireIntact(t, store, testRepository).LFSObjectCount)
+
+		instance.Push(testRepository, "main", readMain(instance), base)
+		purgeRepository()
+		_, err := sendRequest(t.Context(), instance, newRequest(instance, repostate.ByRevert, undone.Tip.String()))
+		assert.Equal(t, repostate.NotFound, getVerdictCode(err), err)
+		assert.False(t, instance.HasObject(testRepository, added.BlobID))
+		assert.Zero(t, maintenancetest.RequireIntact(t, store, testRepository).LFSObjectCount)
+	})
+}
+
+func TestRevertPutsNoPointerWithoutItsObjectUnderTheFilter(t *testing.T) {
+	f, root := newLimitsFixture(t, "main", files{".gitattributes": lfsAttributes})
+	unfiltered := f.pushCommit(unlimitedPolicy, "main", files{".gitattributes": "*.txt text\n"}, root)
+	f.pushCommit(unlimitedPolicy, "main", files{"model.bin": formatPointer("model")}, unfiltered)
+	assert.Regexp(t, `^conflict: \[model.bin\].*Git LFS`, f.mergeCommits(unlimitedPolicy, repostate.ByRevert, "main", unfiltered))
 }
