@@ -52,10 +52,24 @@ Round trips of one call on a warm instance, in virtual time:
 ## Costs
 
 - A keyed call that changes nothing now takes a slot. A client that polls a blocked merge through a balancer writes one per call.
-- Above 120,000 keys the oldest quarter goes, so the hour holds for up to 25 keyed calls a second to one repository.
-- A copy that is killed before any verdict no longer fixes the sources. The next copy merges their current commits, as the first one could have done.
+- A repository takes 25 keyed calls a second for an hour, and [refuses further keys](#faults-that-a-second-reading-found). One writer can use up that limit unless its token has a write rate.
+- A copy that is killed before any verdict no longer fixes the sources, which the manual never promised. The next copy merges their current commits, as the first one could have done.
 - A late copy describes a conflict with the limits of its own token.
 - The service lost only 70 of 4,893 lines, and the product 38: the table and its rule replace most of what was deleted.
+
+## Faults that a second reading found
+
+Each has a test in `key_faults_test.go` that failed before its fix.
+
+| Fault | Rule now |
+|---|---|
+| At 120,000 keys the log evicted the oldest quarter, whatever its age. A copy then merged again, and undid a rollback. | The log evicts nothing. At that size a new key drops the oldest quarter if it has expired, and otherwise gets 429. Dropping each key as it expires would rebuild the table on every instance for each call. |
+| The log rejected a copy's refusal because another copy had merged, and the store then failed. The client got that rejection, status 409. | The rejection of a `merge_answer` is an unknown outcome. |
+| A call was paused for an hour, while its copy was refused and a sweep dropped the key. It then merged. | The horizon counts as a verdict on every key, in the log and in the call. A call that is delayed before its first state checks that the horizon had expired at its arrival. |
+| A refusal repeated the name of an absent branch, so one call could write a slot of 1 MB. | The logged name and message are truncated. |
+
+The key of a deletion now includes the slot of the outcome, because two uses of a key can state the same observed slot. That was found by reading, and has no test.
+A read-only token, one that may not write the branch, one above its write rate and a dry run wrote no slot.
 
 ## Not fixed
 

@@ -396,3 +396,14 @@ A second, model-labelled reading found it as strict: the rates and the lifetime 
 | `Create.RemovedLFSObjects` | Right for a rename, a restore and a backup. The list had a bound, and `release` did not add to it. | See [the removal of Git LFS objects](lfs-removal.md#the-list-of-removed-objects-has-no-bound) |
 | `commitload`, "300 at once" on `generic` | **The test was wrong.** One seed costs 22.0 ± 0.9 over 40 seeds, and 22.0 ± 0.7 in 0.5.0, so nothing regressed. The limit of 23 was only 1.5 standard deviations above a pool of 2, where the rule is 4. The costly seeds are the slow ones, whose pushers poll longer. | The same limit on a pool of 14, which includes the former seeds. This change has had no second reading. |
 | Simulation: the age of a change that refuses a late write | See [the delayed sample](bugs/delayed-first-clock-sample.md) | Stricter for pushes; wider for other writes only at an instance without a prompt reply. This change has had no second reading. |
+
+## The keys of merge calls in the log
+
+This reading is model-labelled, and covers the [table of that change](merge-keys.md#checks-that-changed).
+
+| Change | Finding | Now |
+|---|---|---|
+| The script `landing/abandoned_merge_lands_replaced_commit` | Outdated: it waits for a second key under `derived/`. A copy that waits for one passes, with the request stored and `main` unchanged at the pause and at the kill. It fails without `checkWithdrawal`. | `TestReplacedSourceIsNotMergedAfterItsReplacement` |
+| Four tests that let the store overwrite a first copy | **Loosened:** none of their replacements overwrote the key that now holds an answer | `TestAnswerInAnOverwrittenSlotIsNotReturned`, which fails if a copy does not confirm the slot |
+| `TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree` has no key | Needed: a copy no longer resolves its sources, so the measured call would do nothing. With the walk restored it allocates 7.0 MB, against a limit of 2.2. The failure at 22.5 MB was no cost of keys: the test ran in parallel, and measures the whole process. | |
+| `TestQueuedMergeOfAPurgedBranchIsRejected` purges at the check of the credential | As strict: the purge still falls between the resolution and the batch, and the assertions are the same | |

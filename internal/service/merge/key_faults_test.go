@@ -99,7 +99,7 @@ func TestCopyThatCannotReadTheFirstAnswerHasAnUnknownOutcome(t *testing.T) {
 			time.Sleep(time.Minute)
 			var requestCount atomic.Int64
 			var isMerged atomic.Bool
-			instance := maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			instance := maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
 				if isMerged.Load() && requestCount.Add(1) > allowedCount {
 					return objstore.Response{}, objstore.ErrDenied
 				}
@@ -132,7 +132,7 @@ func TestRefusalOfAKeyedCallHasABoundedSlot(t *testing.T) {
 			_, err := sendRequest(t.Context(), instance, request)
 			require.NotEqual(t, repostate.Accepted, getVerdictCode(err), index)
 			_, copyErr := sendRequest(t.Context(), instance, request)
-			assert.True(t, err.Error() == copyErr.Error(), index)
+			assert.Equal(t, err, copyErr, index)
 			slot, err := store.Get(t.Context(), keys.GetSlotKey(testRepository, instance.Sync(testRepository).Slot), objstore.Range{})
 			require.NoError(t, err)
 			assert.Less(t, len(slot), 10_000, index)
