@@ -64,6 +64,26 @@ but a push has about nine bases: nine more GETs on every cold instance, also for
 The uploads above the newest layer now have their own hint, so that of the layers changes only with each eighth update. 300 updates of about 18 KB each wrote 83 KB of the former, 72 KB of the latter and 36 KB of the base's hint per update.
 Not hinting the uploads would cost a round to every cold push on the newest commit. A cold instance now sends four GETs for hints, where it sent two, and one while the store throttles it.
 
+300 updates of 1 KB, on real processes, wrote 40 MB of hints in 350 PUTs. Release 0.5.0 wrote 159 MB in 312.
+
+## The reads of absent hints
+
+Most repositories have no hint, so the two further GETs cost $0.80 per million cold pushes, or twice that if the advertisement and the pack reach different cold instances. That is $8 to $16 of the [monthly bill](../docs/cost.md).
+[A patch](congested-links-lazy-hints.patch) to `516b746d` makes an advertisement read only the first range, until that or the state shows a hint. `wake --seed 1`, one run each:
+
+| | GET | LIST and PUT | Per million pushes | A cold instance has the hints after |
+|---|--:|--:|--:|---|
+| 0.5.0 | 381 | 126 | $52.16 | |
+| **Four reads at once** | 407 | 124 | $52.19 | 1 R |
+| The patch | 370 | 123 | $50.87 | 2 R |
+
+The advertisement takes 1 R, so with the patch the first push to every repository that has a hint would wait up to 1 R longer. We kept the latency.
+
+## Stalled loads
+
+The two slots for the loads of clones are shared by all repositories, and a load held one until it ended. Two stalled loads thus blocked all clones that had queued behind them, for up to the timeout of a load.
+A load of a throttled repository now leaves its slot, as it does the other shared ones, and a waiting clone checks twice a second whether it must still yield.
+
 ## What remains
 
 - **A cold push needs one round more than a warm one,** which alone is 1.2 times the warm p99. Nothing here shortens the p99 on loopback.

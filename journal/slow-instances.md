@@ -40,8 +40,9 @@ Each slot states the median of its writer's last 15 small reads. An instance com
 |---|---|---|
 | What is the reference? | The log's writers, at the same time | A fixed limit, or the instance's own past: both remove instances when the whole store is slow. |
 | When is it confirmed? | By a slot written 1.5 s later, and by reads that started after the first comparison | Any later slot: an idle log's slots precede a slowdown of the store. Any reads: the simulation's single pauses then made instances slow. |
+| Is it the instance or a repository? | A probe of a key outside all repositories must be as slow | Reads of the logs alone: see below |
 | How does the balancer learn it? | The body `slow` of `/storez`. HAProxy already treats any body but `ok` as draining, and fails open at half of the fleet, so no rule changed. | Status 503, which aborts the pushes in progress |
-| How does it recover without traffic? | The health check reads twice a second, and the status expires after 5 minutes | A short expiry, which exposes clients again each time |
+| How does it recover without traffic? | Each health check starts a probe of three reads, at most every 1.5 s, and the status expires after 5 minutes | A short expiry, which exposes clients again each time |
 | Who runs its pack merges? | A flag in its upload passes them to another uploader of the slot, or else to the slot's writer | Declining alone: the takeover comes after 64 slots |
 | Who builds its batch of API merges? | Its request sorts 3 s later in the queue, and it waits 1.5 s for another call | Waiting alone: the next call would wait for the oldest request |
 | The combiner's role | No change: the followers' timeout removes a combiner with 4 or 10 times the latency | |
@@ -53,7 +54,7 @@ In virtual time, a cold instance with 4, 10 and 30 times the latency was slow af
 | Stopped for | Push p99 of all, ms | Reported |
 |---|--:|---|
 | 90 of 100 ms | 541 | no |
-| 98 of 100 ms | 946 | **no** |
+| 98 of 100 ms | 946 | no; [now](#faults-that-a-review-found) yes |
 | 280 of 300 ms | 1,660 | after 2.9 s |
 
 **On 32 idle cores,** `sustained --rates 200 --agents 2000 --instances 40 --shape small` with seeds 1-3. No push failed. Only seed 3 hashed the repository to a slow instance, so the other two show nothing about the detection.
@@ -68,10 +69,28 @@ In virtual time, a cold instance with 4, 10 and 30 times the latency was slow af
 **With more slow instances,** one run behind HAProxy on a busy machine had 20 instances, of which 6 were slow, at 200 pushes a second. The p99 of its windows of 10 s was 5,270, 6,450 and 401 ms.
 The requests that wait on a slow instance add keys to the repository's hash, which reach further slow instances: three were found in turn.
 
+## Faults that a review found
+
+Each has a test that failed first.
+
+| Case | Before | Change |
+|---|---|---|
+| The prefix of some repositories is slow for all instances | Their reads set an instance's median, so a slot of any other repository made it slow. A balancer would pass that traffic, and the status, from instance to instance. | Only a probe starts the status. That adds one slow round trip to the detection. |
+| Health checks every 10 s | One read per check never gave three recent samples, so a recovered instance stayed slow for 5 minutes | The first check after the recovery starts a whole probe |
+| Only slow instances serve a repository, as in a distant region | Each declined all claimed jobs: takeovers of repacks, promotions and routing | The writer of the last slot never declines |
+| Six slow instances get merge calls at once | Each ranked itself by a key that it had not stored, and so first: 14 uploads | It ranks by the stored key: 1 upload |
+| An instance is stopped for 98 of 100 ms | The store works during the suspension, so a read of 50 ms took only 100. It was not reported. | Twice the lag of a timer counts as latency, if three in a row are 50 ms late. Slow after 6-7 pushes. |
+
+Smaller lags do not count, so that an instance which is merely busy does not become slow sooner than before.
+
+The request of a slow instance stays mergeable for 63 s instead of 60. The manual states no such limit, and no check of a withdrawn source or a revoked credential depends on it.
+
 ## What remains
 
-- An instance needs about 3 s of traffic to find out. Behind HAProxy that happens when the hash first reaches it, at any time of a run, and again every 5 minutes.
+- An instance needs about 4 s of traffic to find out. Behind HAProxy that happens when the hash first reaches it, at any time of a run, and again every 5 minutes.
 - The only writer of a repository has nothing to compare with. Only the balancer could compare it with instances that share no log.
 - Without a balancer that avoids them, 27% of the pushes meet a slow instance.
-- A slow instance still refreshes the tree cache after its own updates of the default branch, and takes its share of the sweeps and of the merge queue's candidates.
+- A slow instance still refreshes the tree cache after its own updates of the default branch, and builds the merge queue's candidates after its own slots. No request waits for a refresh, and a build holds no claim: the writer of the next slot builds too.
+- It also takes its share of the sweeps.
+- In a region whose instances are all slow, each batch of API merges starts 1.5 s late.
 - We did not trace the additional PUTs in the first table. Hedges and expired windows are the candidates.
