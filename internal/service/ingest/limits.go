@@ -91,8 +91,8 @@ func (l *Limits) checkRequest(request *Request) repostate.Verdict {
 		if err := refname.Validate(update.Name); err != nil {
 			return newInvalidVerdict(update.Name, "%v", err)
 		}
-		// CI trusts these names. The refs that an import copies from a mirror belong to no entry, and can be deleted.
-		if strings.HasPrefix(update.Name+"/", repostate.QueueRefPrefix) && !update.New.IsZero() && request.QueueChange == nil && !l.allowsImportOption {
+		// CI trusts these names. A ref from before format version 4 belongs to no entry, and can be deleted.
+		if strings.HasPrefix(update.Name+"/", repostate.QueueRefPrefix) && !update.New.IsZero() && request.QueueChange == nil {
 			return newInvalidVerdict(update.Name, "the refs under %s are reserved for merge queues", repostate.QueueRefPrefix)
 		}
 		if err := refname.ValidateFetchable(update.Name); err != nil && !update.New.IsZero() {

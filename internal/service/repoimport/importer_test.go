@@ -30,6 +30,14 @@ func newImporter(instance *maintenancetest.Instance, head string) *Importer {
 	return &Importer{Ingester: instance.Node.Ingester, Repository: instance.Open(name), OpenSource: func() (*Source, error) { return source, nil }, Progress: io.Discard}
 }
 
+func TestSourceOmitsTheRefsOfQueueEntries(t *testing.T) {
+	source := &Source{refs: map[string]object.ID{}}
+	for _, refName := range []string{trunk, repostate.QueueEntryID(1).GetCandidateRef()} {
+		require.NoError(t, source.addRef(testCommit.ID.String()+" "+refName+"\n"))
+	}
+	require.Equal(t, map[string]object.ID{trunk: testCommit.ID}, source.refs)
+}
+
 func TestPausedImportDoesNotConfigureTheNextRepository(t *testing.T) {
 	for requestCount, wasPaused := 0, true; wasPaused; requestCount++ {
 		synctest.Test(t, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // stashRef holds uncommitted work of one work tree. Git's servers refuse it too.
@@ -80,11 +81,11 @@ func (s *Source) renameOneLevelRefs() error {
 	return nil
 }
 
-// addRef parses a line of the form "<ID> <name>".
+// addRef parses a line of the form "<ID> <name>". It skips stashRef, and the refs of queue entries that a mirror of packlog has.
 func (s *Source) addRef(line string) error {
 	value, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
 	id, err := s.format.ParseID(value)
-	if err == nil && name != stashRef {
+	if err == nil && name != stashRef && !strings.HasPrefix(name, repostate.QueueRefPrefix) {
 		s.refs[name] = id
 	}
 	return err
