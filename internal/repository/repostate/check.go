@@ -94,6 +94,8 @@ func (r *ReportCheck) evaluateOperation(state *State, operation *Operation) Verd
 		return reject(Invalid, "commit %s is not an ID of the object format %s", r.Commit, state.Format)
 	case current.ReportedSlot > operation.GetObservedSlot() && current.State != r.State: // A delayed success must not replace a later failure.
 		return Verdict{Code: Stale, ChangedSlot: current.ReportedSlot, Message: "a concurrent request gave the check another state"}
+	case current.Slot == 0 && state.RecordHorizons.Checks > operation.GetObservedSlot(): // That failure may have been evicted.
+		return Verdict{Code: Stale, ChangedSlot: state.RecordHorizons.Checks, Message: "checks that are newer than the request have expired"}
 	case current.Slot == 0 && len(state.ListChecks(r.Commit)) >= maxCheckCountPerCommit:
 		return reject(Invalid, "count of the checks of commit %s exceeds the limit of %d", r.Commit, maxCheckCountPerCommit)
 	}

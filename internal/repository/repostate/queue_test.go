@@ -111,6 +111,17 @@ func TestDelayedSuccessDoesNotReplaceALaterFailure(t *testing.T) {
 	require.Equal(t, Stale, m.run(delayed))
 }
 
+func TestDelayedSuccessDoesNotReplaceAnExpiredFailure(t *testing.T) {
+	m := newQueueMachine(t)
+	delayed := newReport(newID(2), "ci", CheckSuccess)
+	delayed.ValidatedAt = m.state.Slot
+	m.accept(newReport(newID(2), "ci", CheckFailure), "")
+	m.accept(Operation{ExpireRecords: &ExpireRecords{ThroughSlot: m.state.Slot}}, "")
+	require.Zero(t, m.state.GetCheck(newID(2), "ci"))
+	require.Equal(t, Stale, m.run(delayed))
+	m.accept(newReport(newID(2), "ci", CheckSuccess), "")
+}
+
 func TestFailureAndConflictCountOnlyAfterThePrecedingCandidatesHavePassed(t *testing.T) {
 	m := newQueueMachine(t)
 	m.addEntries(11, 12, 13, 14)
