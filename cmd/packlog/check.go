@@ -40,7 +40,7 @@ type checkReportCommand struct {
 }
 
 func (c *checkReportCommand) Run(ctx context.Context, output *console) error {
-	return c.runWithRepository(ctx, output, func(_ *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(_ *node.Node, repo *repository.Repository) error {
 		check := logevent.Check{Commit: c.Commit, Name: c.Check, State: c.State, URL: c.URL, Description: c.Description}
 		description, err := checks.Report(ctx, repo, commit.Request{Actor: c.Actor}, check)
 		if err != nil {
@@ -54,7 +54,7 @@ type checkListCommand struct{ commitArguments }
 
 func (c *checkListCommand) Run(ctx context.Context, output *console) error {
 	c.isReadOnly = true
-	return c.runWithRepository(ctx, output, func(_ *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(_ *node.Node, repo *repository.Repository) error {
 		state, err := repoadmin.LoadExisting(ctx, repo)
 		if err != nil {
 			return err

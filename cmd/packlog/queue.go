@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -34,23 +33,14 @@ Examples:
 	packlog queue list acme/app --json`
 }
 
-// runWithRepository opens the bucket for run, and gives a rejection its exit code. After a write
-// it advances the merge queues, because the process ends before its background work would.
-func (a *nameArgument) runWithRepository(ctx context.Context, output *console, run func(*node.Node, *repository.Repository) error) error {
+// runWithRepository opens the bucket for run, and gives a rejection its exit code.
+func (a *nameArgument) runWithRepository(ctx context.Context, run func(*node.Node, *repository.Repository) error) error {
 	opened, err := a.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	opened.Queues.Close()
-	repo := opened.Repositories.Open(a.Name)
-	if err := run(opened, repo); err != nil || a.isReadOnly {
-		return withRejectionExitCode(err)
-	}
-	if err := opened.Queues.AdvanceQueues(ctx, repo); err != nil {
-		_, _ = fmt.Fprintf(output.Stderr, "packlog: the change is saved, and a server will advance the merge queue: %v\n", err)
-	}
-	return nil
+	return withRejectionExitCode(run(opened, opened.Repositories.Open(a.Name)))
 }
 
 func (a *nameArgument) printEntries(output *console, err error, entries ...logevent.QueueEntry) error {
@@ -87,7 +77,7 @@ func (c *queueAddCommand) Run(ctx context.Context, output *console) error {
 	if c.DeleteSource {
 		request.AuthorizeDeletion = func(string) error { return nil }
 	}
-	return c.runWithRepository(ctx, output, func(opened *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(opened *node.Node, repo *repository.Repository) error {
 		request.Sources = []merge.Source{{Repository: opened.Repositories.Open(sourceName), Revision: revision}}
 		entry, err := opened.Queues.AddEntry(ctx, repo, request)
 		return c.printEntries(output, err, entry)
@@ -101,7 +91,7 @@ type queueListCommand struct {
 
 func (c *queueListCommand) Run(ctx context.Context, output *console) error {
 	c.isReadOnly = true
-	return c.runWithRepository(ctx, output, func(_ *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(_ *node.Node, repo *repository.Repository) error {
 		state, err := repoadmin.LoadExisting(ctx, repo)
 		if err != nil {
 			return err
@@ -121,7 +111,7 @@ type queueShowCommand struct{ entryArguments }
 
 func (c *queueShowCommand) Run(ctx context.Context, output *console) error {
 	c.isReadOnly = true
-	return c.runWithRepository(ctx, output, func(_ *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(_ *node.Node, repo *repository.Repository) error {
 		id, err := mergequeue.ParseEntryID(repo, c.ID)
 		if err != nil {
 			return err
@@ -138,7 +128,7 @@ func (c *queueShowCommand) Run(ctx context.Context, output *console) error {
 type queueCancelCommand struct{ entryArguments }
 
 func (c *queueCancelCommand) Run(ctx context.Context, output *console) error {
-	return c.runWithRepository(ctx, output, func(opened *node.Node, repo *repository.Repository) error {
+	return c.runWithRepository(ctx, func(opened *node.Node, repo *repository.Repository) error {
 		id, err := mergequeue.ParseEntryID(repo, c.ID)
 		if err != nil {
 			return err

@@ -34,6 +34,8 @@ const defaultAdvertisementCacheSize = 1 << 20
 // Options configures each layer of a Node. The zero value is valid. New sets
 // the fields by which one layer refers to another, and keeps Logs.OnSlotWon and Logs.OnRaceLost.
 type Options struct {
+	// DrawQueueJitter is mergequeue.Options.DrawJitter.
+	DrawQueueJitter func(limit time.Duration) time.Duration
 	// Clock follows the store's clock. Nil selects the system clock.
 	Clock *objstore.Clock
 	// Logger receives the errors of background work. Nil discards them.
@@ -128,6 +130,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Queues = mergequeue.NewService(mergequeue.Options{
 		Store: store, Clock: n.Clock, Logger: logger, Budget: options.Maintenance.Budget, OpenRepository: n.Repositories.Open,
 		Ingester: n.Ingester, Merger: n.Merger, CheckCredential: revocations.CheckMergeCredential, ErrRevoked: auth.ErrUnauthenticated,
+		IsShortLived: options.Logs.IsShortLived, DrawJitter: options.DrawQueueJitter,
 	})
 	return n, nil
 }

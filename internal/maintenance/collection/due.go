@@ -83,7 +83,12 @@ func (c *dueScheduler) replaceMarks(ctx context.Context, objects []storedObject,
 	if deletedKeyCount == 0 && slices.ContainsFunc(objects, isYoungUpload) {
 		return nil
 	}
-	return c.writeDueMarker(ctx, func(dueAt time.Time) time.Time { return alignDueTime(dueAt, objects, c.Policy.Grace) })
+	return c.writeDueMarker(ctx, func(dueAt time.Time) time.Time {
+		if len(c.GetState().Queues) > 0 { // The next sweep must cover a crash of the instances that advance them.
+			return dueAt
+		}
+		return alignDueTime(dueAt, objects, c.Policy.Grace)
+	})
 }
 
 // alignDueTime saves visits. The uploads within their grace period cause one too, which should find the

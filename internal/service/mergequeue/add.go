@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -82,7 +80,7 @@ func DescribeAddition(result repolog.Result) logevent.QueueEntry {
 }
 
 func (s *step) commitAddition(ctx context.Context, request merge.Request, resolved *repostate.MergeRequest) (repolog.Result, error) {
-	entry, source := newEntry(request, resolved), resolved.Sources[0]
+	entry, source := newEntry(repostate.QueueEntryID(max(1, s.repo.Log.Runtime.DrawRandom())), request, resolved), resolved.Sources[0]
 	if len(entry.Label)+len(entry.Author) > maxSourceTextSize {
 		return repolog.Result{}, newRejection(s.repo, repostate.Invalid, "revision and author of the source exceed the limit of %d bytes", maxSourceTextSize)
 	}
@@ -104,12 +102,11 @@ func (s *step) commitAddition(ctx context.Context, request merge.Request, resolv
 	return s.branch.CommitPush(ctx, push)
 }
 
-func newEntry(request merge.Request, resolved *repostate.MergeRequest) *repostate.QueueEntry {
+func newEntry(id repostate.QueueEntryID, request merge.Request, resolved *repostate.MergeRequest) *repostate.QueueEntry {
 	source := resolved.Sources[0]
 	entry := &repostate.QueueEntry{
 		QueueStatus: repostate.QueueStatus{
-			ID:    repostate.QueueEntryID(1 + rand.Uint64N(math.MaxUint64)),
-			Actor: resolved.Actor, Label: source.Label, Source: resolved.DescribeSource(source),
+			ID: id, Actor: resolved.Actor, Label: source.Label, Source: resolved.DescribeSource(source),
 		},
 		DeletesSource: request.AuthorizeDeletion != nil, CreatedAt: resolved.CreatedAt, ObservedSlot: resolved.ObservedSlot, Method: resolved.Method,
 		DeniedPaths: resolved.DeniedPaths, MaxBlobSize: resolved.MaxBlobSize, Author: source.Author, ForkCreatedSlot: source.ForkCreatedSlot,

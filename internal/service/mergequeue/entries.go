@@ -31,8 +31,8 @@ func ListEntries(ctx context.Context, repo *repository.Repository, state *repost
 		if refName != "" && queue.Ref != refName {
 			continue
 		}
-		plan, err := readPlan(ctx, repo, state, queue.Ref)
-		if err != nil {
+		var plan repostate.QueuePlan
+		if err := repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { plan = refs.PlanQueue(queue.Ref) }); err != nil {
 			return nil, err
 		}
 		for index := range plan.Entries {
@@ -114,7 +114,7 @@ func (s *Service) CancelEntry(ctx context.Context, repo *repository.Repository, 
 			continue
 		}
 		canceled := queue.Entries[index].NewEnded(repostate.EntryCanceled, "canceled by "+request.Actor)
-		if err := current.commitEnded(ctx, canceled); !isLostRace(err) {
+		if err := current.commitEnded(ctx, canceled); !current.isLostRace(err) {
 			return logevent.NewQueueEntry(queue.Ref, canceled), err
 		}
 	}

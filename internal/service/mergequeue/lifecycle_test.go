@@ -10,7 +10,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -64,6 +66,42 @@ func TestPruningKeepsSourcesAndCandidatesOnlyWhileTheyAreQueued(t *testing.T) {
 		s.RequireCollect(s.name, maintenance.Policy{Exhaustive: true})
 		require.Equal(t, []bool{false, false}, []bool{s.HasObject(s.name, source.ID), s.HasObject(s.name, candidate)})
 		maintenancetest.RequireIntact(t, s.store, s.name)
+	})
+}
+
+func TestEachSweepAdvancesAQueueThatEarlierOnesLeftOpen(t *testing.T) {
+	runWithQueue(t, func(t *testing.T, s *server) {
+		ids := []string{s.queueBranch("a"), s.queueBranch("b"), s.queueBranch("c")}
+		s.Node.Queues.Close()
+		for _, id := range ids {
+			s.reportCandidates("success", id)
+			time.Sleep(maintenance.DefaultSweepInterval)
+			sweeper := startServer(t, s.store)
+			require.NoError(t, sweeper.Sweep(t.Context(), maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: time.Hour}, maintenance.DefaultSweepInterval))
+			sweeper.Stop()
+			require.Equal(t, []string{"merged"}, s.listStates(id))
+		}
+	})
+}
+
+func TestShortLivedProcessAdvancesTheQueuesOfItsWritesBeforeItExits(t *testing.T) {
+	runWithQueue(t, func(t *testing.T, s *server) {
+		id := s.queueBranch("a")
+		s.Node.Queues.Close()
+		runCommand := func(run func(*server)) {
+			command := *s
+			command.Instance = maintenancetest.StartInstanceWithOptions(t, s.store, node.Options{Logs: repolog.Options{IsShortLived: true}})
+			run(&command)
+			command.Stop()
+		}
+		runCommand(func(command *server) {
+			_, err := command.Node.Admin.Rename(t.Context(), "admin", s.name, "acme/renamed")
+			require.NoError(t, err)
+		})
+		s.name = "acme/renamed"
+		require.Equal(t, []string{"testing"}, s.listStates(id))
+		runCommand(func(command *server) { command.setRule(repostate.RefRule{Pattern: mainRef}) })
+		require.Equal(t, []string{"canceled"}, s.listStates(id))
 	})
 }
 

@@ -20,7 +20,7 @@ func commitOutcomes(ctx context.Context, s *step) error {
 	outcome := first.NewEnded(repostate.EntryFailed, fmt.Sprintf("timed out: the required checks had no result after %s", timeout))
 	var err error
 	for endedCount := min(len(s.plan.Ended), merge.MaxSourceCount); endedCount > 0; endedCount /= 2 {
-		if err = s.commitLanding(ctx, s.plan.Ended[:endedCount]); ignoreLostRace(err) == nil || errors.Is(err, repolog.ErrOutcomeUnknown) {
+		if err = s.commitLanding(ctx, s.plan.Ended[:endedCount]); s.ignoreLostRace(err) == nil || errors.Is(err, repolog.ErrOutcomeUnknown) {
 			return err
 		}
 		outcome = first.NewEnded(repostate.EntryCanceled, fmt.Sprintf("timed out: the entry could not be landed within %s; the server's log has the error", timeout))
@@ -91,7 +91,7 @@ func commitWithdrawals(ctx context.Context, s *step) error {
 	if err == nil {
 		err = s.commitEnded(ctx, canceled...)
 	}
-	if isLostRace(err) { // The writer of the slot that outdated the step does not look for these withdrawals.
+	if s.isLostRace(err) { // The writer of the slot that outdated the step does not look for these withdrawals.
 		return fmt.Errorf("%w: %s", errWithdrawalOutdated, err.Error())
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -32,9 +33,11 @@ const (
 	maxAttemptCount = 7
 	// maxRoundCount bounds AdvanceQueues. A conflict after a failure takes an outcome, a build and another outcome.
 	maxRoundCount = 3
+	// closeTimeout bounds the steps of a short-lived process.
+	closeTimeout = 30 * time.Second
 )
 
-// Options holds the dependencies of a Service. Only Budget may be nil.
+// Options holds the dependencies of a Service. Only Budget and DrawJitter may be nil.
 type Options struct {
 	Store          objstore.Store
 	Clock          *objstore.Clock
@@ -46,21 +49,44 @@ type Options struct {
 	// CheckCredential returns an error that wraps ErrRevoked if a credential is no longer valid.
 	CheckCredential merge.CredentialCheck
 	ErrRevoked      error
+	// IsShortLived is for a process that would exit before its background steps. Close then advances the queues of the repositories that it has written.
+	IsShortLived bool
+	// DrawJitter returns a random duration below limit, which delays a takeover.
+	DrawJitter func(limit time.Duration) time.Duration
 }
 
 // Service serves the requests of merge queues, and runs their steps in the background. It is safe for concurrent use.
 type Service struct {
 	options   Options
 	scheduler *scheduler
+	// deferredNames is the set of the reponame.Name values whose queues Close advances.
+	deferredNames sync.Map
 }
 
 // NewService starts no goroutine. The caller closes the result.
 func NewService(options Options) *Service {
-	return &Service{options: options, scheduler: newScheduler()}
+	if options.DrawJitter == nil {
+		options.DrawJitter = rand.N[time.Duration]
+	}
+	service := &Service{options: options, scheduler: newScheduler()}
+	if options.IsShortLived {
+		service.scheduler.close()
+	}
+	return service
 }
 
 // Close cancels the running steps, and waits until they have returned.
-func (s *Service) Close() { s.scheduler.close() }
+func (s *Service) Close() {
+	s.scheduler.close()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	for name := range s.deferredNames.Range {
+		if err := s.AdvanceQueues(ctx, s.options.OpenRepository(name.(reponame.Name))); err != nil {
+			s.options.Logger.WarnContext(ctx, "the change is saved, and a server will advance the merge queue", "repository", name, "error", err)
+		}
+	}
+	s.deferredNames.Clear()
+}
 
 // ObserveWonSlot starts the steps that state needs. This process has written record, which has produced state. It never blocks.
 func (s *Service) ObserveWonSlot(name reponame.Name, record *repostate.SlotRecord, state *repostate.State) {
@@ -92,7 +118,9 @@ func (s *Service) ObserveResult(name reponame.Name, result repolog.Result) {
 	if result.Record == nil || result.State == nil || len(result.State.Queues) == 0 {
 		return
 	}
-	if operation := result.GetOperation(); operation.ReportCheck != nil || operation.QueueChange != nil {
+	if s.options.IsShortLived {
+		s.deferredNames.Store(name, nil)
+	} else if operation := result.GetOperation(); operation.ReportCheck != nil || operation.QueueChange != nil {
 		s.WatchQueues(name, result.State)
 	}
 }
@@ -106,7 +134,7 @@ func (s *Service) WatchQueues(name reponame.Name, state *repostate.State) {
 }
 
 func (s *Service) scheduleTakeover(key taskKey, afterSlot uint64) {
-	s.scheduleStep(key, minTakeoverDelay+rand.N(maxTakeoverDelay-minTakeoverDelay), func(_ context.Context, current *step) error {
+	s.scheduleStep(key, minTakeoverDelay+s.options.DrawJitter(maxTakeoverDelay-minTakeoverDelay), func(_ context.Context, current *step) error {
 		switch {
 		case len(current.plan.Ended)+len(current.plan.ListUnbuilt()) == 0:
 		case current.plan.StepSlot > afterSlot:
@@ -129,7 +157,9 @@ func (s *Service) scheduleAttempt(key taskKey, delay time.Duration, run stepFunc
 		ctx = s.options.Budget.NewContext(trace.WithCause(ctx, trace.CauseMergeAPI), string(key.repository), admission.High)
 		err := panicguard.Wrap(func() error { return s.runTask(ctx, key, delay > 0, run) })()
 		if err != nil && ctx.Err() == nil {
-			s.options.Logger.WarnContext(ctx, "a step of a merge queue failed", "repository", key.repository, "ref", key.ref, "error", err)
+			if !errors.Is(err, errWithdrawalOutdated) {
+				s.options.Logger.WarnContext(ctx, "a step of a merge queue failed", "repository", key.repository, "ref", key.ref, "error", err)
+			}
 			if attemptNumber < maxAttemptCount {
 				s.scheduleAttempt(key, time.Second<<(attemptNumber-1), run, attemptNumber+1)
 			}
@@ -144,11 +174,11 @@ func (s *Service) runTask(ctx context.Context, key taskKey, needsFreshState bool
 		freshness = repolog.Fresh
 	}
 	state, err := repo.Log.ReadState(ctx, freshness)
-	if err != nil {
+	if err != nil || !hasActiveQueue(state, key.ref) {
 		return err
 	}
 	current, err := s.startStep(ctx, repo, state, merge.Request{Ref: key.ref})
-	if err != nil || !current.hasEntries() {
+	if err != nil || len(current.plan.Entries) == 0 {
 		return err
 	}
 	if delay := current.getTimeUntilTimeout(); delay > 0 {
@@ -156,7 +186,7 @@ func (s *Service) runTask(ctx context.Context, key taskKey, needsFreshState bool
 	} else if key.kind == takeoverTask {
 		run = commitOutcomes
 	}
-	return ignoreLostRace(run(ctx, current))
+	return current.ignoreLostRace(run(ctx, current))
 }
 
 // AdvanceQueues carries out the plans of all queues of repo, for a process that does not wait for its background work.
@@ -168,29 +198,30 @@ func (s *Service) AdvanceQueues(ctx context.Context, repo *repository.Repository
 	}
 	steps := append([]stepFunc{commitWithdrawals}, slices.Repeat([]stepFunc{commitOutcomes, commitBuilds}, maxRoundCount)...)
 	for _, queue := range state.Queues {
-		for _, run := range steps {
-			current, stepErr := s.startStep(ctx, repo, repo.Log.NewCursor().State, merge.Request{Ref: queue.Ref})
-			if stepErr == nil && current.hasEntries() {
-				stepErr = ignoreLostRace(run(ctx, current))
-			}
-			if stepErr != nil {
-				err = errors.Join(err, stepErr)
-				break
-			}
+		err = errors.Join(err, s.runSteps(ctx, repo, queue.Ref, steps))
+	}
+	return err
+}
+
+// runSteps runs each of steps on the cached state, until one fails or the queue of refName has no entries.
+func (s *Service) runSteps(ctx context.Context, repo *repository.Repository, refName string, steps []stepFunc) error {
+	for _, run := range steps {
+		state := repo.Log.NewCursor().State
+		if !hasActiveQueue(state, refName) {
+			break
+		}
+		current, err := s.startStep(ctx, repo, state, merge.Request{Ref: refName})
+		if err == nil && len(current.plan.Entries) > 0 {
+			err = current.ignoreLostRace(run(ctx, current))
+		}
+		if err != nil && !errors.Is(err, errWithdrawalOutdated) { // The next sweep repeats the cancellation, and a landing does not rely on it.
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
-// isLostRace reports whether err is the rejection of a step that a later slot has outdated.
-func isLostRace(err error) bool {
-	code := merge.GetRefusal(err).Code
-	return code == repostate.Stale || code == repostate.Superseded
-}
-
-func ignoreLostRace(err error) error {
-	if isLostRace(err) || merge.GetRefusal(err).Code == repostate.Renamed {
-		return nil
-	}
-	return err
+// hasActiveQueue is false during a rename, whose target inherits the entries.
+func hasActiveQueue(state *repostate.State, refName string) bool {
+	return state.Status == repostate.Active && len(state.GetQueue(refName).Entries) > 0
 }

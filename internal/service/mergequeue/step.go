@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
@@ -21,6 +24,8 @@ type step struct {
 	repo   *repository.Repository
 	branch *merge.Branch
 	plan   repostate.QueuePlan
+	// startSlot is that of the state on which the step was started.
+	startSlot uint64
 }
 
 // stepFunc commits at most one change. It returns nil if the plan has none of its kind.
@@ -30,21 +35,36 @@ type stepFunc func(context.Context, *step) error
 func (s *Service) startStep(ctx context.Context, repo *repository.Repository, state *repostate.State, request merge.Request) (_ *step, err error) {
 	request.Actor, request.IsRefLimited = cmp.Or(request.Actor, queueActor), true
 	started := &step{Options: &s.options, repo: repo}
-	if started.branch, err = s.options.Merger.OpenBranch(ctx, repo, state, request); err != nil {
+	// The read of the refs may use a later state. The sources and the objects of its plan may be absent from an earlier one.
+	if err := repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { state, started.plan = refs.State, refs.PlanQueue(request.Ref) }); err != nil {
 		return nil, err
 	}
-	started.plan, err = readPlan(ctx, repo, state, request.Ref)
+	started.startSlot = state.Slot
+	started.branch, err = s.options.Merger.OpenBranch(ctx, repo, state, request)
 	return started, err
 }
 
-func readPlan(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string) (plan repostate.QueuePlan, err error) {
-	err = repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { plan = refs.PlanQueue(refName) })
-	return plan, err
+// isLostRace reports whether err is the rejection of a step that a later slot has outdated.
+// Without a later slot, the step would be rejected again, so its rejection is a fault.
+func (s *step) isLostRace(err error) bool {
+	latest := s.repo.Log.NewCursor().State
+	switch code := merge.GetRefusal(err).Code; {
+	case code == repostate.Stale, code == repostate.Superseded, code == repostate.Renamed:
+		return latest.Slot > s.startSlot
+	case code == repostate.NotFound, code == repostate.Invalid, errors.Is(err, odb.ErrNotFound): // An ended entry or an outdated candidate may be pruned.
+		return slices.ContainsFunc(s.plan.Entries, func(entry *repostate.QueueEntry) bool {
+			queue, index := latest.FindQueueEntry(entry.ID)
+			return queue == nil || queue.Entries[index].Candidate != entry.Candidate
+		})
+	}
+	return false
 }
 
-// hasEntries is false during a rename, whose target inherits the entries.
-func (s *step) hasEntries() bool {
-	return len(s.plan.Entries) > 0 && s.branch.GetState().Status == repostate.Active
+func (s *step) ignoreLostRace(err error) error {
+	if s.isLostRace(err) {
+		return nil
+	}
+	return err
 }
 
 // getTimeUntilTimeout is not positive once the first entry has timed out.
