@@ -68,7 +68,10 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 		Logs:         i.getLogOptions(random),
 		Repositories: repository.Options{IdleTimeout: idleTimeout + 1},
 		Maintenance:  maintenance.Options{ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount), Attachments: s.scenario.attachments},
-		UploadPack:   uploadpack.Options{KeepaliveInterval: 400 * day},
+		DrawQueueJitter: func(limit time.Duration) time.Duration {
+			return time.Duration(i.newRandom("takeover").Int64N(int64(limit)))
+		},
+		UploadPack: uploadpack.Options{KeepaliveInterval: 400 * day},
 	})
 	i.largeFiles = lfs.NewHandler(lfs.Options{Store: i.Store, MaxObjectSize: 1 << 20})
 	return i

@@ -25,6 +25,9 @@ func (m *model) checkDecision(slot uint64, decision repostate.Decision) {
 		m.incrementCount("push uploaded again")
 	}
 	key := operationKey{operation.Actor, operation.GetKind()}
+	if isQueueStep(operation) {
+		key.kind = queueStepKind
+	}
 	if decision.Verdict.IsAccepted() {
 		if m.isRefused[key] {
 			m.reportViolation(checkRejectionFinal, "%v is accepted in slot %d after its refusal", key, slot)
@@ -45,6 +48,7 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 	current := log.getLatest()
 	switch {
 	case operation.Push != nil:
+		m.checkQueuePush(current, operation)
 		if codes := m.listRejectionCodes(current, operation.Push.Updates); len(codes) > 0 {
 			m.reportViolation(checkOrder, "push of %s is accepted, expected one of %v", operation.Actor, codes)
 		}
@@ -108,6 +112,9 @@ func (m *model) listRejectionCodes(current *version, updates []repostate.RefUpda
 		if old := m.objects.findObject(update.Old); old != nil && slices.Contains(current.protected, update.Name) && !m.objects.getClosure(update.New).contains(old) {
 			codes = append(codes, repostate.Protected)
 		}
+		if !current.queue.allowsUpdate(update) {
+			codes = append(codes, repostate.Protected)
+		}
 	}
 	for _, name := range branchNames {
 		if directory := name[:strings.LastIndexByte(name, '/')]; isPresentAfterPush(name) && isPresentAfterPush(directory) {
@@ -124,7 +131,9 @@ func (m *model) checkCreate(log *logModel, create *repostate.Create) {
 	for _, ref := range create.Refs {
 		refs[ref.Name] = ref.ID
 	}
-	hasSameRefs := func(other *version) bool { return maps.Equal(other.refs, refs) }
+	hasSameRefs := func(other *version) bool {
+		return maps.Equal(other.getCopiedRefs(create), refs)
+	}
 	origin := m.findOrigin(log, create)
 	switch {
 	case log.getLatest().exists():

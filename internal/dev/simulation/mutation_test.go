@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -167,6 +169,10 @@ var mutations = []struct {
 	{"retention", []patch{{"maintenance/pruning/discard_scan.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/view.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
+	{"merge queue: a push needs no check", []patch{{"repository/repostate/queue_change.go", `update.Name)); name != "" {`, `update.Name)); false {`}}},
+	{"merge queue: an outdated outcome is accepted", []patch{{"repository/repostate/queue_change.go", "len(change.Ended) > 0 && !plan.allowsOutcomes(change.Ended)", "false"}}},
+	{"merge queue: an outdated build is kept", []patch{{"repository/repostate/queue_plan.go", "entry.Base != plan.NextBase ||", "entry.Base.IsZero() ||"}}},
+	{"merge queue: no instance takes over", []patch{{"service/mergequeue/service.go", "case current.plan.StepSlot > afterSlot:", "case true:"}}},
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }
 
@@ -187,14 +193,15 @@ func TestMutationsAreDetected(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=1h", "-overlay", writeOverlay(t, mutation.patches), "-run", "TestSeeds", ".")
-			command.Env = append(os.Environ(), "SIMULATION_SEEDS="+mutationSeeds)
+			environment := append(os.Environ(), "SIMULATION_MERGE_QUEUE="+strconv.FormatBool(strings.HasPrefix(mutation.name, "merge queue:")))
+			command.Env = append(slices.Clip(environment), "SIMULATION_SEEDS="+mutationSeeds)
 			output, _ := command.CombinedOutput() // The run must fail.
 			violation := violationPattern.FindStringSubmatch(string(output))
 			require.NotNil(t, violation, "no check failed:\n%.2000s", output)
 			t.Logf("%s: %s", mutation.name, violation[0])
 
 			control := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "TestSeeds")
-			control.Env = append(os.Environ(), "SIMULATION_SEEDS="+violation[1])
+			control.Env = append(slices.Clip(environment), "SIMULATION_SEEDS="+violation[1])
 			require.NoError(t, control.Run(), "seed %s also fails without the mutation", violation[1])
 		})
 	}

@@ -60,6 +60,8 @@ type objectTable struct {
 	mutex   sync.Mutex
 	objects []*gitObject
 	byID    map[object.ID]*gitObject
+	// acceptsServerObjects lets packs add the commits, trees and tags that a merge queue builds.
+	acceptsServerObjects bool
 }
 
 func newObjectTable() *objectTable { return &objectTable{byID: map[object.ID]*gitObject{}} }

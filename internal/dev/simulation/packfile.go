@@ -49,6 +49,10 @@ func (t *objectTable) parsePack(data []byte, thinBases objectSet, followPointer 
 				continue
 			}
 			resolved, err := t.resolveEntry(entry, base)
+			if errors.Is(err, errUnknownReference) {
+				unresolved = append(unresolved, entry)
+				continue
+			}
 			if err != nil && followPointer != nil {
 				if key, blob := followPointer(entry); blob != nil {
 					resolved, content.attachmentKeys, err = blob, append(content.attachmentKeys, key), nil
@@ -61,7 +65,7 @@ func (t *objectTable) parsePack(data []byte, thinBases objectSet, followPointer 
 			content.objects, content.closure = content.objects.add(resolved), content.closure.unite(resolved.closure)
 		}
 		if len(unresolved) == len(entries) {
-			return content, fmt.Errorf("%d deltas have no base or form a cycle", len(unresolved))
+			return content, fmt.Errorf("%d entries lack their delta base or a referenced object, or form a cycle", len(unresolved))
 		}
 		entries = unresolved
 	}
@@ -100,10 +104,52 @@ func (t *objectTable) resolveEntry(entry packEntry, base *gitObject) (resolved *
 			return nil, err
 		}
 	}
-	if resolved = t.findObject(object.SHA1.HashObject(objectType, content)); resolved == nil {
-		return nil, errors.New("no client has built this object")
+	if resolved = t.findObject(object.SHA1.HashObject(objectType, content)); resolved != nil {
+		return resolved, nil
 	}
-	return resolved, nil
+	if t.acceptsServerObjects {
+		return t.addServerObject(objectType, content)
+	}
+	return nil, errUnknownObject
+}
+
+var (
+	errUnknownObject    = errors.New("no client has built this object")
+	errUnknownReference = errors.New("the object refers to an unknown one")
+)
+
+// addServerObject accepts no blob, because any two changes of one file conflict.
+func (t *objectTable) addServerObject(objectType object.Type, content []byte) (*gitObject, error) {
+	var referencedIDs []object.ID
+	var err error
+	switch objectType {
+	case object.TypeCommit:
+		var commit object.Commit
+		commit, err = object.ParseCommit(object.SHA1, content)
+		referencedIDs = append([]object.ID{commit.Tree}, commit.Parents...)
+	case object.TypeTree:
+		var entries []object.TreeEntry
+		entries, err = object.ParseTree(object.SHA1, content)
+		for _, entry := range entries {
+			referencedIDs = append(referencedIDs, entry.ID)
+		}
+	case object.TypeTag:
+		var tag object.Tag
+		tag, err = object.ParseTag(object.SHA1, content)
+		referencedIDs = []object.ID{tag.Target}
+	default:
+		err = errUnknownObject
+	}
+	if err != nil {
+		return nil, err
+	}
+	references := make([]*gitObject, len(referencedIDs))
+	for index, id := range referencedIDs {
+		if references[index] = t.findObject(id); references[index] == nil {
+			return nil, errUnknownReference
+		}
+	}
+	return t.addObject(objectType, content, references...), nil
 }
 
 // buildPack encodes objects in a random order, most as deltas against a random

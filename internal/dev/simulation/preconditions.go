@@ -38,7 +38,7 @@ func (m *model) checkPreconditions(log *logModel, decision repostate.Decision) {
 	if operation.Push != nil {
 		firstWriteAt = firstWriteAt.Add(maxObservationDelay)
 	}
-	if isRequest && firstWriteAt.Before(fixedAt) {
+	if isRequest && !isQueueStep(operation) && firstWriteAt.Before(fixedAt) {
 		fixedAt = firstWriteAt
 	}
 	for _, earlier := range slices.Backward(log.operations) {
@@ -71,7 +71,7 @@ func (a acceptedOperation) invalidates(pending *repostate.Operation) bool {
 			return update.Old != update.New && slices.ContainsFunc(pending.Push.Updates, func(other repostate.RefUpdate) bool { return other.Name == update.Name })
 		})
 	case pending.Configure != nil && a.Configure != nil: // Each names one pattern.
-		return slices.Equal(pending.Configure.Protect, a.Configure.Unprotect) && slices.Equal(pending.Configure.Unprotect, a.Configure.Protect)
+		return len(pending.Configure.RefRules) == 0 && slices.Equal(pending.Configure.Protect, a.Configure.Unprotect) && slices.Equal(pending.Configure.Unprotect, a.Configure.Protect)
 	default:
 		return a.Delete != nil
 	}

@@ -77,5 +77,7 @@ func (c *client) isRejectionJustified(request exchange, updates []repostate.RefU
 	deletesDefaultBranch := slices.ContainsFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == defaultBranch && update.New.IsZero() })
 	return code == repostate.Invalid && request.lacksObjects(required) || code == repostate.Protected && deletesDefaultBranch ||
 		code == repostate.NotFound && request.hasDeletion() ||
-		slices.ContainsFunc(request.versions, func(v *version) bool { return slices.Contains(c.model.listRejectionCodes(v, updates), code) })
+		slices.ContainsFunc(request.versions, func(v *version) bool {
+			return slices.Contains(c.model.listRejectionCodes(v, updates), code) || code == repostate.Protected && v.queue.mayRefuseExpiredCheck(updates)
+		})
 }

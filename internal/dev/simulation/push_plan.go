@@ -118,7 +118,7 @@ func (p *pushPlan) buildCommit(parent *gitObject) *gitObject {
 	if parent == nil {
 		return p.objects.addCommit(p.actor, p.objects.addTree([]*gitObject{p.drawBlob(), p.drawBlob()}))
 	}
-	blobs := slices.Clone(parent.references[0].references)
+	blobs := slices.Clone(parent.references[0].references[:fileCount]) // This omits the files of queued sources.
 	blobs[p.random.IntN(fileCount)] = p.drawBlob()
 	return p.objects.addCommit(p.actor, p.objects.addTree(blobs), parent)
 }

@@ -25,6 +25,7 @@ const (
 	checkIdempotent     = "idempotent"
 	checkState          = "state"
 	checkOrder          = "order"
+	checkMergeQueue     = "merge-queue"
 	checkFetchable      = "fetchable"
 	checkNotRefused     = "not-refused"
 	checkLiveDataStored = "live-data-stored"

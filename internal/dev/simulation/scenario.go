@@ -48,6 +48,8 @@ type scenario struct {
 	segmentObjectCount int64
 	// attachments is the zero value for the default, which no scenario reaches.
 	attachments job.AttachmentPolicy
+	// hasMergeQueue is Options.HasMergeQueue.
+	hasMergeQueue bool
 }
 
 func newScenario(random *rand.Rand) scenario {

@@ -41,6 +41,8 @@ type Options struct {
 	HasStoreClockStep bool
 	// HasSmallSegments limits a segment to a few pushes, which leads to backlogs, promotions and splits.
 	HasSmallSegments bool
+	// HasMergeQueue adds queueWorkload, and starts with a merge queue on the default branch of the first repository.
+	HasMergeQueue bool
 }
 
 // simulation is the run of one seed.
@@ -81,6 +83,7 @@ func Run(t *testing.T, seed uint64, options Options) (result Result) {
 				s.scenario.segmentObjectCount = drawElement[int64](s.newRandom("segments"), 12, 20, 40)
 			}
 			s.scenario.attachments.MinBlobBytes = drawElement[int64](s.newRandom("attachments"), 0, 1)
+			s.scenario.hasMergeQueue, s.objects.acceptsServerObjects = options.HasMergeQueue, options.HasMergeQueue
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
 			if options.HasStoreClockStep {
@@ -100,7 +103,9 @@ func (s *simulation) runPhases(ctx context.Context) {
 	}
 	defer s.stopInstances()
 	phases := []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll}
-	if s.profile.MayLoseWrites {
+	if s.scenario.hasMergeQueue {
+		phases = []func(context.Context){s.createMergeQueue, s.runWorkload, s.finishRenames, s.drainMergeQueues, s.sweepAll, s.collectAll, s.verifyAll}
+	} else if s.profile.MayLoseWrites {
 		phases = append(phases, s.loseSlotsAndRepair)
 	}
 	for _, runPhase := range phases {
@@ -125,6 +130,9 @@ func (s *simulation) runWorkload(ctx context.Context) {
 			return
 		}
 		s.startOperation(ctx, s.scenario.drawRepository(random), workload[drawIndex(random, s.scenario.operationWeights)].run)
+		for count := 0; s.scenario.hasMergeQueue && count < queueOperationsPerArrival; count++ {
+			s.startOperation(ctx, s.scenario.drawRepository(random), drawQueueOperation(random))
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultSeedCount = 200
-	// otherProfileSeedCount further seeds run with each of otherProfiles, with a step of the store's clock, and with small segments.
+	// otherProfileSeedCount further seeds run with each of otherProfiles, with a step of the store's clock, with small segments, and with a merge queue.
 	otherProfileSeedCount = 40
 	seedsPerProcess       = 20
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
@@ -69,6 +69,7 @@ func TestSeeds(t *testing.T) {
 		require.NoError(t, err)
 		checkSeeds(t, firstSeed, lastSeed, simulation.Options{
 			Profile: profile, HasStoreClockStep: os.Getenv("SIMULATION_STORE_CLOCK_STEP") == "true", HasSmallSegments: os.Getenv("SIMULATION_SMALL_SEGMENTS") == "true",
+			HasMergeQueue: os.Getenv("SIMULATION_MERGE_QUEUE") == "true",
 		})
 		return
 	}
@@ -78,6 +79,7 @@ func TestSeeds(t *testing.T) {
 	}
 	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasStoreClockStep: true})
 	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasSmallSegments: true})
+	checkSeedsInProcesses(t, lastSeed+1, lastSeed+otherProfileSeedCount, simulation.Options{Profile: objstore.AWSProfile, HasMergeQueue: true})
 }
 
 // On the commit that added this test, each seed refuses a change of a name at an instance whose only sample of the store's clock was delayed.
@@ -94,6 +96,9 @@ func checkSeedsInProcesses(t *testing.T, firstSeed, lastSeed uint64, options sim
 	if options.HasSmallSegments {
 		name += "_with_small_segments"
 	}
+	if options.HasMergeQueue {
+		name += "_with_merge_queue"
+	}
 	for seed := firstSeed; seed <= lastSeed; seed += seedsPerProcess {
 		t.Run(fmt.Sprint(name, "_from_", seed), func(t *testing.T) {
 			replay.RunTest(t, func(t *testing.T) { checkSeeds(t, seed, min(seed+seedsPerProcess-1, lastSeed), options) })
@@ -109,8 +114,9 @@ func checkSeeds(t *testing.T, firstSeed, lastSeed uint64, options simulation.Opt
 			t.Log("\n" + strings.Join(result.Trace, "\n"))
 		}
 		if result.Violation != nil {
-			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_STORE_CLOCK_STEP=%t SIMULATION_SMALL_SEGMENTS=%t SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds",
-				seed, result.Violation, options.Profile.Name, options.HasStoreClockStep, options.HasSmallSegments, seed)
+			t.Errorf("seed %d: %s\nreplay: SIMULATION_PROFILE=%s SIMULATION_STORE_CLOCK_STEP=%t SIMULATION_SMALL_SEGMENTS=%t "+
+				"SIMULATION_MERGE_QUEUE=%t SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds",
+				seed, result.Violation, options.Profile.Name, options.HasStoreClockStep, options.HasSmallSegments, options.HasMergeQueue, seed)
 			if os.Getenv("SIMULATION_KEEP_GOING") == "" {
 				return
 			}

@@ -35,6 +35,7 @@ type version struct {
 	// live holds the objects in packs, and retained all that a ref has reached since the creation.
 	live, retained objectSet
 	formerValues   []formerValue
+	queue          queueModel
 }
 
 // formerValue is a ref value that a push replaced.
@@ -88,6 +89,7 @@ func (m *model) applyOperation(log *logModel, record *repostate.SlotRecord, oper
 	default:
 		next.applyMaintenance(operation)
 	}
+	next.queue = next.queue.applyOperation(operation)
 	if operation.Pack != nil {
 		next.packs[operation.Pack.Key] = false
 	}
@@ -125,7 +127,7 @@ func (m *model) applyCreate(log *logModel, create *repostate.Create) *version {
 			next.inheritedPacks = origin.packs
 		}
 		if create.Source != nil && create.Settings.RenamedFrom != "" {
-			next.renamedFrom = origin
+			next.renamedFrom, next.queue = origin, origin.queue
 		}
 	}
 	delete(log.pins, create.RestoredPinID)
@@ -202,6 +204,8 @@ func (v *version) findDifference(state *repostate.State) string {
 	switch {
 	case state.Status != v.status || state.RenameTarget != v.renameTarget:
 		return "status"
+	case !slices.Equal(listEntryIDs(state), v.queue.entryIDs):
+		return "queue entries"
 	case state.Refs.Len() != len(v.refs):
 		return "ref count"
 	case len(state.Packs) != len(v.packs) || !maps.Equal(packs, v.packs):
@@ -213,9 +217,9 @@ func (v *version) findDifference(state *repostate.State) string {
 }
 
 // copyMap is maps.Clone, but never returns nil.
-func copyMap[V any](source map[string]V) map[string]V {
+func copyMap[K comparable, V any](source map[K]V) map[K]V {
 	if source == nil {
-		return map[string]V{}
+		return map[K]V{}
 	}
 	return maps.Clone(source)
 }
