@@ -63,6 +63,8 @@ collection, purges, repairs, backups, both restores and `recover`; it passed 150
 - **`recover` first reported the owner of a missing attachment as missing too.** Its last check, that each reported key is absent, then took the bucket for one that is in use. Random copies found that.
 - **A client can push the content of a pointer as a blob.** The output would hold one git object twice, and the merge would fail for ever. Such a pointer's blob is copied.
 - **The model passed without the rule that inputs are live,** until it required the attachments of every live pack, and not only the reachable objects.
+- **A purge reported success while an attachment still held the object.** It took a missing pack for one without objects, but collection keeps the range of a missing owner that is pinned.
+  The purge now searches that range, and reports the holder of the pin. Deleting the range instead would destroy the only copy of a fork's other blobs.
 
 ## What remains
 
@@ -71,3 +73,5 @@ collection, purges, repairs, backups, both restores and `recover`; it passed 150
 - A sweep's listing grows with the attachments, at 1/32 of their pages. `gc`, a purge, `verify`, `recover` and a backup list all of them, and the last three hold their keys in memory.
 - In a fork, a damaged attachment of an inherited pack is dropped only once other packs have all that pack's reachable objects, as for a damaged block.
 - An owner whose upload is young, and beyond the listing, passes no grace period to older attachments. That costs a running backup another attempt.
+- `repair` does not count an absent attachment as evidence against its owner, since a merge that was accepted can lose one too. If no digest proves a lost slot, it can therefore choose an abandoned merge.
+  It then changes nothing, and names that upload. After the operator has deleted it, the repair succeeds.

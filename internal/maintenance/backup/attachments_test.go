@@ -20,6 +20,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -222,4 +223,49 @@ func (h *attachmentHistory) requireNoGarbage() {
 		return !isPack
 	})
 	require.Empty(h.t, packKeys)
+}
+
+func TestDamagedForkTakesTheAttachmentsThatItsSourceHasReleasedFromThePrecedingSnapshot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.PushAttachments(project, "topic")
+		attachmentKeys := f.ListAttachmentKeys(project)
+		f.forkRepository(project, fork)
+		f.createSnapshot()
+		for _, name := range []reponame.Name{project, fork, project} {
+			if f.Sync(name).Exists() {
+				f.deleteRepository(name)
+			}
+			f.RequireCollect(name, purgePolicy)
+		}
+		require.Empty(t, maintenancetest.ListKeys(t, f.source, attachmentKeys[0]))
+		f.deleteSlot(fork, 2)
+		require.Equal(t, []reponame.Name{fork}, listProblemNames(f.createDamagedSnapshot().Problems))
+		f.pruneBackup(1)
+		target, _ := f.restoreDamagedSnapshot(0)
+		restored := newFixture(t, target, nil)
+		restored.RequireCollect(project, zeroGrace)
+		assert.Equal(t, attachmentKeys, restored.ListAttachmentKeys(fork))
+		maintenancetest.RequireIntact(t, target, fork)
+	})
+}
+
+func TestPurgeSearchesTheCopiedAttachmentsOfALostOwner(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		secret := f.PushAttachments(project, "topic")[0]
+		f.createSnapshot()
+		_, err := f.restoreRepository(t.Context(), project, other)
+		require.NoError(t, err)
+		f.Push(other, "topic-0", secret, noCommit)
+		packs := f.Sync(other).Packs
+		f.forkRepository(other, fork)
+		f.deleteRepository(fork)
+		f.RequireCollect(other, zeroGrace)
+		require.NoError(t, f.source.Delete(t.Context(), packs[slices.IndexFunc(packs, attachment.IsOwner)].Key))
+
+		request := purge.Request{ObjectIDs: []object.ID{secret.BlobID}, KeepsOtherObjects: true}
+		result, err := maintenancetest.StartInstance(t, f.source).RunPurge(t.Context(), other, request, maintenance.Observer{})
+		require.NoError(t, err)
+		require.Len(t, result.Holders, 1)
+		assert.Equal(t, fork, result.Holders[0].Repository)
+	})
 }

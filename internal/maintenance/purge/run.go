@@ -268,7 +268,7 @@ func (p *purgeRun) searchNetwork(ctx context.Context, names []reponame.Name) (*n
 	for _, member := range network {
 		packs = appendProtectedPacks(packs, member, member.State.ListLiveAndPinnedPacks())
 	}
-	matches, err := p.searchPacks(ctx, packs, search.ids)
+	matches, err := p.searchPacksAndAttachments(ctx, packs, search.ids)
 	if err != nil {
 		return nil, err
 	}
