@@ -95,13 +95,8 @@ func (p *Pruner) subtractIntactEntries(ctx context.Context, holders *repostate.S
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: repository.MaxReadMemory / 2}) // The shared one may hold an intact copy of a damaged pack.
-	if err != nil {
-		return err
-	}
-	defer cache.Close()
 	for {
-		_, copiedIDs, err := packgen.VerifyCopies(ctx, cache.OpenView(holders, nil), ids)
+		copiedIDs, err := p.verifyStoredEntries(ctx, holders, ids)
 		if err == nil {
 			copied := reach.NewSet(objects)
 			err = copied.Add(ctx, copiedIDs...)
@@ -118,6 +113,17 @@ func (p *Pruner) subtractIntactEntries(ctx context.Context, holders *repostate.S
 		}
 		holders = withPacks(holders, others)
 	}
+}
+
+// verifyStoredEntries returns those of ids that the packs of holders have, after it has read their entries from the store.
+func (p *Pruner) verifyStoredEntries(ctx context.Context, holders *repostate.State, ids []object.ID) (copiedIDs []object.ID, _ error) {
+	cache, err := odb.NewCache(p.Store, odb.CacheOptions{MemoryBytes: repository.MaxReadMemory / 2}) // The shared one may hold an intact copy of a damaged pack.
+	if err != nil {
+		return nil, err
+	}
+	defer cache.Close()
+	_, copiedIDs, err = packgen.VerifyCopies(ctx, cache.OpenView(holders, nil), ids)
+	return copiedIDs, err
 }
 
 // hasCopiesOfAllCondemnedObjects reports whether nothing needs a rescue, as after a split. It needs no walk of the

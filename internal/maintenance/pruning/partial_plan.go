@@ -48,10 +48,13 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 		}
 		return p.dividePartialInputs(ctx, state, survey, &plan)
 	})
+	if err != nil {
+		return prunePlan{}, err
+	}
 	if plan.hasFurtherBatch {
 		plan.prunedThroughSlot = s.state.PrunedThroughSlot
 	}
-	return plan, err
+	return plan, p.verifyRecentCopies(ctx, s.state, s.recent, plan.prunedObjects)
 }
 
 // choosePartialInputs sets the inputs and hasFurtherBatch of plan. It adds to survey.Reachable all that the remaining packs refer to.

@@ -2,6 +2,7 @@ package pruning
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -42,7 +43,9 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	if s, err := p.chooseScope(ctx, state); err != nil {
 		return prunePlan{}, err
 	} else if s.isPartial {
-		return p.planPartialPrune(ctx, s)
+		if plan, err := p.planPartialPrune(ctx, s); !errors.Is(err, errUnreadableRecentCopy) {
+			return plan, err
+		}
 	}
 	lease, err := reserveSurveyMemory(ctx, state)
 	if err != nil {
@@ -51,7 +54,7 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	defer lease.Release()
 	state, unreadablePacks := p.omitUnreadablePacks(state)
 	objects := p.Repository.OpenObjects(state)
-	roots, err := p.loadRoots(ctx, scope{state: state, surveyed: state.Packs}, len(unreadablePacks) > 0)
+	roots, err := p.loadRoots(ctx, newWholeScope(state), len(unreadablePacks) > 0)
 	if err != nil {
 		return prunePlan{}, err
 	}

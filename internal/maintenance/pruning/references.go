@@ -36,8 +36,13 @@ type referenceList struct {
 // visitReferences calls visit, concurrently, with the reference list of each of packs, which are live in state. If one of them has
 // been replaced and deleted, it also visits each pack that has become live since. So the lists always cover every object of packs.
 func (p *Pruner) visitReferences(ctx context.Context, state *repostate.State, packs []*repostate.Pack, visit func(*repostate.Pack, []object.ID) error) error {
-	for range job.MaxStepAttempts {
-		deletionErrors, err := job.MapConcurrently(ctx, inventory.IndexReadConcurrency, packs, func(ctx context.Context, pack *repostate.Pack) (error, error) {
+	visited := map[string]bool{}
+	return p.visitWithReplacements(ctx, state, packs, func(state *repostate.State, packs []*repostate.Pack) ([]error, error) {
+		_, unvisited := job.SplitPacks(packs, func(pack *repostate.Pack) bool { return visited[pack.Key] })
+		for _, pack := range unvisited {
+			visited[pack.Key] = true
+		}
+		return job.MapConcurrently(ctx, inventory.IndexReadConcurrency, unvisited, func(ctx context.Context, pack *repostate.Pack) (error, error) {
 			ids, err := p.loadReferences(ctx, state, pack)
 			if err == nil {
 				err = visit(pack, ids)
@@ -47,6 +52,17 @@ func (p *Pruner) visitReferences(ctx context.Context, state *repostate.State, pa
 			}
 			return nil, err
 		})
+	})
+}
+
+// visitWithReplacements calls visit with packs, which are live in state. While visit reports deleted packs that have been replaced,
+// it calls visit again on a fresh state, with those of packs that are still live, and with each pack that has become live since state.
+func (p *Pruner) visitWithReplacements(
+	ctx context.Context, state *repostate.State, packs []*repostate.Pack, visit func(*repostate.State, []*repostate.Pack) (deletionErrors []error, _ error),
+) error {
+	_, others := job.SplitPacks(state.Packs, job.NewPackMatcher(packs))
+	for range job.MaxStepAttempts {
+		deletionErrors, err := visit(state, packs)
 		if err != nil || errors.Join(deletionErrors...) == nil {
 			return err
 		}
@@ -54,16 +70,16 @@ func (p *Pruner) visitReferences(ctx context.Context, state *repostate.State, pa
 		if err != nil {
 			return err
 		}
-		isLive := job.NewPackMatcher(current.Packs)
-		for index, deletionErr := range deletionErrors {
-			if deletionErr != nil && isLive(packs[index]) {
+		for _, deletionErr := range deletionErrors {
+			key, isDeleted := odb.FindUnreadablePack(deletionErr)
+			if isDeleted && slices.ContainsFunc(current.Packs, func(pack *repostate.Pack) bool { return pack.Key == key }) {
 				return deletionErr
 			}
 		}
 		if current.ValidationFloor > state.Slot {
 			break
 		}
-		_, packs = job.SplitPacks(current.Packs, job.NewPackMatcher(state.Packs))
+		_, packs = job.SplitPacks(current.Packs, job.NewPackMatcher(others))
 		state = current
 	}
 	return job.ErrSuperseded

@@ -53,6 +53,11 @@ func (p *Pruner) listRescuedObjects(ctx context.Context, state *repostate.State,
 	if unchecked.isPartial = s.isPartial; err != nil || p.hasCopiesOfAllCondemnedObjects(ctx, withPacks(state, s.surveyed), unchecked) {
 		return nil, err
 	}
+	if err := p.verifyRecentCopiesOfUnchecked(ctx, s, rootPacks, unchecked); errors.Is(err, errUnreadableRecentCopy) {
+		s, unchecked.isPartial = newWholeScope(state), false
+	} else if err != nil {
+		return nil, err
+	}
 	values, err := p.loadRoots(ctx, s, len(unreadablePacks) > 0)
 	if err != nil {
 		return nil, err

@@ -30,10 +30,12 @@ type scope struct {
 	recent []*repostate.Pack
 }
 
+func newWholeScope(state *repostate.State) scope { return scope{state: state, surveyed: state.Packs} }
+
 // chooseScope surveys every pack in an exhaustive run, or if the packs that became live within the retention period fit one segment.
 // The recent ones alone would not show a busy repository, whose repacks may mix each of them with an old segment.
 func (p *Pruner) chooseScope(ctx context.Context, state *repostate.State) (scope, error) {
-	whole, own := scope{state: state, surveyed: state.Packs}, job.ListMergeablePacks(state)
+	whole, own := newWholeScope(state), job.ListMergeablePacks(state)
 	if p.Policy.Exhaustive || p.Policy.Retention == 0 || buildqueue.MeasurePacks(own).IsWithin(p.queues.MaxSize) {
 		return whole, nil
 	}
