@@ -38,7 +38,7 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 	channel := openPackChannel(output, fetch.request.packOptions, s.service.options.KeepaliveInterval)
 	err := s.writePackWithinBudget(ctx, fetch, channel)
 	s.reservation.Release()
-	if err != nil {
+	if err = fetch.explainPrunedUnshallow(ctx, err); err != nil {
 		s.isErrorReported = true
 		channel.writeError(describeError(err))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -56,6 +57,19 @@ func (f *fetch) dropPrunedShallowCommits(ctx context.Context) error {
 	}
 	f.query.ClientShallow = present
 	return f.removeAbsentHaves(ctx)
+}
+
+// explainPrunedUnshallow replaces packErr if a commit of an unshallow line has been pruned, and its pack deleted, since that line was sent.
+// The fetch must fail then: without the commit's parents, the client would have an incomplete history and no shallow entry for it.
+func (f *fetch) explainPrunedUnshallow(ctx context.Context, packErr error) error {
+	unshallow := f.query.ShallowUpdate.Unshallow
+	if !errors.Is(packErr, odb.ErrNotFound) || len(unshallow) == 0 {
+		return packErr
+	}
+	if present, err := f.keepPresentObjects(ctx, unshallow); err != nil || len(present) == len(unshallow) {
+		return packErr
+	}
+	return newRequestError("a shallow commit that no ref reaches was pruned during the fetch; fetch again")
 }
 
 // resolveExcludedRefs returns the commits of the deepen-not lines. It reads refs, and so needs fresh state.
