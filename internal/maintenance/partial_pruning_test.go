@@ -397,3 +397,18 @@ func TestPartialPruningInAForkDropsInheritedPacksOnlyAsTheirSoleUser(t *testing.
 		}
 	})
 }
+
+func TestReferenceListsHoldNoManifestOfAnUpload(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		preparePartialPruning(c)
+		c.prunePartially(project)
+
+		require.NotEmpty(t, c.listReferenceLists())
+		for _, key := range c.listReferenceLists() {
+			data, err := c.store.Get(t.Context(), key, objstore.Range{})
+			require.NoError(t, err)
+			assert.NotContains(t, string(data), keys.UploadsRoot)
+		}
+	})
+}

@@ -29,8 +29,9 @@ const (
 
 // referenceList holds every ID that an object of a pack refers to and that the pack lacks. It depends only on that immutable pack.
 type referenceList struct {
-	PackKey string      `cbor:"1,keyasint"`
-	IDs     []object.ID `cbor:"2,keyasint"`
+	// PackKeyHash is a SHA-256. The key of an upload names its refs and its actor, which a paused pruning must not store after an erasure.
+	PackKeyHash [sha256.Size]byte `cbor:"1,keyasint"`
+	IDs         []object.ID       `cbor:"2,keyasint"`
 }
 
 // visitReferences calls visit, concurrently, with the reference list of each of packs, which are live in state. If one of them has
@@ -91,17 +92,18 @@ func (p *Pruner) loadReferences(ctx context.Context, state *repostate.State, pac
 	if (buildqueue.Size{}).AddPack(pack).IsWithin(buildqueue.Size{ObjectCount: maxSize.ObjectCount / storedListDivisor, ByteCount: maxSize.ByteCount / storedListDivisor}) {
 		return parseReferences(ctx, p.openPacks(state, pack), pack)
 	}
-	key := keys.GetDerivedKey(p.Repository.Name, keys.ReferenceList, fmt.Sprintf("%x", sha256.Sum256([]byte(pack.Key))))
+	packKeyHash := sha256.Sum256([]byte(pack.Key))
+	key := keys.GetDerivedKey(p.Repository.Name, keys.ReferenceList, fmt.Sprintf("%x", packKeyHash))
 	if list, err := loadList[referenceList](ctx, p.Run, referenceListMagic, key); err != nil {
 		return nil, err
-	} else if list != nil && list.PackKey == pack.Key {
+	} else if list != nil && list.PackKeyHash == packKeyHash {
 		return list.IDs, nil
 	}
 	ids, err := parseReferences(ctx, p.openPacks(state, pack), pack)
 	if err != nil {
 		return nil, err
 	}
-	return ids, storeList(ctx, p.Run, referenceListMagic, key, referenceList{PackKey: pack.Key, IDs: ids})
+	return ids, storeList(ctx, p.Run, referenceListMagic, key, referenceList{PackKeyHash: packKeyHash, IDs: ids})
 }
 
 // parseReferences reads every commit, tree and tag of pack. Change lists would omit the references of thin bases and of unreachable objects.
