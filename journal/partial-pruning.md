@@ -61,11 +61,25 @@ In the last two windows of the 20 minutes, push p99 rose from 0.56 to 10-16 s, a
   The run of 20 minutes had one such pruning, which rewrote 3 GB.
 - **A mutex around the reads of reference lists** stopped virtual time in one of 1,200 simulation seeds.
 - **A run that had held the claim never waited for another.** Its regrouping then rejected the next pruning's plan, minutes later.
+- **An old duplicate of an object of a recent pack was dropped without a read of that copy.** A reference list omits its pack's own objects, so nothing led to the duplicate.
+  With a corrupt entry or a lost attachment, the only intact copy was lost, which release 0.5.0 prevented. The plan and the `retire` now read those entries, and survey every pack if one is unreadable.
+  Keeping every duplicate would copy each thin base and each repeated push; stopping at the damage would end all pruning for T.
+- **A reference list held its pack's key,** whose manifest names refs and an actor. A paused pruning could have stored that after an erasure, so it now holds the hash.
+
+## A fetch that unshallows a pruned commit
+
+As in git, `fetch --unshallow` unshallows every shallow commit that the repository has, also one that no ref reaches. The `unshallow` lines precede the pack.
+If a collection without a grace period prunes such a commit between the two, the fetch must fail, or the client would lack the commit's parents. It now says why, and its repetition succeeds.
+
+| Rejected option | Reason |
+|---|---|
+| Unshallow only reachable commits | A clone of a branch that was force-pushed later would stay shallow |
+| Plan the pack before the lines | The protocol has no keepalive there, and the objects can still be deleted during the write |
 
 ## Costs elsewhere
 
 - An unreachable object in a pack that is mostly reachable now stays for up to 2 T longer, counted from the last rewrite of that pack. `gc NAME` and purges still survey everything.
-- An old copy of an object that only a recent pack needs is dropped without a read of that pack's copy.
+- Each batch looks up the objects that it drops in the recent packs, and reads the entries that it finds. The runs above preceded that; the test of requests still counts 53.
 
 ## What remains
 

@@ -203,6 +203,17 @@ func TestPurgeOfAPrunedPointerWithAnExtensionRemovesItsLFSObject(t *testing.T) {
 			checkPurge(c, renamed)
 		})
 	})
+	t.Run("after a partial pruning", func(t *testing.T) {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			discardPointer(c)
+			time.Sleep(pruningDelay)
+			pushRecentBranches(c, project, "recent")
+			c.prunePartially(project)
+			require.Positive(t, c.Sync(project).Spared.PlannedSlot)
+			require.False(t, c.HasObject(project, commit.BlobID))
+			checkPurge(c, project)
+		})
+	})
 	t.Run("beside a paused purge", func(t *testing.T) {
 		interleaving{
 			prepare: discardPointer,
