@@ -72,3 +72,14 @@ A build that logged the call stack of every store request ran the busiest reposi
 Together, a push read 0.54 P instead of 0.72. The machine was saturated, so these runs say nothing about latency.
 
 **Left alone:** the trim of the state cache takes 3.5% of the CPU time at scale 0.3, and blocks `Open` for 15 ms a second. That is 1% of the p99.
+
+[Random throttling](random-throttling.md) was the other cause of slow syncs.
+
+## The second cluster
+
+Pack merges now leave large blobs in their uploads, old packs have a routing index, pruning is incremental, and cold instances read smaller hints. The questions:
+
+1. What are the first cluster's figures now, and those of 3,000 pushes on 1,000 instances?
+2. Does scale 1 hold for 10 minutes with collection and pruning, with random routing and with affinity? If not, does scale 0.5?
+
+Each instance machine now sends a store request to the front end with the fewest in flight, through a local HAProxy, so a slow front end gets few. Eight shards hold the 120 GB that 10 minutes push, even if nothing is pruned.
