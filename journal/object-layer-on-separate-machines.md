@@ -22,10 +22,10 @@ Commit `5930b0b7`, on 54 virtual machines with 8 cores, and 65 at scale 1, with 
 | Warm, by `--burst-delay 6s` | 200 | 61; 70 | 341 | 415 | **533** | 169; 228 | 0 |
 | 1,000 small pushes a second for 60 s, each fetched | 200 | 86; **236** | 642 | 904 | **3,910** | 223; 294 | 0 |
 | `mixed`, scale 0.3, 120 s: the busiest repository | 60 | 75; 84 | 709 | 1,100 | **2,120** | 212; 291 | 0 |
-| `mixed`, scale 1, 90 s | 200 | 120; 245 | 2,060 | 3,890 | **9,940** | 214; 291 | about 800 |
+| `mixed`, scale 1, 90 s | 200 | 120; 245 | 2,220 | 4,590 | **17,200** | 214; 291 | 1,187 |
 
 The p99 of the small pushes measures one front end that lost 60% of its CPU time. It was 1,300 in the last 10 s, and 862 in the first.
-At scale 1, the listed failures were timeouts of 30 s and dropped arrivals, mostly of merge calls. The report of one of nine generators was not collected.
+At scale 1, the generators' p99 ranged from 6,910 to 18,200. Each lists its first five failures, and those were timeouts of 30 s and dropped arrivals, mostly of merge calls.
 
 The phases are those of one generator's pushes: of the first cold run, and of the last 5-10 s of the others, in `mixed` for all repositories.
 
