@@ -22,6 +22,8 @@ const (
 	trimsPerIdleTimeout = 120
 	// maxMemoryOvershoot times Options.MemoryLimit is where evictExcessStates starts.
 	maxMemoryOvershoot = 2
+	// The size of an unused repository of up to maxCachedSize is estimated in one of sizeRefreshPeriod trims.
+	maxCachedSize, sizeRefreshPeriod = 256 << 10, 16
 )
 
 // Options configures a Manager. Zero values select the defaults.
@@ -55,6 +57,26 @@ type entry struct {
 	// idleTrimCount is the number of trims since the last Open.
 	idleTrimCount int
 	reloadedAt    time.Time
+	// cachedSize is 0 unless the repository is small and unused. Each load of refs sums all entries under
+	// the Manager's mutex, and estimating thousands of small ones would block Open for tens of milliseconds.
+	cachedSize int64
+}
+
+func (e *entry) estimateSize() int64 {
+	if e.cachedSize > 0 {
+		return e.cachedSize
+	}
+	return e.repository.estimateSize()
+}
+
+// refreshCachedSize is part of each trim. Background work may change an unused repository.
+func (e *entry) refreshCachedSize() {
+	if e.idleTrimCount%sizeRefreshPeriod != 1 {
+		return
+	}
+	if e.cachedSize = e.repository.estimateSize(); e.cachedSize > maxCachedSize || e.repository.Account.countRequests() > 0 {
+		e.cachedSize = 0
+	}
 }
 
 // NewManager returns an empty Manager. The caller closes logs and objects after it.
@@ -83,7 +105,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 		opened = &entry{repository: m.newRepository(name)}
 		m.entries[name] = opened
 	}
-	opened.idleTrimCount = 0
+	opened.idleTrimCount, opened.cachedSize = 0, 0
 	return opened.repository
 }
 
@@ -125,7 +147,7 @@ func (m *Manager) Close() {
 
 func (m *Manager) getByteCountLocked() (byteCount int64) {
 	for _, cached := range m.entries {
-		byteCount += cached.repository.estimateSize()
+		byteCount += cached.estimateSize()
 	}
 	return byteCount
 }
@@ -142,6 +164,7 @@ func (m *Manager) trim() {
 	m.unloadBlocksLocked()
 	m.startReloadsLocked()
 	for name, cached := range m.entries {
+		cached.refreshCachedSize()
 		if cached.idleTrimCount++; cached.idleTrimCount >= trimsPerIdleTimeout {
 			delete(m.entries, name)
 		}
@@ -179,7 +202,7 @@ func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*e
 		}
 		// A request that awaits its load may open the name again, and must get the Repository that holds its admission.
 		if isEvictable(oldest) && (!oldest.repository.Account.isCold() || oldest.repository.Account.countRequests() == 0) {
-			byteCount -= oldest.repository.estimateSize()
+			byteCount -= oldest.estimateSize()
 			delete(m.entries, oldest.repository.Name)
 		}
 	}
@@ -201,7 +224,7 @@ func (m *Manager) listByAgeLocked() []*entry {
 }
 
 func (m *Manager) isOversized(cached *entry) bool {
-	return cached.repository.estimateSize() > m.options.MemoryLimit
+	return cached.estimateSize() > m.options.MemoryLimit
 }
 
 func compareAges(left, right *entry) int {

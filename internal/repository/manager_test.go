@@ -76,6 +76,39 @@ func TestLimitsEvictTheLeastRecentlyOpened(t *testing.T) {
 	}
 }
 
+func TestSizeOfAnUnusedRepositoryIsRefreshedOnlyByOpenOrAfterAPeriod(t *testing.T) {
+	for name, refreshSize := range map[string]func(*Manager){
+		"open":   func(manager *Manager) { manager.Open("acme/app") },
+		"period": func(*Manager) { time.Sleep(sizeRefreshPeriod * time.Second) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			manager := newTestManager(t, Options{IdleTimeout: trimsPerIdleTimeout * time.Second})
+			repo := manager.Open("acme/app")
+			time.Sleep(2500 * time.Millisecond)
+			emptySize := manager.GetByteCount()
+			_, err := repo.Log.Submit(t.Context(), repostate.Operation{Create: &repostate.Create{}}, nil)
+			require.NoError(t, err)
+			assert.Equal(t, emptySize, manager.GetByteCount(), name)
+			refreshSize(manager)
+			assert.Greater(t, manager.GetByteCount(), emptySize, name)
+			time.Sleep(time.Second) // The write has background tasks.
+		})
+	}
+}
+
+func BenchmarkEvictExcessStatesBesideUnusedRepositories(b *testing.B) {
+	manager := NewManager(repolog.NewClient(objstore.NewMemory(), repolog.Options{}), nil, Options{})
+	defer manager.Close()
+	for index := range maxRepositoryCount {
+		manager.Open(reponame.Name(fmt.Sprint("acme/", index)))
+	}
+	manager.trim()
+	manager.trim()
+	for b.Loop() {
+		manager.evictExcessStates()
+	}
+}
+
 func TestOnlyOneUnusedRepositoryStaysAboveTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := newTestManager(t, Options{MemoryLimit: bytesPerRepository - 1})
