@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,6 +195,60 @@ func TestMergeOfRunsDropsALostInput(t *testing.T) {
 
 		assert.Equal(t, 2*(coveredBranchCount+1), countCoveredPacks(c.Sync(project)))
 		c.requireStoredRuns(project)
+	})
+}
+
+func TestSearchFallsBackFromARunWhoseReadsTheStoreFails(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushCoveredBranches(c)
+		store := failReadsOfKey(c.store, c.Sync(project).RoutingRuns[0].Parts[0].Key)
+		reader, startedAt := maintenancetest.StartInstanceWithOptions(t, store, node.Options{Compaction: true}), time.Now()
+
+		assert.True(t, reader.HasObject(project, newCoveredCommit(0).ID))
+
+		assert.Less(t, time.Since(startedAt), 5*time.Second)
+		time.Sleep(time.Second)
+		assert.Empty(t, c.Sync(project).RoutingRuns)
+	})
+}
+
+func TestMergeOfRunsDropsAnInputWhoseReadsTheStoreFails(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushCoveredBranches(c)
+		corruptKey := c.Sync(project).RoutingRuns[0].Parts[0].Key
+		pushBranches(c, coveredBranchCount+1)
+		c.Instance = maintenancetest.StartInstance(t, failReadsOfKey(c.store, corruptKey))
+
+		c.updateRoutingIndex(project)
+
+		assert.Negative(t, c.Sync(project).RoutingRuns.FindPart(corruptKey))
+	})
+}
+
+func TestOutageOfTheStoreDropsNoRun(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushCoveredBranches(c)
+		var isDown atomic.Bool
+		store := new(objstore.Retrier).Wrap(objstore.Intercept(c.store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if isDown.Load() {
+				return objstore.Response{}, objstore.ErrServerFailure
+			}
+			return send(ctx)
+		}))
+		reader := maintenancetest.StartInstanceWithOptions(t, store, node.Options{Compaction: true})
+		objects := reader.Open(project).OpenObjects(reader.Sync(project))
+		isDown.Store(true)
+		time.AfterFunc(5*time.Second, func() { isDown.Store(false) })
+
+		infos, err := objects.Lookup(t.Context(), []object.ID{newCoveredCommit(0).ID})
+
+		require.NoError(t, err)
+		assert.False(t, infos[0].IsAbsent())
+		time.Sleep(time.Second)
+		assert.Len(t, c.Sync(project).RoutingRuns, 1)
 	})
 }
 

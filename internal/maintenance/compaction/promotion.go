@@ -178,7 +178,12 @@ func (p *promotion) listObjectsWithoutCopy(ctx context.Context, candidates *reac
 	}
 	view := *p.state
 	view.Packs, _ = job.SplitPacks(view.Packs, p.needsNoCopy)
-	locations, err := p.repo.OpenObjects(&view).GetReader().Locator.LocateAll(ctx, ids) // View.Lookup may move to all live packs.
+	holders := p.repo.OpenObjects(&view)
+	var locations []packlist.Location
+	err = holders.RetryOnSamePacks(ctx, func() (err error) { // View.Lookup may move to all live packs.
+		locations, err = holders.GetReader().Locator.LocateAll(ctx, ids)
+		return err
+	})
 	for index, at := range locations {
 		if at == packlist.NoLocation {
 			missingIDs = append(missingIDs, ids[index])

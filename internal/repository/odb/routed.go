@@ -2,6 +2,7 @@ package odb
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -36,6 +37,21 @@ func (s *View) ReadCommitsOfOnePack(ctx context.Context, id object.ID, ancestorC
 		chains, err := reader.Commits.ReadChains(ctx, []object.ID{id}, packreader.ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New(), StaysInPack: true})
 		return slices.Concat(chains...), err
 	})
+}
+
+// RetryOnSamePacks is Retry for an operation whose result must hold for the current packs. It
+// repeats operation only if that needs packs without locations, and returns the error of a deleted or damaged pack.
+func (s *View) RetryOnSamePacks(ctx context.Context, operation func() error) error {
+	for {
+		used := s.current.Load()
+		err := operation()
+		if _, isDetached := errors.AsType[*packlist.DetachedError](err); !isDetached {
+			return err
+		}
+		if err := s.ReplaceReader(ctx, used, err); err != nil {
+			return err
+		}
+	}
 }
 
 // VisitIDs calls visit for the objects of a pack by position. It fails with ErrPackMissing if the pack has been deleted.

@@ -183,6 +183,21 @@ func TestObjectsAreReadBeyondTheRangeOfALocation(t *testing.T) {
 	})
 }
 
+func TestCopiesAreVerifiedInPacksWithoutLocations(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		addBranchPacks(f, 3)
+		coverPacks(f, f.State.Packs...)
+		addHugePacks(f, nil)
+		absentID := f.Format.HashObject(object.TypeCommit, nil)
+
+		holders, copiedIDs, err := packgen.VerifyCopies(f.Context, f.OpenColdView(), []object.ID{f.Commits[1], absentID})
+
+		require.NoError(t, err)
+		assert.Equal(t, f.State.Packs[1:2], holders)
+		assert.Equal(t, f.Commits[1:2], copiedIDs)
+	})
+}
+
 func TestRequestForMoreObjectsThanLocationsFails(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 		addHugePacks(f, nil)

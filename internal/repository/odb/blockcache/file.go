@@ -11,6 +11,8 @@ type File struct {
 	Tag int
 	// OwnerKey is set for an attachment. The errors of its reads then have that key, and nothing is read ahead in it.
 	OwnerKey string
+	// IsRebuildable makes a read report damage after about a second if the store fails it while it serves other keys.
+	IsRebuildable bool
 
 	reader    *Reader
 	key       string

@@ -118,7 +118,7 @@ func (f *File) loadBlocks(ctx context.Context, target *chunk, first, end int) er
 		cache.disk.removeChunk(target.key)
 	}
 	getRange := cache.store.Get
-	if _, isCorrupt := cache.corruptKeys.Load(f.key); isCorrupt {
+	if _, isCorrupt := cache.corruptKeys.Load(f.key); isCorrupt || f.IsRebuildable {
 		getRange = objstore.CorruptionCheck{Store: cache.store}.TryGet
 	} else if cache.detectsCorruption {
 		getRange = objstore.CorruptionCheck{Store: cache.store}.Get

@@ -14,8 +14,12 @@ import (
 // VerifyCopies returns those of ids that objects has, and their packs. It verifies the checksums of their entries.
 // objects needs a cache of its own, because a shared one may hold an intact copy of a damaged pack.
 func VerifyCopies(ctx context.Context, objects *odb.View, ids []object.ID) (holders []*repostate.Pack, copiedIDs []object.ID, _ error) {
-	copies := reach.NewSet(objects)
-	if err := copies.AddPresent(ctx, ids); err != nil || copies.Len() == 0 {
+	var copies *reach.Set
+	err := objects.RetryOnSamePacks(ctx, func() error {
+		copies = reach.NewSet(objects)
+		return copies.AddPresent(ctx, ids)
+	})
+	if err != nil || copies.Len() == 0 {
 		return nil, nil, err
 	}
 	plan, err := PlanPack(ctx, copies, Options{OffsetDeltas: true})

@@ -19,7 +19,9 @@ func openPart(reader *blockcache.Reader, run *repostate.RoutingRun, partIndex in
 	if err != nil || summary.checksums.GetFileSize() != listed.Size {
 		return nil, &blockcache.DamageError{Key: listed.Key, Description: errMalformedSummary.Error()}
 	}
-	return &part{file: reader.OpenFile(listed.Key, summary.checksums), summary: summary, partCount: len(run.Parts)}, nil
+	file := reader.OpenFile(listed.Key, summary.checksums)
+	file.IsRebuildable = true
+	return &part{file: file, summary: summary, partCount: len(run.Parts)}, nil
 }
 
 // getTableSpan returns the slots of table.
