@@ -114,8 +114,12 @@ func (c *checker) checkRefs(ctx context.Context, objects *odb.View, graph *objec
 	if c.report.ReachableObjectCount, err = graph.countReachable(rootIndexes); err != nil {
 		return err
 	}
-	served := reach.NewSet(objects)
-	switch err := served.AddHistory(ctx, roots); {
+	var served *reach.Set
+	err = objects.RetryOnSamePacks(ctx, func() error {
+		served = reach.NewSet(objects)
+		return served.AddHistory(ctx, roots)
+	})
+	switch {
 	case isDamage(err):
 		c.addProblem("pack", string(c.name), "commit graph or bitmaps: %v", err)
 	case err != nil:

@@ -78,13 +78,18 @@ func (b *uploadBuilder) planOmission(ctx context.Context, searched *repostate.St
 	if len(searched.Packs) == 0 {
 		return nil, nil, nil
 	}
-	receivedIDs, copies := object.SortIDs(listEntryIDs(b.received.Entries)), reach.NewSet(b.repo.OpenObjects(searched))
-	if dominantIDs := b.listDominantIDs(); len(dominantIDs) > 0 {
-		if err := copies.AddPresent(ctx, dominantIDs); err != nil || copies.Len() == 0 {
-			return nil, nil, err
+	receivedIDs, objects := object.SortIDs(listEntryIDs(b.received.Entries)), b.repo.OpenObjects(searched)
+	var copies *reach.Set
+	err := objects.RetryOnSamePacks(ctx, func() error {
+		copies = reach.NewSet(objects)
+		if dominantIDs := b.listDominantIDs(); len(dominantIDs) > 0 {
+			if err := copies.AddPresent(ctx, dominantIDs); err != nil || copies.Len() == 0 {
+				return err
+			}
 		}
-	}
-	if err := copies.AddPresent(ctx, receivedIDs); err != nil || copies.Len() == 0 {
+		return copies.AddPresent(ctx, receivedIDs)
+	})
+	if err != nil || copies.Len() == 0 {
 		return nil, nil, err
 	}
 	storedIDs, err := copies.ListIDs(ctx)
