@@ -46,13 +46,16 @@ func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSe
 		inputs: inputs, objects: survey.Objects, prunedThroughSlot: state.PrunedThroughSlot,
 		role: cmp.Or(storedpack.GetRole(input.Summary), storedpack.RoleHistory),
 	}
-	plan.keptObjects, _, err = survey.ReadObjects(ctx, input)
-	for index := 0; err == nil && index < len(blobSegments); index++ {
-		var members *reach.Set
-		if members, _, err = survey.ReadObjects(ctx, blobSegments[index]); err == nil {
-			p.subtractIfIntact(ctx, state, blobSegments[index], plan.keptObjects, members)
+	err = survey.Objects.RetryOnSamePacks(ctx, func() (err error) {
+		plan.keptObjects, _, err = survey.ReadObjects(ctx, input)
+		for index := 0; err == nil && index < len(blobSegments); index++ {
+			var members *reach.Set
+			if members, _, err = survey.ReadObjects(ctx, blobSegments[index]); err == nil {
+				p.subtractIfIntact(ctx, state, blobSegments[index], plan.keptObjects, members)
+			}
 		}
-	}
+		return err
+	})
 	if err != nil {
 		return false, job.ClassifyReadError(ctx, p.Repository, state, view.Packs, err)
 	}

@@ -66,10 +66,13 @@ func (p *Pruner) RewriteAsSegments(ctx context.Context, state *repostate.State, 
 	}
 	defer release()
 	plan := prunePlan{inputs: inputs, objects: p.Repository.OpenObjects(state), prunedThroughSlot: state.PrunedThroughSlot}
-	all := reach.NewSet(plan.objects)
-	if err = all.AddPacks(ctx, inputs...); err == nil {
-		err = plan.divideObjects(ctx, state, inventory.Survey{Objects: plan.objects, Reachable: all}, p)
-	}
+	err = plan.objects.RetryOnSamePacks(ctx, func() error {
+		all := reach.NewSet(plan.objects)
+		if err := all.AddPacks(ctx, inputs...); err != nil {
+			return err
+		}
+		return plan.divideObjects(ctx, state, inventory.Survey{Objects: plan.objects, Reachable: all}, p)
+	})
 	if err != nil {
 		return job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
 	}
