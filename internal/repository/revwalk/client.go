@@ -45,6 +45,9 @@ func (s objectSelector) findClientObjects(ctx context.Context, query *Query, his
 		}
 	}
 	search := clientSearch{filter: query.Filter, remainingDeletedCount: maxObjectCount, isFound: newIDSet(getCommitIDs(commits))}
+	if history.isDisjoint { // An orphan branch or a notes ref lacks every path of the client.
+		search.remainingDeletedCount -= minSearchedObjectCount
+	}
 	if search.isCandidate, err = candidates.NewKeyFilter(ctx); err != nil {
 		return nil, err
 	}

@@ -96,3 +96,21 @@ func TestOnlyShortRangesAreSelectedFromTheirOwnPacks(t *testing.T) {
 		require.Equal(t, count, selection.Objects.Len())
 	}
 }
+
+// The last directory of the client names an absent tree, so a selection fails if it searches that for renamed files.
+func TestFetchOfASmallOrphanCommitSearchesFewPathsOfTheClient(t *testing.T) {
+	t.Parallel()
+	var objects repotest.Objects
+	var entries []object.TreeEntry
+	for index := range 100 {
+		entries = append(entries, newFileEntry(fmt.Sprintf("file-%03d", index), objects.AddObject(object.TypeBlob, fmt.Append(nil, index))))
+	}
+	have := objects.AddCommit(0, objects.AddTree(append(entries, newDirectoryEntry("unread", object.SHA1.HashObject(object.TypeTree, []byte("absent"))))...))
+	note := objects.AddObject(object.TypeBlob, []byte("note"))
+	tree := objects.AddTree(newFileEntry("note", note))
+	orphan := objects.AddCommit(1, tree)
+
+	selectedIDs := listSelectedIDs(t, objects.OpenView(t), revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{orphan}}, Haves: []object.ID{have}})
+
+	require.ElementsMatch(t, []object.ID{orphan, tree, note}, selectedIDs)
+}

@@ -18,6 +18,8 @@ type missingHistory struct {
 	cuts idSet
 	// clientCommits holds the commits of the client that are most like commits.
 	clientCommits []*Commit
+	// isDisjoint reports that commits has a root, and no parent that the client has.
+	isDisjoint bool
 	// hasOnlyBlobs reports that the client gets the blobs of commits without their trees.
 	hasOnlyBlobs bool
 }
@@ -72,10 +74,13 @@ func (s objectSelector) findMissingHistory(ctx context.Context, query *Query) (*
 			clientIDs = append(clientIDs, commit.Parents...)
 		}
 	}
+	clientIDs = slices.DeleteFunc(clientIDs, func(id object.ID) bool { return isMissing[id] })
+	hasRoot := slices.ContainsFunc(history.commits, (*Commit).isRoot)
+	history.isDisjoint = hasRoot && len(clientIDs) == 0
 	if query.isShallow() && len(history.commits) > 0 {
 		// Shallow history may be adjacent to none of the client's commits.
 		clientIDs = append(clientIDs, bounds.excluded...)
-	} else if len(query.Wants.Trees) > 0 || slices.ContainsFunc(history.commits, (*Commit).isRoot) {
+	} else if len(query.Wants.Trees) > 0 || hasRoot {
 		// So are a tagged tree and a history that was squashed or rewritten, although the client usually has most of their files.
 		clientIDs = append(clientIDs, query.listExaminedHaves()...)
 	}
