@@ -29,6 +29,9 @@ All waiting pushes continue as soon as a slot brings the count below the limit, 
 
 `TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing` and its neighbors check these times in virtual time. No benchmark has reached the limit.
 
+A build with a limit of 0 and an interval of 100 s delayed real clients for 29-30 s, and refused none: git through `deploy/haproxy.cfg` with 10 bytes, 400 KiB and 8 MiB, git over SSH, and a commit through the API.
+HAProxy repeats a push of up to 256 KiB once after 17 s, and the copy waits anew. So that push may take 47 s.
+
 ## The option that lost
 
 The combiner could put fewer pushes in each slot. It was rejected by reading, and not built. An upload that no slot of its window decides is stored again, which loads the saturated store further.

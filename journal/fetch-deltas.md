@@ -148,6 +148,9 @@ Public bug reports of other servers named fetches that the random histories neve
 - Grouping by file name had been tried above, and saved 74 bytes, because that history has no such files. The random generator decided the result, not the idea.
 - The match by name is exempt from the limit of 1 MiB of speculative encoding, which would have ended after 6 of the 40 files. To keep that cheap, it skips incompressible files, two files of one repack, and fetches of one commit, whose pusher has compared its files.
 - Grouping by extension, as git's name hash roughly does, was not built: nearly every new source file would then be inflated and compared with an unrelated one.
+- The comparison after a missing root first searched 4,096 deleted paths for renames. A note with one file, beside 100,000 files and 70 recent pushes, then took 74 ms instead of 7.
+  If no missing commit has a parent at the client, it now searches only 8 paths for each object to send: 13 ms, as for a child of the client's tip in that run.
+- Trees as haves are walked whole. In that repository, 256 root trees cost 130-180 ms, and a clone 100.
 - Protocol 0 said `ready` after a round whose unknown haves preceded the common ones, which saved a request. Git does not, and gitoxide hangs on it. The request is now spent.
 
 Not done: a full clone before the first repack sends such files whole, and so does a fetch of more than 256 commits.

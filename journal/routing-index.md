@@ -75,6 +75,9 @@ The walk does need those rows of the segment, since a commit's tree and parents 
 ## What failed
 
 - **A lost run first failed the read, and the view retried without it.** Every request retries, but `verify` does not, and reported the repository as damaged. Other jobs rely on live packs in the same way.
+- **A store that answers 500 for a damaged file, as MinIO does, failed every search and merge of its run.** Seven isolated failures, which take about a second, now count as damage. A wrong verdict costs one rebuild, and an outage gives none.
+- **Six callers used a set outside a retry, and failed for good beside a pack without locations:** `verify`, the check of copies, promotions, regroupings, the repack after a rename, and a push's omission of stored objects.
+  The suites showed them when `newNumbering` was changed to locate only 7 objects of a list with several packs. None gave a wrong answer. They now use `View.RetryOnSamePacks`.
 - **Searching the runs together with the newest packs for every ID** would cost a lazy fetch of 2,000 blobs 10,000 reads (computed), though a segment has them all. Only commits are searched so.
 
 ## What stays
@@ -85,7 +88,7 @@ The index covers only a backlog, so it replaces none of [the four older paths](u
 - Each state still has every pack, and each instance classifies them once per slot that it serves.
 - A merge of runs starts again after a crash or a `condemn`. The largest reads 25 GB.
 - A request that walks through `k` packs without locations starts again `k` times. One that needs over a billion of their objects fails.
-- A store that answers 500 for a damaged file, as MinIO does, fails the searches of that run. Servers do not take such an error for damage.
+- `verify`, an exhaustive pruning and the repack after a rename read every pack, so they fail above two billion objects.
 - Collection may delete a replaced run at once. A request that still uses it then reads the tables of its packs.
 
 ## Design of `seal`, which is not built
