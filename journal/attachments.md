@@ -58,6 +58,10 @@ requiring live inputs, and copying attachments in a repair.
 Half of the simulation's seeds, and two in five layout schedules with stock git, attach blobs of any size. `TestAttachmentsSurviveRandomMaintenance` crosses attachments with forks, renames, deletions,
 collection, purges, repairs, backups, both restores and `recover`; it passed 150 seeds.
 
+**Under load,** the short branches of [partial pruning](partial-pruning.md#results) ran for 10 minutes on `f8553ddb`, on a machine that was 98% busy: 47,927 pushes, and no failed operation.
+The stored bytes stayed between 3.2 and 3.6 GiB from the third minute on. Collection sent 0.74 reads per push and read 0.02 P. The run ended with about 2,900 attachments, too few to exercise the sampling of pages.
+On that bucket, `verify` passed, and release 0.5.0 deleted nothing in `gc`, `purge`, `repair`, `recover` or a sweep. A renamed fork stayed intact after its source was deleted and purged, and its own purge then left no pack.
+
 ## What failed
 
 - **`recover` first reported the owner of a missing attachment as missing too.** Its last check, that each reported key is absent, then took the bucket for one that is in use. Random copies found that.
@@ -71,6 +75,7 @@ collection, purges, repairs, backups, both restores and `recover`; it passed 150
 - A push that changes a large file sends a delta, and the upload gains the whole base. Merges still copy that base.
 - Each level still copies the small objects, 0.14 P.
 - A sweep's listing grows with the attachments, at 1/32 of their pages. `gc`, a purge, `verify`, `recover` and a backup list all of them, and the last three hold their keys in memory.
+  An upload's key had 423 bytes on average in the run above, and the manifest of a backup cannot exceed 4 GiB.
 - In a fork, a damaged attachment of an inherited pack is dropped only once other packs have all that pack's reachable objects, as for a damaged block.
 - An owner whose upload is young, and beyond the listing, passes no grace period to older attachments. That costs a running backup another attempt.
 - `repair` does not count an absent attachment as evidence against its owner, since a merge that was accepted can lose one too. If no digest proves a lost slot, it can therefore choose an abandoned merge.
