@@ -207,7 +207,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |
 | [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
 | [full-target](full-target.md) | The mixed workload at scale 1, lost machines, 4 million repositories and the peak rate | Scale 0.3 holds; scale 1 saturates the test store |
-| [object-layer-on-separate-machines](object-layer-on-separate-machines.md) | The time tables of format version 4 on separate machines, and its bytes by cause | No read-back of packs on AWS, more cached slots, and a smaller search for resent objects |
+| [random-throttling](random-throttling.md) | Random 503 replies doubled the duration of syncs | After isolated throttled probes, a series must be longer |
+| [object-layer-on-separate-machines](object-layer-on-separate-machines.md) | The time tables of format version 4 on separate machines, and its bytes by cause | Scale 0.4 runs with affinity; pruning, merge calls and bytes stand in the way of more |
 | [ten-times-inputs](ten-times-inputs.md) | Ten times the objects, refs and file size | Trees are now visited in delta order |
 | [real-repositories](real-repositories.md) | Push, clone, collect and verify five public repositories | `gc` took 2-10 times the CPU of `git gc` |
 | [usage-survey](usage-survey.md) | Round trips of everyday requests | Led to [the wider first read](recent-history.md) |

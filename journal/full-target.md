@@ -50,7 +50,7 @@ Affinity saturated the same links within a minute. The fourth cluster is therefo
 
 ## The final runs
 
-[docs/scale.md](../docs/scale.md) has the figures. The four clusters took 803 core-hours.
+[The figures](#the-figures) are below. The four clusters took 803 core-hours.
 
 - **The checker became the bottleneck.** It fetched each new value of `main` in turn, more slowly than the server merged, and checkouts waited for their check until arrivals were dropped.
   The first guess was a wrong answer, but the servers logged no error. It now fetches the current value, and the repetition dropped none.
@@ -61,3 +61,94 @@ Affinity saturated the same links within a minute. The fourth cluster is therefo
 - **A probe of steal time predicted little.** One of the best machines later had 63%.
 - `burst-clones` had a push p99 of 929 ms on the second cluster, with 25 instance machines.
 - **10 million objects were not run.** Their import and first collection take 41 minutes on faster cores. Checkouts of 2.4 MB at 50,000 files would also need about 7 GB/s at ten times that.
+
+## The figures
+
+### Method
+
+| Role | Machines | Content |
+|---|---|---|
+| Instances | 40 | 200 instances with `GOMAXPROCS=4` and a disk cache of 2-3 GiB. For `mixed`, also `--grace 1m --sweep-interval 1m`. |
+| Store shards | 8-18 | `packlog-bench store-shard`, in memory |
+| Store front ends | 14-18 | `packlog-bench store-frontend`, and the fault proxy at 30-80 ms per request, without S3's request quotas |
+| Generators | 12 | `packlog-bench`. With `--affinity`, each has its own HAProxy, with `div(3)` in place of `div(32)` because it sees a twelfth of the requests. |
+
+[Development](../docs/development.md#several-machines) has the command of each part, and [benchmarks](../docs/benchmarks.md) the workloads. Each generator runs:
+
+```sh
+packlog-bench WORKLOAD --ready-file ready.json --start-at TIME --push-generators 12 --generator INDEX
+```
+
+The instances restart before each run. R is the mean store round trip at the proxies. A p99 is an upper bound, pooled from the generators' percentiles; that of a window is the worst generator's.
+
+### A burst among clones
+
+`burst-clones` on commit `076ca464`, with one generator of pushes and 11 of clones. No operation failed, and R was 60-64 ms. Both targets are missed.
+
+| Routing | Push p50 | Push p99 | Target | Depth-1 clone p99 | Read from the store |
+|---|---:|---:|---:|---:|---:|
+| Random, two runs | 297, 349 ms | 482, 652 ms | 370 ms | 677, 748 ms | 4.9, 5.2 GB |
+| Affinity, one run | 288 ms | 535 ms | 330 ms | 1,160 ms | 0.4 GB |
+
+### The mixed workload
+
+The busiest repository has **a million objects and 50,000 files**, freshly repacked. The target's 10 million were not run.
+
+#### Scale 1 does not hold
+
+| | Random, 90 s, `d1585bbd` | Affinity, stopped after about a minute, `076ca464` |
+|---|---:|---:|
+| Push to the busiest repository, per window of one generator: p50 | 1.0-2.6 s | 1.2, 2.6 s |
+| The same: p99 | 4.1 s, then the timeout of 15 s | 6.5, 16 s |
+| Store reads | 2.8-4.7 GB/s | 3.4-3.6 GB/s |
+| R | 110-209 ms | 121-159 ms |
+| Mean CPU use of the instances' machines | 60% | 52% |
+
+The links of the test store's front ends saturate. But packlog also reads 14-23 times the 200 MB/s that clients push, because each instance loads its own copies.
+Pack merges then fall behind, to 15,000-20,000 live packs, and most merge calls time out. Whether a faster store would carry scale 1 is unknown.
+
+#### Scale 0.3 holds, above the latency targets
+
+That is 825 pushes and creations a second, on 60 instances and 20 machines, with half of the store's machines and six generators. No scale between 0.3 and 1 was run. R was 68-70 ms.
+
+| p99 in ms | Random, 10 minutes | Random, 6 minutes | Target | Affinity, 6 minutes, with [lost machines](#losing-a-third-of-the-machines) | Target |
+|---|---:|---:|---:|---:|---:|
+| Push, busiest repository | 1,630 | 1,930 | 700 | 1,240 | 500 |
+| Push, ranks 1-10 | 1,190 | 1,480 | 700 | 850 | 500 |
+| Push, ranks 11-1,000 | 1,290 | 1,440 | 700 | 776 | 500 |
+| Push, other ranks | 1,110 | 1,350 | 700 | 778 | 500 |
+| Push, new repository | 674 | 1,150 | 700 | 612 | 500 |
+| From push to fetch | 3,040 | 3,640 | 1,500 | 2,180 | 1,500 |
+| Sparse checkout | 3,100 | 6,370 | | 2,420 | |
+| Merge call | 8,170 | 8,930 | | 5,830 | |
+
+- The 10-minute run is of `076ca464`. **Its generators dropped about 20,000 of 54,000 checkouts,** because their checker fell behind. The 6-minute runs, of a build shortly before `72fb2566`, have that fixed, and the random one had no failure.
+- The final check of all three found every acknowledged push.
+- The busiest repository's p50 was 580-601 ms. In the 10-minute run, its p99 per 20 s was 1.2 s in the second window and 1.3 s in the last, with peaks of 3.4 and 4.1 s.
+- Instances held about 1 GiB with random routing, and 0.5 GiB with affinity. Together they used 24-31 and 13-25 cores.
+- **Maintenance fell behind.** The busiest repository's unoptimized bytes grew by 48 MiB a second, about the rate of its pushes, to 28 GiB. Its live packs rose from about 300 to 500, and the repositories that awaited a sweep from 5,500 to 16,000.
+
+### Losing a third of the machines
+
+In the run with affinity, 7 of the 20 machines stopped answering after 3 minutes, without closing their connections. They returned 60 s later with empty caches.
+
+| | Result |
+|---|---|
+| Push p99 per 20 s, in the two minutes from the loss | 1.2-1.45 s in the busiest repository, and at most 1.0 s in the others. The target is 2 s. |
+| Acknowledged pushes that were lost | None of 297,000 |
+| Failed operations | 284. Two pushes and 51 fetches reached the clients' timeout of 30 s, and 229 checkouts did so or were dropped by a waiting generator. |
+| Event streams on the lost machines | **Up to 91 s late** with that run's HAProxy file, and then resumed without a gap. The current file closes them after 15 s, which was not measured on separate machines. |
+
+In an earlier run of 12 minutes, one generator saw a push p99 of 1.1-1.7 s around the same failure, and 6.1 s in one window without any. It had 2,025 failed operations,
+with the slow checker. That run was stopped during its final check, so it has neither a verdict nor a list of those errors.
+
+### The peak rate
+
+**7,500 pushes a second to one repository are not sustained.** `sustained --rates 7500 --agents 15000 --duration 60s --timeout 30s` ran once, on the build of the 6-minute runs.
+About 7,000 pushes a second were acknowledged for 30 s, and then fewer: 414,000 of 450,000 in about 105 s, while 3,971 failed. Three of the 12 generators wrote their reports before the cluster was reset:
+
+| Seconds | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---:|---:|---:|---:|---:|---:|
+| Push p99; the target is 1 s | 1.3 s | 1.8 s | 4.1 s | 8.3 s | 16 s | 23 s |
+
+This limit is packlog's, since R stayed at 64 ms. Pack merges fell behind, to 118,000 live packs, and the CPU time of a push grows with their number. The slowest machine was 92% busy, against a mean of 62%.

@@ -71,7 +71,7 @@ A build that logged the call stack of every store request ran the busiest reposi
 
 Together, a push read 0.54 P instead of 0.72. The machine was saturated, so these runs say nothing about latency.
 
-**Left alone:** the trim of the state cache takes 3.5% of the CPU time at scale 0.3, and blocks `Open` for 15 ms a second. That is 1% of the p99.
+**Left alone:** the trim of the state cache takes 3.5% of the CPU time at scale 0.3, and blocks `Open` for 15 ms a second. That seemed too little to matter, which was [wrong](#scale-1).
 
 [Random throttling](random-throttling.md) was the other cause of slow syncs.
 
@@ -83,3 +83,77 @@ Pack merges now leave large blobs in their uploads, old packs have a routing ind
 2. Does scale 1 hold for 10 minutes with collection and pruning, with random routing and with affinity? If not, does scale 0.5?
 
 Each instance machine now sends a store request to the front end with the fewest in flight, through a local HAProxy, so a slow front end gets few. Eight shards hold the 120 GB that 10 minutes push, even if nothing is pruned.
+
+Commit `d56d9301`, on 61-72 machines, for 271 core-hours. [docs/scale.md](../docs/scale.md) has the latencies. The table has one generator's pushes: of the second cold run, and of the last 10 s of the long runs.
+
+| Phase: p50 / p99 | Main job | Warm | 1,000 instances | Small pushes | Scale 0.4, affinity | Scale 0.4, random |
+|---|---|---|---|---|---|---|
+| 401 | 14 / 59 | 5 / 27 | 95 / 391 | 5 / 38 | 5 / 52 | 15 / 101 |
+| Advertisement | 112 / 242 | 95 / 194 | 300 / 2,739 | 145 / 295 | 120 / 432 | 180 / 2,157 |
+| Validation | 17 / **365** | 10 / 99 | 61 / 2,264 | 100 / 199 | 21 / 370 | 143 / 4,189 |
+| Upload | 39 / 99 | 38 / 64 | 43 / 554 | 38 / 93 | 42 / 242 | 52 / 566 |
+| Discovery | 43 / 100 | 43 / 88 | 96 / 242 | 84 / 189 | 36 / 193 | 68 / 352 |
+| Slot wait | 29 / 83 | 23 / 80 | 102 / 364 | **161** / 320 | 57 / 416 | 57 / 554 |
+| Slot write | 28 / 41 | 29 / 44 | 35 / 54 | 45 / 136 | 39 / 176 | 46 / 244 |
+| Verdict | 48 / 169 | 42 / 118 | 87 / 683 | 61 / 137 | 36 / 193 | 59 / 523 |
+| Confirmation | 8 / 40 | 4 / 48 | 49 / 304 | 10 / 70 | 9 / 91 | 22 / 192 |
+| **Push** | 374 / 814 | 313 / 479 | 997 / 3,735 | 686 / 920 | 474 / 1,259 | 866 / 5,287 |
+| **Limit** | 180 / 276 | 171 / 255 | 178 / 275 | 224 / 293 | 186 / 283 | 211 / 290 |
+| Last `ok` on half, 90% and all instances | 1,674; 2,227; 2,401 | 1,596; 2,179; 2,352 | 2,610; 4,139; 5,514 | 9,285; 10,390; 10,743 | 9,985; 10,520; 10,892 | 10,683; 11,864; 13,157 |
+| Computing; sending; waiting, % of the fastest 90% | 1; 14; 85 | 1; 8; 91 | 1; 35; 64 | 1; 5; 94 | 1; 5; 94 | 3; 8; 89 |
+| Instances' machines: busy; withheld; idle, % | 10; 9; 81 | 8; 12; 79 | 28; 18; 54 | 17; 17; 66 | 45; 12; 43 | 55; 10; 35 |
+| The slowest 1% | 2 cold, 1 slow machine | 3 slow machines | 30 slow machines | 8 of 9 slow machines | 9 of 16 slow machines | 13 of 19 waited for others |
+
+- **The cold main job got worse:** 1.6-1.7 times the warm p99, against 0.95-1.15 on the first cluster, for the same 5.1 GB. The smaller cold reads came in between, but the front ends also lost 25-30% of their CPU time, against 15% in the first cold run there.
+  The two builds did not run on the same machines, so this does not show which was the cause. A third cold run missed its start time.
+- **Balancing the store requests contains a slow front end.** One lost 59% of its CPU time during the small pushes, and had an R of 86. In the first cluster, one that lost 60% had 236. Their p99 of 875 against 3,910 is probably that gain, and not the server's.
+  The local HAProxy adds a hop that R omits. A slow shard cannot be avoided: one lost 50% through most of the random run.
+- **Small pushes wait for the paced log.** Their 606 ms at p50 are 9 R, of which the sync, the discovery and the slot wait are nearly two thirds. [Less pacing](high-rates.md) would exceed the quota of the log's prefix.
+- **The confirmation is no longer a phase,** as expected. The busiest repository's sync still took 141 ms at p50 with affinity and an R of 92, so the change for random throttling shows no clear gain here.
+- With affinity, the instances logged about 1,500 canceled pushes, and no client saw one fail. Presumably HAProxy aborted and repeated them after late health checks.
+
+### Bytes
+
+| P read; written | First cluster, scale 1 | Scale 1, three minutes | Scale 0.4, random | Scale 0.4, affinity |
+|---|---|---|---|---|
+| Pack merges | 3.9; 2.2 | 0.6; 0.4 | 0.6; 0.5 | 0.6; 0.5 |
+| Pushes | 3.1; 1.3 | 1.7; 1.2 | 0.8; 1.4 | 0.8; 1.3 |
+| Fetches | 2.6 | 2.1 | 1.6 | 1.5 |
+| The logs of all repositories | 2.5; 0.2 | 2.0; 0.2 | 0.7; 0.3 | 0.3; 0.3 |
+| Checkouts | 2.0 | 2.2 | 2.3 | 1.3 |
+| Merge calls | 1.0 | 1.2 | 0.7 | 0.2 |
+| Event streams | 0.9 | 0.25 | 0.05 | 0 |
+| **All causes** | **16.1; 3.8** | **10.1; 1.9** | **7.2; 2.4** | **5.1; 2.3** |
+
+The second column divides the instances' counters by 185,000 pushes of 205 KB. The counters omit canceled requests, such as the losers of hedges: in the random run, the proxies sent 515 GB, and the instances counted 362.
+
+### Scale 1
+
+It was stopped after three minutes, with about 6,700 failed operations and without a final check. Only its first two minutes are undisturbed; then the logs were collected under load.
+The instances' machines were 64% busy and lost 14%, and each front end sent 190 MB/s.
+
+In a profile of the third minute, **11% of the CPU time was the estimate of every cached state, under the mutex of `Open`.** Each large ref listing summed thousands of small repositories at least twice.
+The phase `other` had a p99 of 640-940 ms in the advertisements of all classes of repository, which fits a wait for that mutex. The size of a small unused repository is now cached: with 4,096 of them, one call takes 0.1 ms instead of 12.
+That change was not run on separate machines.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| **Pruning** does not keep up with 400 pushes a second | Stored bytes doubled from the middle window to the last. With affinity it dropped 241,000 objects in 10 minutes, and with random routing none. Where its time went was not traced. |
+| **Merge calls** do not sustain 4 a second, and barely 1.6 | At scale 1 a call made 490 reads of 38 MB, and waited 6.7 s for syncs at p50. From the fourth window on, all of the first generator's calls timed out. |
+| **Each instance loads its own copies** | Checkouts, fetches and the logs are 6.3 of 10.1 P at scale 1. In the random run, reads rose from 0.55 to 1.45 GB/s in 10 minutes; why was not traced. |
+| **A late round trip adds load** | At scale 1, 6% of the store requests were hedges. |
+| **These machines** | No run of `mixed` kept R within 20% of the injected 61 ms, so none shows the latency on a sound store. |
+
+1,000 instances need a run without a slow front end. The peak rate, failures under load and 10 million objects were not run.
+
+## Repeating a run
+
+Every machine derives its steps from the same absolute times. [Development](../docs/development.md#several-machines) has the commands.
+
+1. Stop everything. Start the shards, then the front ends with their proxies, then the instances, and a `monitor` on each machine. A front end exits if it dials a shard that is still restarting.
+2. For `mixed`, run `packlog-bench prepare --shape monorepo --seed 1` once, on one machine. Copy its keys to the store, except `location/` and `probe/`, and pass `--prepared --seed 1`.
+3. Start the generators with `--start-at` 25 s ahead for a burst, 130 s at scale 0.4, and 190 s at scale 1. Only generator 0 gets `--monitor-url`, `--breakdown` and `--trace-after`.
+4. The set-up of `mixed` runs without latency and sweeps. 9 s before the start, set the proxies' latency, read the repository's pack through each front end, and restart the instances with empty caches.
+5. Allow three minutes for the final check of `mixed`. Two were too few.

@@ -3,7 +3,7 @@
 ## Why
 
 On one machine, bandwidth is free, no packet is lost, and all processes share one clock. 200 instances on 25 or 50 machines test what that
-hides. [docs/scale.md](../docs/scale.md) has the setup and the current figures. The machines are virtual, and their traffic passes through
+hides. [docs/scale.md](../docs/scale.md) has the current figures, and [a later entry](object-layer-on-separate-machines.md) their time tables. The machines are virtual, and their traffic passes through
 user-space tunnels. Unless a commit is named, the figures here are of the first release's server.
 
 ## What one machine hid
