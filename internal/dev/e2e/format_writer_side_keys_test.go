@@ -37,7 +37,7 @@ func (w *fixtureWriter) writeLimitedWrites() {
 	w.expected.Refs[name] = source.ListRefs(".")
 }
 
-// writeKeyedMerges leaves the keys of a merge that deletes its source, and of one from a fork.
+// writeKeyedMerges leaves the keys of a merge that deletes its source, of one from a fork, of one that changes nothing, and of a revert.
 func (w *fixtureWriter) writeKeyedMerges() {
 	const name, fork = "fixture/landed", "fixture/landed-fork"
 	w.pushNewRepository(name, name)
@@ -50,6 +50,10 @@ func (w *fixtureWriter) writeKeyedMerges() {
 		"fork":  `{"ref": "main", "sources": ["` + fork + `:contribution"], "method": "squash"}`,
 	} {
 		response := client.sendRequest("POST /"+name+"/merges", body, "Idempotency-Key", key)
+		require.Equal(w.t, http.StatusOK, response.status, response.body)
+	}
+	for _, body := range []string{`{"ref": "main", "sources": ["main"]}`, `{"ref": "main", "sources": ["main"], "method": "revert"}`} {
+		response := client.sendRequest("POST /"+name+"/merges", body, "Idempotency-Key", "later")
 		require.Equal(w.t, http.StatusOK, response.status, response.body)
 	}
 	for _, merged := range []string{name, fork} {

@@ -376,7 +376,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 		}
 	}
 	require.Subset(t, operationKinds, strings.Fields(
-		"push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects refusal join_rename reserve_ref replace_layers reset",
+		"push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects refusal join_rename reserve_ref replace_layers reset merge_answer",
 	))
 	for _, pattern := range []string{
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
