@@ -49,6 +49,20 @@ Round trips of one call on a warm instance, in virtual time:
 
 `packlog-bench land`, whose calls have no keys, took 4.0, 2.0 and 2.3 s before, and 2.1, 2.1 and 2.2 s after.
 
+### What a call reads in a busy repository
+
+`mixed --seed 1 --shape default` for 40 s, with 16 instances, 30 pushes and 1 merge a second, and a temporary cause for each phase. Four in five calls had a conflict.
+One run each on a loaded machine, so the times are rough. The bytes omit the log.
+
+| Version | Calls | Trial merge, MB | Description of conflicts, MB | Batch and push, MB | Conflict, p50 ms |
+|---|---:|---:|---:|---:|---:|
+| Before | 184 | 222 | 211 | 22 | 929 |
+| **The description uses the tree cache, as the trial does** | 172 | 228 | 2 | 36 | 598 |
+| It also reuses the trial's paths | 174 | 252 | 6 | 21 | 590 |
+
+The last gains nothing more, and would give a call and its copy different code. What remains is the trial merge, which each call runs on its own instance so that one without a change needs no push.
+This was not repeated on separate machines, where a call read 31 MB and few had a conflict.
+
 ## Costs
 
 - A keyed call that changes nothing now takes a slot. A client that polls a blocked merge through a balancer writes one per call.

@@ -56,7 +56,7 @@ func (t *target) repeatConflict(
 	err := odb.ErrNotFound // The objects of a later repository are not read.
 	if t.state.DeletedSlot <= request.ObservedSlot {
 		err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-			repeated, err := newBatch(ctx, newCommitMerger(objects, memory), new(*t), tip)
+			repeated, err := newBatch(ctx, t.newMerger(ctx, objects, memory), new(*t), tip)
 			if err == nil {
 				merged, err = repeated.applyMethod(ctx, request, source)
 			}
