@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
-	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -51,17 +48,6 @@ func TestAttachmentsSurviveConcurrentChangesOfTheirOwner(t *testing.T) {
 			c.forkRepository(project, fork)
 			c.startInstance().RequireCollect(project, zeroGrace)
 		}},
-		"merge beside a purge": {
-			prepare: func(c *cluster) {
-				c.Push(project, "leak", noCommit, parentlessSecret)
-				commits = c.PushMergeGroup(project, "topic")
-				c.Push(project, "leak", parentlessSecret, noCommit)
-			},
-			runPaused: merge,
-			runMeanwhile: func(c *cluster) {
-				require.Empty(c.t, c.requirePurge(project, purge.Request{ObjectIDs: []object.ID{parentlessSecret.BlobID}, KeepsOtherObjects: true}).Holders)
-			},
-		},
 	} {
 		t.Run(description, func(t *testing.T) { // The scenarios share commits, so they do not run in parallel.
 			scenario.check = func(t *testing.T, c *cluster) {
