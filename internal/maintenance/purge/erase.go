@@ -69,8 +69,13 @@ func (p *Purger) eraseSlots(ctx context.Context, repo lineage.SyncedRepository) 
 	name := repo.Name
 	nonce := repo.Log.Runtime.DrawNonce()
 	last := repo.State.NewErasure(repostate.Stamp{Time: repostate.NewTimestamp(p.Clock.ReadTime()), WriterID: binary.BigEndian.Uint64(nonce[:])})
+	if isReplaced, err := logguard.ReadBackSlot(ctx, p.Store, name, repo.State.Slot, repo.State.Stamp); err != nil {
+		return err
+	} else if isReplaced {
+		return fmt.Errorf("the erasure was %w in slot %d; run it again", job.ErrSuperseded, repo.State.Slot)
+	}
 	// This is the commit point. Every later state follows from this slot alone.
-	if isStored, err := logguard.CreateSlot(ctx, p.Store, name, last.Slot, last.Seal()); err != nil {
+	if isStored, err := logguard.CreateFinalSlot(ctx, p.Store, name, last, last.Seal()); err != nil {
 		return err
 	} else if !isStored {
 		return fmt.Errorf("the erasure was %w in slot %d; run it again", job.ErrSuperseded, last.Slot)

@@ -141,7 +141,7 @@ func (p *Plan) appendReset(ctx context.Context, logs *repolog.Client, reset *rep
 		hash := p.state.GetPosition().Hash // As a writer ID, it gives the Resets of different histories different stamps.
 		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(log.Runtime.ReadWallClock()), WriterID: binary.BigEndian.Uint64(hash[:])})
 		frame := record.Seal()
-		switch isStored, err := p.createSlot(ctx, record.Slot, frame); {
+		switch isStored, err := p.appendSlot(ctx, record, frame); {
 		case err != nil:
 			return err
 		case isStored:
@@ -215,12 +215,30 @@ func (p *Plan) findListedHead(ctx context.Context) (uint64, error) {
 	return 0, nil
 }
 
-// createSlot appends slot, and reports whether it holds content afterwards.
-func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (isStored bool, err error) {
-	if isStored, err = logguard.CreateSlot(ctx, p.store, p.name, slot, content); err != nil {
-		return false, fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
+// appendSlot stores frame, which holds record, after the last slot of p.state. It returns false if another writer wins that slot.
+func (p *Plan) appendSlot(ctx context.Context, record *repostate.SlotRecord, frame []byte) (isStored bool, err error) {
+	if err := p.readBackLastSlot(ctx); err != nil {
+		return false, err
+	}
+	if isStored, err = logguard.CreateFinalSlot(ctx, p.store, p.name, record, frame); err != nil {
+		return false, fmt.Errorf("create slot %d of %s: %w", record.Slot, p.name, err)
+	} else if isStored {
+		p.lastAppendedSlot = record.Slot
 	}
 	return isStored, nil
+}
+
+// readBackLastSlot fails if a racing write replaces the last slot of p.state, whose replacement an instance may then acknowledge.
+func (p *Plan) readBackLastSlot(ctx context.Context) error {
+	slot := p.state.Slot
+	if slot == p.lastAppendedSlot || slices.ContainsFunc(p.Records, func(rebuilt *repostate.SlotRecord) bool { return rebuilt.Slot == slot }) {
+		return nil
+	}
+	isReplaced, err := logguard.ReadBackSlot(ctx, p.store, p.name, slot, p.state.Stamp)
+	if isReplaced {
+		return fmt.Errorf("%w: slot %d of %s was overwritten", ErrPlanOutdated, slot, p.name)
+	}
+	return err
 }
 
 func (p *Plan) deleteCheckpoints(ctx context.Context, storeKeys []string) error {

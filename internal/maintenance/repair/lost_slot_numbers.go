@@ -20,7 +20,7 @@ func (p *Plan) skipLostSlotNumbers(ctx context.Context, log *repolog.Log) error 
 		hash := p.state.GetPosition().Hash
 		record := p.state.Decide(nil, repostate.Stamp{Time: repostate.NewTimestamp(log.Runtime.ReadWallClock()), WriterID: binary.BigEndian.Uint64(hash[:])})
 		var isStored bool
-		if isStored, err = p.createSlot(ctx, record.Slot, record.Seal()); isStored {
+		if isStored, err = p.appendSlot(ctx, record, record.Seal()); isStored {
 			p.state = p.state.Apply(record)
 		} else if err == nil {
 			err = p.catchUp(ctx, log)
@@ -34,7 +34,7 @@ func (p *Plan) skipLostSlotNumbers(ctx context.Context, log *repolog.Log) error 
 func (p *Plan) findLastLostSlot(ctx context.Context, log *repolog.Log) (uint64, error) {
 	windows, err := log.Writer.ListUndecidedWindows(ctx, p.state)
 	emptyCount := uint64(0)
-	if p.store.GetProfile().MayOverwrite && (len(windows) > 0 || p.state.ExclusiveMilliseconds > 0) {
+	if p.store.GetProfile().MayOverwrite { // A claim and its resignation need no upload.
 		emptyCount = commitpolicy.MaxEmptySlotCount
 	}
 	lastSlot, lastExpiry := p.state.Slot+uint64(len(windows))*(1+emptyCount), p.state.Slot

@@ -59,6 +59,8 @@ type Plan struct {
 	hasInvalidCheckpoint bool
 	// replacedSlots holds the readable slots that Records supersede, oldest first.
 	replacedSlots []uint64
+	// lastAppendedSlot is the last slot that Execute has appended and read back, or 0.
+	lastAppendedSlot uint64
 	// lastUnprovenSlot is the last slot that may have removed a pack which Records keep, or 0.
 	lastUnprovenSlot uint64
 	// isClosureChecked is true after CheckClosure. A pack that is absent only after it was collected meanwhile.

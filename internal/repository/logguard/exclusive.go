@@ -3,7 +3,6 @@ package logguard
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -19,8 +18,12 @@ import (
 // That proof finds an uncontested slot unless the store delays its write for longer than a read-back
 // tolerates. Each instance uses only its own monotonic clock. See journal/exclusive-periods.md.
 
-// minRemainingPeriod is the time that encoding and sending an uncontested record may take.
-const minRemainingPeriod = 15 * time.Millisecond
+const (
+	// minRemainingPeriod is the time that encoding and sending an uncontested record may take.
+	minRemainingPeriod = 15 * time.Millisecond
+	// maxPeriod bounds a period with its read-back. Every other writer waits for it, however slow the reads of its holder are.
+	maxPeriod = 2 * time.Second
+)
 
 // ErrPeriodEnded reports that no further write of an uncontested record may be sent. An earlier one may still take effect.
 var ErrPeriodEnded = errors.New("the exclusive period of the previous slot has ended")
@@ -62,7 +65,7 @@ func (c *WriteChecks) ProposeRecord(state *repostate.State, record *repostate.Sl
 	if proposal.followsOwnSlot && t.last.periodEnd.Sub(now) > minRemainingPeriod {
 		record.IsUncontested, proposal.sendDeadline = true, t.last.periodEnd
 	} else if record.ExclusiveMilliseconds > 0 {
-		record.ExclusiveMilliseconds = uint16(min((record.GetExclusivePeriod() + c.GetReadBackDuration()).Milliseconds(), math.MaxUint16))
+		record.ExclusiveMilliseconds = uint16(min(record.GetExclusivePeriod()+c.GetReadBackDuration(), maxPeriod).Milliseconds())
 	}
 	proposal.appliedSlot, proposal.periodEnd = appliedSlot{slot: record.Slot, stamp: record.Stamp}, now.Add(record.GetExclusivePeriod())
 	t.last = proposal

@@ -28,25 +28,66 @@ func CreateSlot(ctx context.Context, store objstore.Store, name reponame.Name, s
 	return objstore.CreateOrCompare(ctx, store, key, frame)
 }
 
-// awaitStoredPeriodEnd is periodTracker.awaitPeriodEnd for the stored slot. It assumes maxAssumedPeriod if that is damaged.
+// CreateFinalSlot is CreateSlot for a log that instances may write. It returns false if a racing write replaces record, which must be sealed as frame.
+func CreateFinalSlot(ctx context.Context, store objstore.Store, name reponame.Name, record *repostate.SlotRecord, frame []byte) (isStored bool, _ error) {
+	if isStored, err := CreateSlot(ctx, store, name, record.Slot, frame); err != nil || !isStored {
+		return false, err
+	}
+	isReplaced, err := ReadBackSlot(ctx, store, name, record.Slot, record.Stamp)
+	return err == nil && !isReplaced, err
+}
+
+// ReadBackSlot waits for the writes that may race with the slot with stamp, and reports whether it then holds
+// another record. A writer without a Guard calls it for the last slot of its state, before it appends the next.
+func ReadBackSlot(ctx context.Context, store objstore.Store, name reponame.Name, slot uint64, stamp repostate.Stamp) (isReplaced bool, _ error) {
+	if !store.GetProfile().MayOverwrite || stamp.IsUncontested || slot == 0 {
+		return false, nil
+	}
+	_, readBackDelay, err := readStoredRecord(ctx, store, name, slot)
+	if err == nil && !ctxtime.Sleep(ctx, readBackDelay) {
+		return false, context.Cause(ctx)
+	}
+	var record *repostate.SlotRecord
+	if err == nil {
+		record, _, err = readStoredRecord(ctx, store, name, slot)
+	}
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
+	return record != nil && record.Stamp != stamp, err
+}
+
+// awaitStoredPeriodEnd is periodTracker.awaitPeriodEnd for the stored slot. It assumes maxPeriod if that is damaged.
 func awaitStoredPeriodEnd(ctx context.Context, store objstore.Store, name reponame.Name, slot uint64) error {
-	const maxAssumedPeriod = 2 * time.Second
 	if slot == 0 {
 		return nil
 	}
-	sentAt, period := time.Now(), maxAssumedPeriod
-	frame, err := objstore.CorruptionCheck{Store: store}.TryGet(ctx, keys.GetSlotKey(name, slot), objstore.Range{})
+	record, readBackDelay, err := readStoredRecord(ctx, store, name, slot)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return nil
-	} else if err != nil && !errors.Is(err, objstore.ErrCorrupt) {
+	} else if err != nil {
 		return err
 	}
-	latency := min(time.Since(sentAt), maxAssumedPeriod)
-	if record, err := repostate.DecodeRecord(frame, slot); err == nil {
+	period := maxPeriod
+	if record != nil {
 		period = record.GetExclusivePeriod()
 	}
-	if period > 0 && !ctxtime.Sleep(ctx, period+readBackLatencyCount*latency+readBackMargin) {
+	if period > 0 && !ctxtime.Sleep(ctx, period+readBackDelay) {
 		return context.Cause(ctx)
 	}
 	return nil
+}
+
+// readStoredRecord returns a nil record if slot is damaged. readBackDelay is guardedLog.getReadBackDelay for the latency of this read.
+func readStoredRecord(ctx context.Context, store objstore.Store, name reponame.Name, slot uint64) (_ *repostate.SlotRecord, readBackDelay time.Duration, _ error) {
+	sentAt := time.Now()
+	frame, err := objstore.CorruptionCheck{Store: store}.TryGet(ctx, keys.GetSlotKey(name, slot), objstore.Range{})
+	if err != nil && !errors.Is(err, objstore.ErrCorrupt) {
+		return nil, 0, err
+	}
+	readBackDelay = readBackLatencyCount*min(time.Since(sentAt), maxPeriod) + readBackMargin
+	if record, err := repostate.DecodeRecord(frame, slot); err == nil {
+		return record, readBackDelay, nil
+	}
+	return nil, readBackDelay, nil
 }

@@ -1,7 +1,6 @@
 package repolog
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +18,7 @@ import (
 
 // newOverwritingStore returns a store that ignores every condition, and whose listings identify it.
 func newOverwritingStore(memory objstore.Store) objstore.Store {
-	memory = objstore.WithProfile(memory, objstore.VersityProfile)
-	return storetest.NewRecorder(objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		if request.Kind == objstore.KindCreate {
-			if err := memory.Delete(ctx, request.Key); err != nil {
-				return objstore.Response{}, err
-			}
-		}
-		return send(ctx)
-	}), testLatency)
+	return storetest.NewRecorder(storetest.IgnoreWriteConditions(objstore.WithProfile(memory, objstore.VersityProfile)), testLatency)
 }
 
 // racePushes starts a second push startDelay after the first, and delays its
