@@ -15,7 +15,13 @@ import (
 )
 
 func TestResetFollowsTheEmptySlotsThatAnOverwritingStoreMayHaveLost(t *testing.T) {
-	runOnFixture(t, "ceph", func(t *testing.T, f *fixture) {
+	requireResetAfterLostSlots(t, "with the last push", 0)
+	requireResetAfterLostSlots(t, "after the last push", 1)
+}
+
+// requireResetAfterLostSlots loses an early slot, and all slots from firstLostOffset after the last push.
+func requireResetAfterLostSlots(t *testing.T, name string, firstLostOffset uint64) {
+	runOnFixture(t, name, func(t *testing.T, f *fixture) {
 		f.pushCommits(4)
 		state := f.Sync(project)
 		lastPushSlot := state.Slot
@@ -26,7 +32,7 @@ func TestResetFollowsTheEmptySlotsThatAnOverwritingStoreMayHaveLost(t *testing.T
 			state = state.Apply(record)
 		}
 		f.loseSlots(2)
-		for slot := lastPushSlot; slot <= state.Slot; slot++ {
+		for slot := lastPushSlot + firstLostOffset; slot <= state.Slot; slot++ {
 			f.loseSlots(slot)
 		}
 

@@ -19,8 +19,6 @@ type combiner struct {
 	isTentative bool
 	// tentativeUntil, unless zero, is the earliest time for that slot.
 	tentativeUntil time.Time
-	// renewalCount counts the empty slots since the last batch.
-	renewalCount int
 	// lastSlot is that of the write that ends the role, or 0.
 	lastSlot uint64
 }
@@ -116,7 +114,7 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	if c.isTentative {
 		return c.chooseTentativeWrite(s, isEmpty)
 	}
-	needsRenewal := c.renewalCount < maxRenewalCount && c.lister.lastEndAt.After(c.lastWriteAt) && s.isRenewalDue()
+	needsRenewal := s.Log.EmptySlotCount < maxRenewalCount && c.lister.lastEndAt.After(c.lastWriteAt) && s.isRenewalDue()
 	if !s.canWrite() || isEmpty && !needsRenewal || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
 		return nil
 	}
@@ -131,9 +129,6 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	}
 	if s.Queue.FoundCount > 0 || c.lister.hasListedWindow { // If its listings fail, the others must win slots themselves.
 		mark.ExclusivePeriod = s.getExclusivePeriod()
-	}
-	if c.renewalCount++; !isEmpty {
-		c.renewalCount = 0
 	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
 	s.pacedWrites <<= 1

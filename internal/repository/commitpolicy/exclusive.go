@@ -8,8 +8,9 @@ import "time"
 const (
 	// maxRenewalCount consecutive renewals cover the idle timeout of an established combiner.
 	maxRenewalCount = 3
-	// MaxEmptySlotCount adds the slot that ends a role and the one that claims the next. Only claims that no upload follows can exceed it.
-	MaxEmptySlotCount = maxRenewalCount + 2
+	// MaxEmptySlotCount bounds the consecutive empty slots of exclusive periods, on which a repair relies.
+	// It adds the resignation after the renewals, the next claim, and the resignation of that.
+	MaxEmptySlotCount = maxRenewalCount + 3
 )
 
 // getExclusivePeriod returns the period for the next slot of a combiner. A slow one states none, or nobody could replace it.
@@ -54,7 +55,8 @@ func (s *step) newTakeoverMark() Mark {
 // pushes of a burst then share its read-back, and no advertisement waits for that. A quiet push would only pay for it.
 func (s *step) expectsBurst() bool {
 	isShared := s.Backlog.UploadingCount > 1 || !s.Log.IsOwn && s.isWithin(s.tuning.SharedUseAge, getLater(s.Log.ReadAt, s.Log.ColdPushAt))
-	return s.Backlog.ExpectsPush && isShared && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining
+	admitsClaimAndResignation := s.Log.EmptySlotCount+2 <= MaxEmptySlotCount
+	return s.Backlog.ExpectsPush && isShared && admitsClaimAndResignation && s.getExclusivePeriod() > 0 && s.Log.Slot > 0 && !s.Log.Mark.IsCombining
 }
 
 // isResignation reports whether the last slot has ended the role of a combiner.

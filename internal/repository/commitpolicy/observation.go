@@ -34,6 +34,8 @@ type Log struct {
 	IsOwn bool
 	// IsUncontested reports that Slot was sent within the exclusive period of its predecessor.
 	IsUncontested bool
+	// EmptySlotCount is the number of consecutive slots without a decision that end with Slot.
+	EmptySlotCount int
 	// WrittenAt estimates when the write of Slot was sent.
 	WrittenAt time.Time
 	// FreshAt is when the last request was sent that found no slot after Head.

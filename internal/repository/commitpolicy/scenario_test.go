@@ -133,6 +133,9 @@ func (r *scenarioRunner) setField(path, text string) {
 	if path == "Applied" {
 		write := r.started[min(int(r.parseInteger(text)), len(r.started))-1]
 		r.Log.Slot, r.Log.Mark, r.Log.IsOwn, r.Log.WrittenAt, r.Log.FreshAt = write.Slot, write.Mark, true, write.startedAt, write.startedAt
+		if r.Log.EmptySlotCount++; !write.IsEmpty {
+			r.Log.EmptySlotCount = 0
+		}
 		r.IsWon, r.Backlog.StoredCount, r.Queue.ReadyCount = true, 0, 0
 		return
 	}

@@ -23,7 +23,7 @@ func (c *VerdictChecks) AwaitFinalSlot(ctx context.Context, slot uint64, stamp r
 }
 
 // AwaitFinalRefs is AwaitFinalSlot for an answer that shows refs, but no slot number. A slot that accepts no operation has the refs of
-// its predecessor, which is final. They are the newest until a slot that has replaced it is read back, which takes the read-back delay.
+// its predecessor, which is final. The sync of the caller has found that slot in the store, so no replacement was acknowledged before it.
 func (c *VerdictChecks) AwaitFinalRefs(ctx context.Context, slot uint64, stamp repostate.Stamp) error {
 	if last := c.evidence.findSlotToReadBack(slot); last != nil && last.stamp == stamp && last.keepsRefs {
 		if _, remainingDelay := c.evidence.beginReadBack(last); remainingDelay > 0 {

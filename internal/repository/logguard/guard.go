@@ -2,8 +2,9 @@
 // through three types: ReadChecks while it syncs, WriteChecks around each write, and VerdictChecks before each answer.
 //
 //	Defect                                  Profile                       Files
-//	loses writes in a restart or a restore  every one                     suspects.go, pack.go
-//	loses writes and fails no request       MayLoseWrites, MayOverwrite   evidence.go, gap.go
+//	loses writes in a restart or a restore  every one                     suspects.go
+//	loses or damages a pack in a restart    MayLoseWrites, MayOverwrite   pack.go
+//	loses writes and fails no request       the same                      evidence.go, gap.go
 //	damages a stored slot                   the same                      damage.go
 //	ignores the condition of a write        MayOverwrite                  overwrite.go, exclusive.go
 package logguard

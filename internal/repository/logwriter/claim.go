@@ -3,6 +3,8 @@ package logwriter
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // On a store that may overwrite a slot, the first pushes of a burst wait for the read-back of an empty slot that claims
@@ -30,10 +32,12 @@ func (w *Writer) usesExclusivePeriods() bool {
 
 // ExpectPush follows the sync for the advertisement of a push. If the instance was cold moments ago and has
 // already served another request, a burst has probably reached a cold fleet, whose first uploads are two round trips away.
+// The client may send no push, so the log of an earlier format version gets no claim, which its release could not read.
 func (w *Writer) ExpectPush() {
 	current, _ := w.log.WatchPosition()
 	wasCold := w.client.toRoundTrips(time.Since(current.LoadedAt)) < w.client.options.Tuning.MaxBusyViewAge
-	if w.usesExclusivePeriods() && wasCold && current.State.Exists() && !current.ReadAt.IsZero() {
+	mayClaim := w.usesExclusivePeriods() && current.State.Status == repostate.Active && !current.State.IsReadableByVersion3()
+	if mayClaim && wasCold && !current.ReadAt.IsZero() {
 		w.signs.advertisedAt.Store(new(time.Now()))
 		w.startClaim()
 	}

@@ -77,7 +77,7 @@ func (d *driver) newObservation(current Position) *commitpolicy.Observation {
 		Log: commitpolicy.Log{
 			Slot: state.Slot, Head: current.Head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.WrittenAt, FreshAt: current.FreshAt, ReadAt: current.ReadAt, ColdPushAt: loadTime(&d.signs.coldPushAt),
-			DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested,
+			DecidedCount: state.CountDecidedUploads(), IsUncontested: state.IsUncontested, EmptySlotCount: int(state.EmptySlotCount),
 		},
 	}
 }

@@ -37,6 +37,9 @@ func (w *Writer) proposeSlot(ctx context.Context, state *repostate.State, planne
 	if len(record.Decisions) == 0 && !planned.mayBeEmpty {
 		return false, nil
 	}
+	if len(record.Decisions) == 0 {
+		record.EmptySlotCount = min(state.EmptySlotCount, math.MaxUint8-1) + 1
+	}
 	record.ReadLatencyMilliseconds = toMilliseconds(w.client.process.Speed.GetLatency())
 	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
 	if latest := w.client.options.StoreClock.ReadLatestTime(); latest.Sub(record.Time.ToTime()) > objstore.MaxClockSkew {

@@ -35,6 +35,8 @@ type Stamp struct {
 	ExclusiveMilliseconds        uint16 `cbor:"140,keyasint,omitempty"`
 	// IsUncontested means that the slot was sent within the exclusive period of its predecessor, so no write with other bytes races with it.
 	IsUncontested bool `cbor:"141,keyasint,omitempty"`
+	// EmptySlotCount is the number of consecutive slots without a decision that end with this one. Only a logwriter.Writer counts them.
+	EmptySlotCount uint8 `cbor:"142,keyasint,omitempty"`
 }
 
 // GetExclusivePeriod returns the time in which only the writer of the slot may send the next one.
