@@ -12,7 +12,7 @@ Only a write with other bytes destroys a slot, so a combiner prevents that write
 **The tolerated delay.** The combiner sends slot n+1 at most a period P after it began to send n. A rival applies n later than that beginning, and proves n+1 absent P + D later, where D is its read-back delay.
 So it finds n+1 unless that write takes effect later than D and about 1.5 R after it was sent. A read-back tolerates D and 0.5 R, less the time for which the rival held its proof. The margin is the rival's, so a slow combiner cannot extend it.
 
-A second proposal of one slot is a rival of the first, whose write may still arrive. Writers without a `Guard` use `logguard.CreateSlot`: repair, erasure, recovery and the fences of a restore.
+A second proposal of one slot is a rival of the first, whose write may still arrive. Writers without a `Guard` use `logguard.CreateSlot`: recovery and the fences of a restore. Repair and erasure run beside instances, so they also read slots back.
 Two writers only replace slots that existed before, and wait for no period: the filling of gaps, and a restore.
 
 ## What each part gains
@@ -38,7 +38,7 @@ A burst whose first slot is a claim takes about 10.5 R. If a direct write wins t
 
 The last series began with runs at an R of 213-1,216 ms, which took 7-26 s with either code. The embedded store returned no user metadata, so with `unknown` each GET was confirmed by a listing, at $310-350 per million pushes instead of $87. The last row includes that fix.
 
-**MinIO misses the aim of 600 ms.** In the last series its slowest pushes were spread over the burst. At p99, a slot write took 170-200 ms and the discovery of an upload 180-210, against 44 and 81-125 with `ceph`.
+**MinIO misses the aim of 600 ms:** [a quiet series](time-table.md#with-exclusive-periods) has a median of 623. In the last series above, its slowest pushes were spread over the burst. At p99, a slot write took 170-200 ms and the discovery of an upload 180-210, against 44 and 81-125 with `ceph`.
 MinIO polls for each key's lock and reads a file for each listed key, on the cores that also serve the clones.
 
 ## The faults of a first prototype
@@ -68,7 +68,7 @@ A quiet push whose pack reaches a cold instance pays for one more slot and one l
 
 ## Consequences
 
-- A repair bounds the number of lost slots by the undecided uploads. That bound now allows for 5 empty slots beside each.
+- A repair bounds the number of lost slots by the undecided uploads. That bound now allows for 6 empty slots beside each, and after the last.
 - A writer no longer waits for the racing writes of a checkpoint's slot. Like a reader, it reads that slot once.
 - The policy has one more parameter, `MaxExclusivePeriod`.
 
@@ -76,3 +76,24 @@ A quiet push whose pack reaches a cold instance pays for one more slot and one l
 
 `TestTakeoversOnAnOverwritingStoreLoseNoAcknowledgedPush` stalls six instances on a store that ignores every condition. With `TAKEOVER_SEEDS=300`, 18,567 of 24,000 pushes were acknowledged, and none was lost.
 `TestExclusivePeriodToleratesTheSameDelayAsAReadBack` delays the combiner's write at each point of its period. `TestMutationsOfExclusivePeriodsAreDetected` removes the rival's wait, its margin and the combiner's deadline in turn, and those tests detect each.
+
+## Second reading
+
+This review is model-labelled. Each fault had a failing test first.
+
+| Fault | Rule |
+|---|---|
+| A repair read back neither its own slots nor the one that it followed. Beside direct writes on a store that ignores every condition, 10 of 60 seeds lost an acknowledged push or left a detached slot. None failed beside a combiner. | `logguard.ReadBackSlot` precedes an append, and `CreateFinalSlot` follows it with another. All 120 seeds pass. |
+| An erasure followed a slot that a push had overwritten, and erased that push | The same |
+| Advertisements without a push wrote empty slots without bound: 30 for 15 cold instances. A repair allowed for 5, and for none after a direct write, so an event consumer could miss its reset. | A slot states the number of consecutive empty ones. No claim or renewal exceeds `MaxEmptySlotCount`, and a repair always allows for that. A burst after three unused claims therefore gets none. |
+| An advertisement, such as that of `git push --dry-run`, wrote a slot of version 4 to a log of version 3 | It claims only an active repository whose log has version 4 |
+| An instance whose reads took 3 s stated a period of 6.4 s, for which every other writer waited | A period is at most 2 s, which `CreateSlot` had assumed |
+
+`AwaitFinalRefs` is sound, but not by the read-back delay, which differs between instances: every sync reads the last slot again.
+An advertisement needs write access. Its claim precedes the check for a revocation, so a revoked token can cause those few empty slots.
+The empty slot before a large one is counted, but never refused. A restore copies slots without these rules, because no instance may run yet.
+
+| Replaced check | Verdict |
+|---|---|
+| `TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow`: 4 or 8 slots instead of 2.5 s | **Weaker.** One of the 12 former cases now misses its first window. It takes 5.2 s instead of 6.7 s, and all others are faster too. `TestSlowUploadBesideOneBusyInstanceIsSentAtMostTwice` has the former workload. |
+| `TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds` | Stricter, but its known issue remains, and has an expected failure again |

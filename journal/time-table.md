@@ -193,6 +193,41 @@ The next runs were pinned to the stated number of cores, and those on fewer than
 | | | Push p99 among listings | 663, 4,710, 956 | **4,650, 5,600, 5,110** |
 | | | Listing p99 | 3,730, 4,890, 4,570 | 5,620, 5,200, 4,380 |
 
+## With exclusive periods
+
+The same kind of machine, with tmpfs and seeds 1-6. Every run exited with 0.
+
+| Store | Push p50 | Push p99 of each run | R | $ per million |
+|---|--:|---|--:|--:|
+| MinIO | 307-348 | 657, 547, 553, 623, 1,010: median **623** | 57-59 | 79-82 |
+| MinIO, the first run, for which the host withheld CPU time | 1,340 | 2,350 | 89 | 78 |
+| Embedded | 253-255 | 408, 404 | 57 | 83-84 |
+| Embedded, profile `ceph` | 253-256 | 495, 501 | 56 | 90 |
+| Embedded, profile `unknown` | 265-271 | 536, 558 | 56 | 88-90 |
+
+The limit is 275, or about 470 with one read-back. The columns are p50, p99 and the mean of the slowest 1%.
+
+| Phase | Embedded, both runs | MinIO, the run of 547 | MinIO, the run of 657 |
+|---|---|---|---|
+| Advertisement | 73, 138, 102 | 79, 163, 126 | 80, 180, 134 |
+| Validation | 3, 91, 79 | 3, 92, 85 | 3, 99, 73 |
+| Upload | 30, 43, 31 | 30, 44, 34 | 31, 51, 34 |
+| Discovery | 37, 98, 37 | 61, 106, 72 | 71, 154, 129 |
+| Upload read | 0, 46, 41 | 0, 78, 30 | 0, 73, 66 |
+| Slot wait | 28, 81, 53 | 32, 100, 100 | 27, 112, 87 |
+| Slot write | 25, 38, 26 | 24, 53, 20 | 29, 71, 52 |
+| Verdict | 38, 90, 50 | 55, 109, 91 | 58, 141, 103 |
+| Confirmation | 1, 64, 4 | 1, 24, 2 | 1, 23, 1 |
+| **Push** | 254, 408, 425 | 307, 547, 561 | 329, 657, 680 |
+| Finished on half, 90% and all of the instances | 1,624, 2,087, 2,247 | 1,569, 2,166, 2,375 | 1,600, 2,171, 2,319 |
+| The machine's idle time | 56-63% | 39% | 40% |
+
+Over all six runs on MinIO, the fastest 90% computed for 0.6% of their time, sent for 1.1%, and spent 3.8% in two PUTs inside the store. They waited for the advertisement's sync (24%), the combiner's listing (22%), the verdict (16%), two PUTs in transit (13%) and the previous slot (13%).
+
+**MinIO misses the aim of 600 ms in three of five quiet runs, and no single wait explains that.** In the two runs above, the slowest pushes all began in the first 54 ms, and four of six lost most on a cold instance.
+Their advertisement, discovery, slot wait and verdict were each 25-90 ms above those on the embedded store. Nothing was changed for speed.
+The run of 1,010 ms has 17 R, which fits a direct write that wins the first slot and causes two read-backs; its own table was not printed.
+
 ## On 47 machines
 
 These runs of 0.5.0 preceded `--breakdown`. Their phases come from the instances' logs, and the machines' use from `/proc`. Each row is one run, with the profile `aws` unless it names another, and with `--clone-generators 7`.

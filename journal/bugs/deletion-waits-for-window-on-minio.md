@@ -27,3 +27,4 @@ Two attempts on that case were built, run and reverted.
 **Cost.** On those stores, one more upload of a manifest if another write takes the slot. If the author crashes, no other instance commits its first announcement after that slot.
 
 **Since [exclusive periods](../exclusive-periods.md),** slots are as fast as on other stores. The window of one slot is gone, and both tests pass without it.
+The push still misses its first window, which now takes 4 s: `TestPushStoredBeforeTheStartOfTheCombinerCommitsInItsFirstWindow` is the expected failure.

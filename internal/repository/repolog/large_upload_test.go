@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -116,6 +118,20 @@ func TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow(t *testing.T) {
 	}
 }
 
+// A combiner in its exclusive period may close the window of the first upload. The second one must then be decided.
+func TestSlowUploadBesideOneBusyInstanceIsSentAtMostTwice(t *testing.T) {
+	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
+	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.UnknownProfile} {
+		for _, clientCount := range []int{1, 4} {
+			for _, pushInterval := range []time.Duration{testLatency, 5 * testLatency, 10 * testLatency} {
+				scenario := burstScenario{profile: profile, instanceCount: 1, clientsPerInstance: clientCount, pushInterval: pushInterval, uploadDuration: 50 * testLatency}
+				_, duration := scenario.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push})
+				assert.Less(t, duration, 3*scenario.uploadDuration, "%+v", scenario)
+			}
+		}
+	}
+}
+
 func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
 	for _, profile := range []objstore.Profile{objstore.MinIOProfile, objstore.VersityProfile, objstore.UnknownProfile} {
 		for _, operation := range []repostate.Operation{{Delete: &repostate.Delete{}}, {Unpin: &repostate.Unpin{PinIDs: []uint64{1}}}} {
@@ -129,10 +145,23 @@ func TestDeletionAtTheStartOfABurstTakesUnderFiveSeconds(t *testing.T) {
 	}
 }
 
-func TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds(t *testing.T) {
+// newLateCombinerScenario stores the upload before the busy instances start, and delays its reply until after that.
+func newLateCombinerScenario() burstScenario {
 	scenario := newBurstScenario(objstore.MinIOProfile)
 	scenario.uploadDuration, scenario.startDelay, scenario.replyDelay = 0, time.Second, 1500*time.Millisecond
+	return scenario
+}
+
+func TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds(t *testing.T) {
 	push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("slow", object.ID{}, newID("slow"))}}
-	_, duration := scenario.submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push})
+	_, duration := newLateCombinerScenario().submitOperation(t, repostate.Operation{Pack: &repostate.Pack{Size: 100}, Push: push})
 	assert.Less(t, duration, 5*time.Second)
+}
+
+func TestPushStoredBeforeTheStartOfTheCombinerCommitsInItsFirstWindow(t *testing.T) {
+	var violation error
+	if !newLateCombinerScenario().isFirstUploadDecided(t, 100) {
+		violation = errors.New("the window of the first upload has closed without a verdict")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation, "has closed without a verdict")
 }

@@ -41,6 +41,7 @@ func newServerWithKeys(t *testing.T, instance *node.Node, verificationKeys ...ed
 	revocations, err := auth.LoadRevocations(t.Context(), instance.Store, instance.Clock)
 	require.NoError(t, err)
 	git := &httpserver.GitHandler{Authenticator: auth.NewAuthenticator(verificationKeys, auth.ScopeAdmin), Revocations: revocations, Repositories: instance.Repositories}
+	git.UploadPack = instance.UploadPack
 	git.ReceivePack, git.LFS = instance.ReceivePack, lfs.NewHandler(lfs.Options{Store: instance.Store, MaxObjectSize: 1 << 20, WriteRates: instance.Ingester.GetRateLimiter()})
 	apiOptions := api.Options{Authenticator: git.Authenticator, Revocations: revocations, Repositories: instance.Repositories, MaxRequestSize: 1 << 20}
 	apiOptions.Admin, apiOptions.Ingester, apiOptions.Merger = instance.Admin, instance.Ingester, instance.Merger
