@@ -83,7 +83,7 @@ This review is model-labelled. Each fault had a failing test first.
 
 | Fault | Rule |
 |---|---|
-| A repair read back neither its own slots nor the one that it followed. Beside direct writes on a store that ignores every condition, 10 of 60 seeds lost an acknowledged push or left a detached slot. None failed beside a combiner. | `logguard.ReadBackSlot` precedes an append, and `CreateFinalSlot` follows it with another. All 120 seeds pass. |
+| A repair read back neither its own slots nor the one that it followed. Beside direct writes on a store that ignores every condition, 9 of 60 seeds lost an acknowledged push or left a detached slot. None failed beside a combiner. | `logguard.ReadBackSlot` precedes an append, and `CreateFinalSlot` follows it with another. All 120 seeds pass. |
 | An erasure followed a slot that a push had overwritten, and erased that push | The same |
 | Advertisements without a push wrote empty slots without bound: 30 for 15 cold instances. A repair allowed for 5, and for none after a direct write, so an event consumer could miss its reset. | A slot states the number of consecutive empty ones. No claim or renewal exceeds `MaxEmptySlotCount`, and a repair always allows for that. A burst after three unused claims therefore gets none. |
 | An advertisement, such as that of `git push --dry-run`, wrote a slot of version 4 to a log of version 3 | It claims only an active repository whose log has version 4 |
@@ -97,3 +97,4 @@ The empty slot before a large one is counted, but never refused. A restore copie
 |---|---|
 | `TestSlowUploadBesideOneBusyInstanceCommitsInItsFirstWindow`: 4 or 8 slots instead of 2.5 s | **Weaker.** One of the 12 former cases now misses its first window. It takes 5.2 s instead of 6.7 s, and all others are faster too. `TestSlowUploadBesideOneBusyInstanceIsSentAtMostTwice` has the former workload. |
 | `TestPushStoredBeforeTheStartOfTheCombinerTakesUnderFiveSeconds` | Stricter, but its known issue remains, and has an expected failure again |
+| `commitload` allows for empty slots | As strict without periods, where the limit stays 0. With them, bursts have 1 against a limit of 2, and MinIO at 2 pushes a second has 120 against 160. |

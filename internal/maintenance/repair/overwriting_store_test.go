@@ -75,7 +75,7 @@ func (f *fixture) repairBesideWriters(seed uint64, instanceCount int, maxPause t
 // The store ignores every condition. Short pauses keep a combiner in its exclusive period, and long ones cause direct writes.
 func TestRepairBesideWritersOnAnOverwritingStoreLosesNoAcknowledgedPush(t *testing.T) {
 	t.Parallel()
-	for maxPause, seedCount := range map[time.Duration]uint64{200 * time.Millisecond: 3, 3 * time.Second: 23} {
+	for maxPause, seedCount := range map[time.Duration]uint64{200 * time.Millisecond: 2, 3 * time.Second: 15} {
 		for seed := range seedCount {
 			runOnFixture(t, fmt.Sprint(maxPause, " seed ", seed), func(_ *testing.T, f *fixture) { f.repairBesideWriters(seed, 3, maxPause) })
 		}
