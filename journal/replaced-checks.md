@@ -408,3 +408,7 @@ This reading is model-labelled, and covers the [table of that change](merge-keys
 | `TestUnrelatedLFSObjectOfAForkCostsNoWalkOfTheTree` has no key | Needed: a copy no longer resolves its sources, so the measured call would do nothing. With the walk restored it allocates 7.0 MB, against a limit of 2.2. The failure at 22.5 MB was no cost of keys: the test ran in parallel, and measures the whole process. | |
 | `TestQueuedMergeOfAPurgedBranchIsRejected` purges at the check of the credential | As strict: the purge still falls between the resolution and the batch, and the assertions are the same | |
 | The fixture writer no longer requires `first-merge/` | Needed, but **loosened:** it wrote nothing in its place | It writes a revert, and requires a `merge_answer` |
+
+## Exclusive periods
+
+[Their entry](exclusive-periods.md#second-reading) has the verdicts on three replaced checks, one of which was weaker. They outdate none of the 31 reproduction scripts of the log, repair and the stores that were run.
