@@ -131,7 +131,7 @@ func (h *prunedHistory) crossPruning(actionIndex int, name, freeName reponame.Na
 	require.NotEmpty(h.t, maintenancetest.ListKeys(h.t, h.source, keys.GetDerivedKey(name, keys.ReferenceList, "")), "the pruning is partial")
 	if crashes {
 		cancel()
-		_ = <-done // The cancellation is the crash.
+		h.t.Log("result of the canceled sweep:", <-done)
 		sweeper.Stop()
 	}
 	action.run(h.attachmentHistory, name, freeName)

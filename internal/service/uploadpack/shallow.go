@@ -66,6 +66,9 @@ func (f *fetch) explainPrunedUnshallow(ctx context.Context, packErr error) error
 	if !errors.Is(packErr, odb.ErrNotFound) || len(unshallow) == 0 {
 		return packErr
 	}
+	if f.cursor = f.repo.Log.NewCursor(); f.refreshState(ctx) != nil { // A plan that is being written moves only its own view.
+		return packErr
+	}
 	if present, err := f.keepPresentObjects(ctx, unshallow); err != nil || len(present) == len(unshallow) {
 		return packErr
 	}
