@@ -45,6 +45,7 @@ Each slot states the median of its writer's last 15 small reads. An instance com
 | How does it recover without traffic? | Each health check starts a probe of three reads, at most every 1.5 s, and the status expires after 5 minutes | A short expiry, which exposes clients again each time |
 | Who runs its pack merges? | A flag in its upload passes them to another uploader of the slot, or else to the slot's writer | Declining alone: the takeover comes after 64 slots |
 | Who builds its batch of API merges? | Its request sorts 3 s later in the queue, and it waits 1.5 s for another call | Waiting alone: the next call would wait for the oldest request |
+| Who sweeps? | It joins in the last tenth of the interval, when others have usually claimed every page | Not joining: no other instance may run sweeps |
 | The combiner's role | No change: the followers' timeout removes a combiner with 4 or 10 times the latency | |
 
 In virtual time, a cold instance with 4, 10 and 30 times the latency was slow after 2.0, 2.9 and 4.4 s of traffic, before the rule on later reads. An API merge behind the request of a slow instance took 0.8 s, against 2.3 s.
@@ -91,6 +92,5 @@ The request of a slow instance stays mergeable for 63 s instead of 60. The manua
 - The only writer of a repository has nothing to compare with. Only the balancer could compare it with instances that share no log.
 - Without a balancer that avoids them, 27% of the pushes meet a slow instance.
 - A slow instance still refreshes the tree cache after its own updates of the default branch, and builds the merge queue's candidates after its own slots. No request waits for a refresh, and a build holds no claim: the writer of the next slot builds too.
-- It also takes its share of the sweeps.
 - In a region whose instances are all slow, each batch of API merges starts 1.5 s late.
 - We did not trace the additional PUTs in the first table. Hedges and expired windows are the candidates.

@@ -169,6 +169,7 @@ func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *
 		_ = n.Ingester.FenceWithdrawnSources(ctx, repo, state, updates) // No client awaits an expiry.
 	}
 	options.AdvanceQueues = func(ctx context.Context, repo *repository.Repository) error { return n.Queues.AdvanceQueues(ctx, repo) }
+	options.IsSlow = n.Logs.IsSlow
 	return maintenance.New(options)
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	FenceWithdrawnSources func(context.Context, *repository.Repository, *repostate.State, []repostate.RefUpdate)
 	// AdvanceQueues, if not nil, carries out the pending steps of a repository's merge queues.
 	AdvanceQueues func(context.Context, *repository.Repository) error
+	// IsSlow, if not nil, reports whether the process should leave shared work to others.
+	IsSlow func() bool
 	// Clock decides which periods have passed. Nil selects the system clock.
 	Clock  *objstore.Clock
 	Logger *slog.Logger

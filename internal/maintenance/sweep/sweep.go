@@ -49,6 +49,10 @@ func (s *Sweeper) RunSweeps(ctx context.Context, policy job.Policy, interval tim
 	}
 	for delay := interval/2 + rand.N(interval); ctxtime.Sleep(ctx, delay); {
 		nextStart := s.Clock.ReadTime().Truncate(interval).Add(interval)
+		// A slow instance joins last, so it gets a page only if no other has joined or the sweep is overdue.
+		if s.IsSlow != nil && s.IsSlow() && !ctxtime.Sleep(ctx, min(nextStart.Sub(s.Clock.ReadTime()), interval)-interval/10) {
+			return
+		}
 		s.LogFailure(ctx, "sweep failed", "", s.Sweep(ctx, policy, interval))
 		// The last tenth of the interval is left for a late timer. A step of the clock delays the next sweep by at most one interval.
 		delay = min(nextStart.Sub(s.Clock.ReadTime()), interval) + rand.N(interval-interval/10)
