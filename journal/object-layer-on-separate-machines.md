@@ -157,3 +157,7 @@ Every machine derives its steps from the same absolute times. [Development](../d
 3. Start the generators with `--start-at` 25 s ahead for a burst, 130 s at scale 0.4, and 190 s at scale 1. Only generator 0 gets `--monitor-url`, `--breakdown` and `--trace-after`.
 4. The set-up of `mixed` runs without latency and sweeps. 9 s before the start, set the proxies' latency, read the repository's pack through each front end, and restart the instances with empty caches.
 5. Allow three minutes for the final check of `mixed`. Two were too few.
+
+## The cold main job on the same machines
+
+Is the current build slower than `5930b0b7` in the cold main job, or were the second cluster's front ends? Both run alternately, four times each, on 49 machines.
