@@ -105,7 +105,7 @@ Commit `d56d9301`, on 61-72 machines, for 271 core-hours. [docs/scale.md](../doc
 | The slowest 1% | 2 cold, 1 slow machine | 3 slow machines | 30 slow machines | 8 of 9 slow machines | 9 of 16 slow machines | 13 of 19 waited for others |
 
 - **The cold main job got worse:** 1.6-1.7 times the warm p99, against 0.95-1.15 on the first cluster, for the same 5.1 GB. The smaller cold reads came in between, but the front ends also lost 25-30% of their CPU time, against 15% in the first cold run there.
-  The two builds did not run on the same machines, so this does not show which was the cause. A third cold run missed its start time.
+  [A comparison on the same machines](#the-cold-main-job-on-the-same-machines) points to the machines. A third cold run missed its start time.
 - **Balancing the store requests contains a slow front end.** One lost 59% of its CPU time during the small pushes, and had an R of 86. In the first cluster, one that lost 60% had 236. Their p99 of 875 against 3,910 is probably that gain, and not the server's.
   The local HAProxy adds a hop that R omits. A slow shard cannot be avoided: one lost 50% through most of the random run.
 - **Small pushes wait for the paced log.** Their 606 ms at p50 are 9 R, of which the sync, the discovery and the slot wait are nearly two thirds. [Less pacing](high-rates.md) would exceed the quota of the log's prefix.
@@ -136,6 +136,19 @@ In a profile of the third minute, **11% of the CPU time was the estimate of ever
 The phase `other` had a p99 of 640-940 ms in the advertisements of all classes of repository, which fits a wait for that mutex. The size of a small unused repository is now cached: with 4,096 of them, one call takes 0.1 ms instead of 12.
 That change was not run on separate machines.
 
+## The cold main job on the same machines
+
+Is the current build slower than `5930b0b7` in the cold main job, or were the second cluster's front ends? Both run alternately, four times each, on 49 machines.
+It took 45 core-hours: 25 machines of instances, 12 front ends, 3 shards and 9 generators. Their hosts withheld only 2-4% of the instances' and front ends' CPU time. No operation failed.
+
+| Build; positions in the order of runs | R | Push p50 | Push p99 | Validation p99 | Depth-1 clone p99 | GB read |
+|---|---|---|---|---|---|---|
+| `5930b0b7`; 1, 4, 5, 8 | 59-61 | 305, 288, 290, 292 | 518, 464, 491, 535 | 175, 149, 183, 196 | 725, 578, 577, 648 | 4.9-5.1 |
+| `9da76842`; 2, 3, 6, 7 | **65**, 59-61 | 356, 310, 290, 290 | **711**, 458, 474, 454 | **360**, 164, 165, 162 | 968, 657, 639, 615 | 4.9-5.1 |
+
+The medians of the p99 are 505 and 466, so the second cluster's figures were probably those of its machines. The gain is within the spread.
+The run with 711 is unexplained, and the three cold runs of the newer code with an R of 65 or more all exceeded 700. The older code had no such run, so a weakness beside slow front ends is not excluded.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
@@ -157,7 +170,3 @@ Every machine derives its steps from the same absolute times. [Development](../d
 3. Start the generators with `--start-at` 25 s ahead for a burst, 130 s at scale 0.4, and 190 s at scale 1. Only generator 0 gets `--monitor-url`, `--breakdown` and `--trace-after`.
 4. The set-up of `mixed` runs without latency and sweeps. 9 s before the start, set the proxies' latency, read the repository's pack through each front end, and restart the instances with empty caches.
 5. Allow three minutes for the final check of `mixed`. Two were too few.
-
-## The cold main job on the same machines
-
-Is the current build slower than `5930b0b7` in the cold main job, or were the second cluster's front ends? Both run alternately, four times each, on 49 machines.
