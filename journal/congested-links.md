@@ -83,6 +83,7 @@ The advertisement takes 1 R, so with the patch the first push to every repositor
 
 The two slots for the loads of clones are shared by all repositories, and a load held one until it ended. Two stalled loads thus blocked all clones that had queued behind them, for up to the timeout of a load.
 A load of a throttled repository now leaves its slot, as it does the other shared ones, and a waiting clone checks twice a second whether it must still yield.
+That costs pushes nothing: `burst-clones --instance-bandwidth 10 --seed 1` on 32 idle cores had a push p99 of 980, 854 and 1,020 ms at `f8553ddb`, and 920, 896 and 862 at `516b746d`.
 
 ## What remains
 
