@@ -92,15 +92,15 @@ func (m *model) checkQueuePush(current *version, operation *repostate.Operation)
 	if operation.QueueChange == nil {
 		return
 	}
-	if expectedID := m.checkOutcomes(current, operation.QueueChange.Ended); branchID != expectedID {
+	if expectedID := m.checkOutcomes(current, operation.QueueChange); branchID != expectedID {
 		m.reportViolation(checkMergeQueue, "a step moves %s to %s, expected %s", defaultBranch, branchID, expectedID)
 	}
 }
 
-// checkOutcomes returns the value that defaultBranch must have after outcomes. Only a cancellation may end an entry before the preceding ones.
-func (m *model) checkOutcomes(current *version, outcomes []repostate.QueueStatus) object.ID {
+// checkOutcomes returns the value that defaultBranch must have after change. Only a cancellation may end an entry before the preceding ones.
+func (m *model) checkOutcomes(current *version, change *repostate.QueueChange) object.ID {
 	queue, branchID := current.queue, current.refs[defaultBranch]
-	for index, outcome := range outcomes {
+	for index, outcome := range change.Ended {
 		m.incrementCount("entry: " + outcome.State.String())
 		build, isTimeout := queue.statuses[outcome.ID], outcome.State == repostate.EntryFailed && strings.HasPrefix(outcome.Reason, "timed out")
 		var fault string

@@ -101,7 +101,7 @@ func (c *client) addEntry(ctx context.Context, revision string, method repostate
 	if method != repostate.ByRevert && c.random.IntN(2) == 0 {
 		addition.AuthorizeDeletion = func(string) error { return nil }
 	}
-	c.sendQueueRequest(ctx, fmt.Sprintf("queue %s by %v", revision, method), "push", func(ctx context.Context, server *instance) error {
+	c.sendQueueRequest(ctx, fmt.Sprintf("queue %s by %v", revision, method), "push", []string{defaultBranch}, func(ctx context.Context, server *instance) error {
 		repo := server.Repositories.Open(c.repository)
 		addition.Sources = []merge.Source{{Repository: repo, Revision: revision}}
 		_, err := server.Queues.AddEntry(ctx, repo, addition)
@@ -109,9 +109,12 @@ func (c *client) addEntry(ctx context.Context, revision string, method repostate
 	})
 }
 
-// sendQueueRequest runs a call whose success means that the log has accepted an operation of kind.
-func (c *client) sendQueueRequest(ctx context.Context, description, kind string, serve func(context.Context, *instance) error) {
+// sendQueueRequest runs a call whose success means that the log has accepted an operation of kind. A change of refNames may refuse it as late.
+func (c *client) sendQueueRequest(ctx context.Context, description, kind string, refNames []string, serve func(context.Context, *instance) error) {
 	request := c.sendRequest(ctx, description, serve)
+	for _, name := range refNames {
+		request.hasUnseenConflict = request.hasUnseenConflict || c.hasUnseenConflict(request.arrival, newRefRule(repostate.RefUpdate{Name: name}), c.repository)
+	}
 	c.checkWrite(request, kind, cmp.Or(getRejection(request.err), merge.GetRefusal(request.err)))
 }
 
@@ -139,7 +142,7 @@ func (c *client) testCandidates(ctx context.Context) {
 }
 
 func (c *client) reportCheck(ctx context.Context, commitID object.ID, name string, state repostate.CheckState) {
-	c.sendQueueRequest(ctx, fmt.Sprintf("report %s of %.8s as %s", name, commitID, state), "check", func(ctx context.Context, server *instance) error {
+	c.sendQueueRequest(ctx, fmt.Sprintf("report %s of %.8s as %s", name, commitID, state), "check", nil, func(ctx context.Context, server *instance) error {
 		check := logevent.Check{Commit: commitID.String(), Name: name, State: state.String()}
 		_, err := checks.Report(ctx, server.Repositories.Open(c.repository), commit.Request{Actor: c.actor}, check)
 		return err

@@ -7,7 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// QueueChange is one step of the queue of the branch Ref. Exactly one of the other fields is set. It
+// QueueChange is one step of the queue of the branch Ref. Exactly one of Added, Built and Ended is set. It
 // accompanies a Push, which must have the updates of ListQueueUpdates, so that every reader of ref updates sees those.
 type QueueChange struct {
 	Ref   string      `cbor:"1,keyasint"`
@@ -16,6 +16,8 @@ type QueueChange struct {
 	Built []QueueStatus `cbor:"3,keyasint,omitempty"`
 	// Ended holds a prefix of QueuePlan.Ended, or the timeout of the first entry, or the cancellations of any entries.
 	Ended []QueueStatus `cbor:"4,keyasint,omitempty"`
+	// IsTimeout tells the timeout in Ended from a failed check, which counts only while it is the last report.
+	IsTimeout bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ListStatuses returns the new status of each entry that c changes.
@@ -78,7 +80,7 @@ func (s *State) checkQueueChange(operation *Operation) Verdict {
 		verdict = reject(Invalid, "a step of a merge queue must either add, build or end entries")
 	case change.Added != nil:
 		verdict = s.checkAddition(&plan, operation)
-	case len(change.Built) > 0 && !plan.allowsBuilds(change.Built), len(change.Ended) > 0 && !plan.allowsOutcomes(change.Ended):
+	case len(change.Built) > 0 && !plan.allowsBuilds(change.Built), len(change.Ended) > 0 && !plan.allowsOutcomes(change):
 		verdict = reject(Superseded, "the merge queue has changed during the request")
 	}
 	if verdict.IsAccepted() && !hasQueueUpdates(updates, plan.ListQueueUpdates(change), change.Ref) {
@@ -134,7 +136,8 @@ func (p *QueuePlan) allowsBuilds(builds []QueueStatus) bool {
 	return true
 }
 
-func (p *QueuePlan) allowsOutcomes(outcomes []QueueStatus) bool {
+func (p *QueuePlan) allowsOutcomes(change *QueueChange) bool {
+	outcomes := change.Ended
 	isSame := func(left, right QueueStatus) bool {
 		return left.ID == right.ID && left.State == right.State && left.Candidate == right.Candidate
 	}
@@ -142,7 +145,7 @@ func (p *QueuePlan) allowsOutcomes(outcomes []QueueStatus) bool {
 		return true
 	}
 	// The author's clock decides a timeout. It loses to every result that the log has accepted.
-	if len(outcomes) == 1 && len(p.Entries) > 0 && len(p.Ended) == 0 && isSame(outcomes[0], p.Entries[0].NewEnded(EntryFailed, "")) {
+	if change.IsTimeout && len(outcomes) == 1 && len(p.Entries) > 0 && len(p.Ended) == 0 && isSame(outcomes[0], p.Entries[0].NewEnded(EntryFailed, "")) {
 		return true
 	}
 	entriesByID := p.mapEntries()

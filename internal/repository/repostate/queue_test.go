@@ -147,6 +147,16 @@ func TestFailureAndConflictCountOnlyAfterThePrecedingCandidatesHavePassed(t *tes
 	require.Equal(t, 1, m.state.Refs.Len())
 }
 
+func TestDelayedFailureDoesNotCountOnceItsCheckRunsAgain(t *testing.T) {
+	m := newQueueMachine(t)
+	m.addEntries(11)
+	m.accept(m.newBuild(21), "")
+	m.accept(newReport(newID(21), "ci", CheckFailure), "")
+	delayed := m.newEnding()
+	m.accept(newReport(newID(21), "ci", CheckPending), "")
+	require.Equal(t, Superseded, m.run(delayed))
+}
+
 func TestLogRejectsOutdatedSteps(t *testing.T) {
 	for name, intervene := range map[string]func(*machine){
 		"the same landing":    func(m *machine) { m.accept(m.newEnding(), "") },
@@ -163,7 +173,7 @@ func TestLogRejectsOutdatedSteps(t *testing.T) {
 		duplicateBuild := m.newBuild(31, 32)
 		m.accept(m.newBuild(21, 22), "")
 		assert.Equal(t, Superseded, m.run(duplicateBuild))
-		timeout := m.newQueueStep(QueueChange{Ended: []QueueStatus{m.planQueue().Entries[0].NewEnded(EntryFailed, "timed out")}})
+		timeout := m.newQueueStep(QueueChange{Ended: []QueueStatus{m.planQueue().Entries[0].NewEnded(EntryFailed, "timed out")}, IsTimeout: true})
 		m.passChecks(21, 22)
 		assert.Equal(t, Superseded, m.run(timeout))
 		landing := m.newEnding()

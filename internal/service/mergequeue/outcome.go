@@ -28,7 +28,8 @@ func commitOutcomes(ctx context.Context, s *step) error {
 	if s.getTimeUntilTimeout() > 0 {
 		return err
 	}
-	return errors.Join(err, s.commitEnded(ctx, outcome))
+	_, timeoutErr := s.branch.CommitPush(ctx, s.newPush(repostate.QueueChange{Ended: []repostate.QueueStatus{outcome}, IsTimeout: true}))
+	return errors.Join(err, timeoutErr)
 }
 
 // commitLanding commits ended, a prefix of the plan's outcomes. If one of the merged entries must not land, it cancels those instead.
