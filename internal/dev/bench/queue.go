@@ -63,6 +63,9 @@ func (w *Queue) Run(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
+	if w.Kill > 0 { // The balancer avoids the killed instances.
+		f.client = f.client.WithURL(h.cluster.GetEndpoints().BalancerURL)
+	}
 	mergedPaths := history.listMergedPaths()
 	run.AddMetric("landings", float64(len(mergedPaths))/elapsed.Seconds(), "/s")
 	run.AddMetric("values of the branch, each tested", float64(history.updateCount), "")
