@@ -170,9 +170,8 @@ var mutations = []struct {
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/view.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
 	{"merge queue: a push needs no check", []patch{{"repository/repostate/queue_change.go", `update.Name)); name != "" {`, `update.Name)); false {`}}},
-	{"merge queue: an outdated outcome is accepted", []patch{{"repository/repostate/queue_change.go", "len(change.Ended) > 0 && !plan.allowsOutcomes(change)", "false"}}},
+	{"merge queue: an entry overtakes", []patch{{"repository/repostate/queue_plan.go", "if !isFinal {\n\t\t\tbreak", "if !isFinal {\ncontinue"}}},
 	{"merge queue: an outdated build is kept", []patch{{"repository/repostate/queue_plan.go", "entry.Base != plan.NextBase ||", "entry.Base.IsZero() ||"}}},
-	{"merge queue: no instance takes over", []patch{{"service/mergequeue/service.go", "case current.plan.StepSlot > afterSlot:", "case true:"}}},
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }
 

@@ -202,9 +202,12 @@ func (c *client) passCandidates(ctx context.Context) {
 		return err
 	}), checkErrorHasCause)
 	for _, status := range c.listOpenEntries() {
-		for index := 0; index < len(requiredCheckNames) && !status.Candidate.IsZero(); index++ {
+		if queue := c.getLatest().queue; status.Candidate.IsZero() || queue.hasPassed(status.Candidate) && !queue.mayHaveExpiredChecks {
+			continue // Another report would start the steps that a takeover must.
+		}
+		for _, name := range requiredCheckNames {
 			c.startOperation(ctx, c.repository, func(reporter *client, ctx context.Context) {
-				reporter.reportCheck(ctx, status.Candidate, requiredCheckNames[index], repostate.CheckSuccess)
+				reporter.reportCheck(ctx, status.Candidate, name, repostate.CheckSuccess)
 			})
 		}
 	}
