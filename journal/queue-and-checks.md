@@ -39,6 +39,8 @@ request until the event arrives. In brackets it ends at the time of the slot, wh
 | First version, 200 instances, three runs | 17.4, 19.8, 19.9 | 10.1, 1.46, 1.50 | 7.3, 14.1, 13.3 |
 | The same, with 40 instances killed | 20.8 | 1.37 (1.00) | 13.6 (13.0) |
 | A check remembers its requests, 200 instances, two runs on a busy machine | 23.7, 24.3 | 1.31 (0.92), 1.47 (1.02) | 1.53 (0.95), 1.49 (0.95) |
+| After the review below, two runs on a quiet machine | 24.7, 25.3 | 1.31 (0.93), 1.45 (0.94) | 1.32 (0.90), 1.08 (0.87) |
+| The same, with 40 instances killed, none of them a current combiner | 26.5, 23.2 | 1.39 (1.06), 1.50 (1.19) | 1.57 (1.01), 1.60 (0.94) |
 
 The benchmark sends an idempotency key with each call. Once 64 keyed reports had displaced the receipts, every instance searched the slots that it had skipped for an
 earlier copy, and those searches took up to 15 s. Each check now holds the fingerprints of its last requests, as a ref does: 245 slot reads became fewer than 10.
@@ -49,3 +51,21 @@ Each failure costs a rebuild, 0.5 s for 300 entries, and another run of CI, so a
 
 A landing that failed for a damaged fork first stopped the queue for good, because an entry that has passed has no timeout. A landing now halves its batch as a build does,
 and an entry that cannot land is canceled at the timeout.
+
+## Review
+
+A model-labelled review tried about 40 ways to move a branch with stock git, curl and the commands, and added the queue to the simulation. No write gave the branch a value without its checks. It found these faults:
+
+| Fault | Fix |
+|---|---|
+| After a failed fetch, the guide's CI tested the previous checkout, and reported that result | It skips the candidate |
+| The log took a delayed failure for a timeout, and ended an entry whose check was `pending` again (simulation) | A step says that it is a timeout |
+| A step could have the plan of a later state than its objects and sources (simulation) | It opens the branch on the state of its plan |
+| A deleted repository or a pruned candidate was logged as a fault and retried (simulation), while a rejection without a later slot was ignored, and a cancellation repeated it for ever | `step.isLostRace` requires the change that explains the rejection |
+| `repo rename` and `repo set-rule` exited before the steps that they had made due | Every command advances the queues of its writes when it closes |
+| Recent uploads moved the due marker by up to two grace periods, so only the first sweep covered a crash | No alignment while an entry is open. A cold sweep of 300 entries costs 612 GETs, and a busy repository is collected in each sweep anyway. |
+| A report in flight could replace a newer failure that had been evicted | It is stale if the checks' horizon has passed its observed slot |
+| An import of a mirror copied the refs of open entries | It skips them |
+
+Two properties stay. A direct push of a commit that has passed is allowed, since the commit is tested, and it lands no entry twice. A keyed report that is retried after the eviction of its check applies again:
+remembering it would take a search of the slots, or 30 records a second at the target. That cannot affect a candidate, whose checks are never evicted.
