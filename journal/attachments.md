@@ -51,7 +51,7 @@ and ordinary source files would cost a dependent read.
 
 ## Checks
 
-An exhaustive model of collection, with zero grace and a pause at any step, gained merges with pointers, the read of the lists as a step of its own, and a repair. Its 1.3 million states are safe.
+An [exhaustive model](attachments-model.py) of collection, with zero grace and a pause at any step, gained merges with pointers, the read of the lists as a step of its own, and a repair. Its 1.3 million states are safe.
 It loses data without each of these: protecting attachments, listing those that a merge passes on, taking the lists from the state after the fence, keeping the range of a deleted owner,
 requiring live inputs, and copying attachments in a repair.
 
