@@ -25,7 +25,7 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 		}
 	}
 	effective := slices.DeleteFunc(slices.Concat(t.candidates, t.recorded), func(c *candidate) bool {
-		return !c.isRecorded() && !result.isAccepted(c) && c.Operation.Refusal == nil
+		return !c.isRecorded() && !result.isAccepted(c) && !c.isAnswerOnly()
 	})
 	for _, c := range t.candidates {
 		switch {
@@ -40,6 +40,11 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 	}
 	slots = slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return isChecked[slot] })
 	return append(uploadIDs, t.listUnorderedCondemnations(result)...), append(slots, t.listSlotsWithUnprovenFence(result, isChecked)...)
+}
+
+// isAnswerOnly reports whether c only answers a request. A lost slot may have accepted it and rejected a copy of the request, whatever the rebuilt order.
+func (c *candidate) isAnswerOnly() bool {
+	return c.Operation.Refusal != nil || c.Operation.MergeAnswer != nil && c.Operation.Push == nil
 }
 
 // listSlotsWithUnprovenFence returns the slots in which the search added a fence, except those that alone explain a checkpoint's floor.

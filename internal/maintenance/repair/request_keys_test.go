@@ -1,8 +1,12 @@
 package repair_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -24,12 +28,29 @@ func (r *randomLog) generateKeyedOperation() repostate.Operation {
 	return r.generateOperation()
 }
 
+func repairRandomKeyedLog(t *testing.T, seed uint64) (result string) {
+	r := newRandomLog(t, rand.NewPCG(seed, 0))
+	r.hasDigests = seed%2 == 0
+	r.commitToBranches("main")
+	r.states, r.generate = append(r.states, r.state), (*randomLog).generateKeyedOperation
+	return r.loseAndRepairSlots()
+}
+
 func TestRepairOfRandomLogsWithKeyedMergesAgreesWithTheOriginalSlots(t *testing.T) {
-	repairRandomLogs(t, 750, func(t *testing.T, seed uint64) string {
-		r := newRandomLog(t, rand.NewPCG(seed, 0))
-		r.hasDigests = seed%2 == 0
-		r.commitToBranches("main")
-		r.states, r.generate = append(r.states, r.state), (*randomLog).generateKeyedOperation
-		return r.loseAndRepairSlots()
-	})
+	repairRandomLogs(t, 750, repairRandomKeyedLog)
+}
+
+// In each of these logs without digests, the search accepts a keyed merge that a lost slot has rejected.
+func TestRepairReportsAKeyedMergeThatItsKeyMayHaveRejected(t *testing.T) {
+	for cause, seeds := range map[string][]uint64{
+		"accepted operation with the key": {2661, 3363},
+		"rejected answer with the key":    {5725, 7927, 12321},
+		"expiry of keys":                  {1861, 6997},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(cause, ", seed ", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { assert.Equal(t, "ambiguous", repairRandomKeyedLog(t, seed)) })
+			})
+		}
+	}
 }
