@@ -60,10 +60,12 @@ type entry struct {
 	// cachedSize is 0 unless the repository is small and unused. Each load of refs sums all entries under
 	// the Manager's mutex, and estimating thousands of small ones would block Open for tens of milliseconds.
 	cachedSize int64
+	// cachedAdmissionCount is StateAccount.admissionCount before the estimate of cachedSize. A request may be admitted long after its Open.
+	cachedAdmissionCount uint64
 }
 
 func (e *entry) estimateSize() int64 {
-	if e.cachedSize > 0 {
+	if e.cachedSize > 0 && e.cachedAdmissionCount == e.repository.Account.admissionCount.Load() {
 		return e.cachedSize
 	}
 	return e.repository.estimateSize()
@@ -74,7 +76,9 @@ func (e *entry) refreshCachedSize() {
 	if e.idleTrimCount%sizeRefreshPeriod != 1 {
 		return
 	}
-	if e.cachedSize = e.repository.estimateSize(); e.cachedSize > maxCachedSize || e.repository.Account.countRequests() > 0 {
+	e.cachedAdmissionCount = e.repository.Account.admissionCount.Load()
+	isInUse := e.repository.Account.countRequests() > 0 // It precedes the estimate, which then covers each request that has ended.
+	if e.cachedSize = e.repository.estimateSize(); e.cachedSize > maxCachedSize || isInUse {
 		e.cachedSize = 0
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -94,6 +95,42 @@ func TestSizeOfAnUnusedRepositoryIsRefreshedOnlyByOpenOrAfterAPeriod(t *testing.
 			time.Sleep(time.Second) // The write has background tasks.
 		})
 	}
+}
+
+// AdmitRead waits for the store's capacity before it counts the request, so several trims may follow the request's Open.
+func TestStateOfARequestThatIsAdmittedLongAfterOpenIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := admission.PoolOptions{Capacity: 1 << 30}
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.States: pool, admission.Refs: pool}})
+		const repositoryCount, memoryLimit = 16, 512 << 10
+		logs := repolog.NewClient(objstore.NewMemory(), repolog.Options{MaxInlineRefCount: 100})
+		defer logs.Close()
+		manager := NewManager(logs, nil, Options{MemoryLimit: memoryLimit, IdleTimeout: trimsPerIdleTimeout * time.Second})
+		defer manager.Close()
+		var repositories []*Repository
+		for index := range repositoryCount {
+			createWithRefTable(t, logs.Open(reponame.Name(fmt.Sprint("acme/", index))), 2000, "refs/heads/0")
+		}
+		for index := range repositoryCount {
+			repositories = append(repositories, manager.Open(reponame.Name(fmt.Sprint("acme/", index))))
+		}
+		time.Sleep(2500 * time.Millisecond)
+		for _, repo := range repositories {
+			release, err := repo.Account.AdmitRead(budget.NewContext(t.Context(), string(repo.Name), admission.High))
+			require.NoError(t, err)
+			countAllRefs(t, repo)
+			release()
+		}
+		time.Sleep(time.Second)
+
+		var byteCount int64
+		manager.mutex.Lock()
+		defer manager.mutex.Unlock()
+		for _, cached := range manager.entries {
+			byteCount += cached.repository.estimateSize()
+		}
+		assert.LessOrEqual(t, byteCount, int64(memoryLimit))
+	})
 }
 
 func BenchmarkEvictExcessStatesBesideUnusedRepositories(b *testing.B) {

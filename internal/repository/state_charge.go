@@ -3,6 +3,7 @@ package repository
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -40,6 +41,8 @@ type StateAccount struct {
 	log  *repolog.Log
 	// evictExcessStates is Manager.evictExcessStates.
 	evictExcessStates func()
+	// admissionCount is the number of requests that have been counted. It changes only under mutex.
+	admissionCount atomic.Uint64
 
 	mutex sync.Mutex
 	// charge is nil while no request runs.
@@ -124,6 +127,7 @@ func (a *StateAccount) openCharge(ctx context.Context) (_ *stateCharge, release 
 	}
 	charge, shrinkCount := a.charge, a.charge.shrinkCount
 	charge.requestCount++
+	a.admissionCount.Add(1)
 	return charge, func() { a.closeCharge(charge, shrinkCount) }
 }
 
