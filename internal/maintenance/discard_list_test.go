@@ -13,8 +13,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -142,5 +144,46 @@ func TestDiscardListRetainsAValueOnlyForTheRetentionPeriod(t *testing.T) {
 
 			assert.Equal(t, isExpired, !c.HasObject(project, retainedCommit.BlobID))
 		}
+	})
+}
+
+// The hash of the list's last slot is unchanged, although the repair adds a deletion to an earlier slot.
+func TestPruningIgnoresADiscardListThatPrecedesARepair(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		deletedCommit, otherStore := maintenancetest.NewCommit("deleted in the replacement", baseCommit), objstore.NewMemory()
+		copyKeys := func(source, destination objstore.Store, storeKeys ...string) {
+			for _, key := range storeKeys {
+				content, err := source.Get(t.Context(), key, objstore.Range{})
+				require.NoError(t, err)
+				require.NoError(t, destination.Put(t.Context(), key, objstore.NewBody(content)))
+			}
+		}
+		c.Push(project, "replaced", noCommit, deletedCommit)
+		pushAndDeleteBranch(c, topicCommit)
+		time.Sleep(pruningDelay)
+		copyKeys(c.store, otherStore, c.listKeys("")...)
+		replacement := maintenancetest.StartInstance(t, otherStore).Push(project, "replaced", deletedCommit, noCommit)
+		pushRecentBranches(c, project, "recent")
+		for index := range shortLogLength / 2 {
+			branch := fmt.Sprint("refs/heads/agent-", index)
+			c.Submit(project, repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: branch, New: baseCommit.ID}}}})
+			c.Submit(project, repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: branch, Old: baseCommit.ID}}}})
+		}
+		c.crashBeforeCondemn()
+		require.Len(t, c.listDiscardLists(), 1)
+		copyKeys(otherStore, c.store, replacement.UploadKey, keys.GetSlotKey(project, replacement.Slot))
+		logs := repolog.NewClient(c.store, repolog.Options{})
+		defer logs.Close()
+		plan, err := repair.NewPlan(t.Context(), c.store, logs, project, nil)
+		require.NoError(t, err)
+		require.NoError(t, plan.Execute(t.Context()))
+		_, exists := c.startInstance().Sync(project).MustViewRefs().Get("refs/heads/replaced")
+		require.False(t, exists)
+
+		c.prunePartially(project)
+
+		assert.False(t, c.startInstance().HasObject(project, topicCommit.BlobID))
+		assert.True(t, c.startInstance().HasObject(project, deletedCommit.BlobID))
 	})
 }

@@ -24,6 +24,8 @@ type discardList struct {
 	Last   repostate.Position `cbor:"1,keyasint"`
 	Format object.Format      `cbor:"2,keyasint"`
 	Slots  []slotDiscards     `cbor:"3,keyasint"`
+	// ResetSlot is that of the last repair before the scan. A repair may rebuild a slot and keep the hashes of its successors.
+	ResetSlot uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // slotDiscards holds the times of a slot, and the values that refs lost in it.
@@ -57,7 +59,7 @@ func (s *discardScan) listStoredRanges(ctx context.Context, lastSlot uint64) (ra
 // loadStoredList returns nil if the list of stored is missing or damaged, or if it describes another history of the log.
 func (s *discardScan) loadStoredList(ctx context.Context, stored slotRange) (*discardList, error) {
 	list, err := loadList[discardList](ctx, s.run, discardListMagic, stored.key)
-	if list == nil || list.Last.Slot != stored.last || list.getFirstSlot() != stored.first || list.Format != s.history.format {
+	if list == nil || list.Last.Slot != stored.last || list.getFirstSlot() != stored.first || list.Format != s.history.format || list.ResetSlot != s.history.resetSlot {
 		return nil, err
 	}
 	record, err := s.run.Repository.Log.History.ReadRecord(ctx, stored.last)
@@ -86,7 +88,7 @@ func (s *discardScan) appendToList(ctx context.Context, record *repostate.SlotRe
 // storeUnstoredSlots empties s.unstored, and stores it if it has minListedSlotCount slots.
 func (s *discardScan) storeUnstoredSlots(ctx context.Context) error {
 	list := s.unstored
-	if s.unstored, list.Format = (discardList{}), s.history.format; len(list.Slots) < minListedSlotCount {
+	if s.unstored, list.Format, list.ResetSlot = (discardList{}), s.history.format, s.history.resetSlot; len(list.Slots) < minListedSlotCount {
 		return nil
 	}
 	return storeList(ctx, s.run, discardListMagic, keys.GetDiscardListKey(s.run.Repository.Name, list.getFirstSlot(), list.Last.Slot), list)
