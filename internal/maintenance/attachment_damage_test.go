@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -50,6 +52,31 @@ func TestPurgeReportsThePinOfALostOwnerWhoseAttachmentHasTheObject(t *testing.T)
 			owner, secretKey := c.addPinnedOwner()
 			require.NoError(t, c.store.Delete(t.Context(), owner.Key))
 			c.requireForkKeepsSecret(secretKey, request)
+		})
+	}
+}
+
+// The attachment list of a small owner shares a checksummed block with its index, so the owner cannot be searched.
+func TestPurgeFailsUntilThePinOfAnOwnerWithADamagedAttachmentListIsReleased(t *testing.T) {
+	t.Parallel()
+	statedIDs := []object.ID{parentlessSecret.BlobID}
+	for _, request := range []purge.Request{{}, {ObjectIDs: statedIDs}, {ObjectIDs: statedIDs, KeepsOtherObjects: true}} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			owner, secretKey := c.addPinnedOwner()
+			summary, err := storedpack.ParseSummary(owner.Summary)
+			require.NoError(t, err)
+			c.corruptPack(owner.Key, int(summary.PackSize+summary.Attachments.ListBytes/2))
+			_, err = attachment.ReadList(t.Context(), c.store, owner)
+			require.True(t, attachment.IsListLost(err), "error: %v", err)
+
+			_, err = c.startInstance().RunPurge(t.Context(), project, request, maintenance.Observer{})
+
+			require.ErrorContains(t, err, owner.Key)
+			require.Contains(t, c.listKeys(keys.UploadsRoot), secretKey)
+			c.requirePurge(fork, purge.Request{})
+			assert.Empty(t, c.requirePurge(project, request).Holders)
+			assert.NotContains(t, c.listKeys(keys.UploadsRoot), secretKey)
+			c.requireIntact(project)
 		})
 	}
 }
