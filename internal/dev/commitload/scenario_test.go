@@ -290,7 +290,7 @@ func (e *execution) attemptPush(repositoryIndex, branch int, reader, writer *ins
 	readerLog.Activity.ExpectPush()
 	state, err := readerLog.ReadState(ctx, repolog.Fresh)
 	if err == nil {
-		readerLog.Writer.ExpectPush()
+		readerLog.Writer.ExpectPush(nil)
 		err = readerLog.Verdicts.AwaitFinalRefs(ctx, state.Slot, state.Stamp)
 	}
 	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {

@@ -33,11 +33,12 @@ func (w *Writer) usesExclusivePeriods() bool {
 // ExpectPush follows the sync for the advertisement of a push. If the instance was cold moments ago and has
 // already served another request, a burst has probably reached a cold fleet, whose first uploads are two round trips away.
 // The client may send no push, so the log of an earlier format version gets no claim, which its release could not read.
-func (w *Writer) ExpectPush() {
+// confirmAccess, if not nil, precedes a claim, and its error prevents it.
+func (w *Writer) ExpectPush(confirmAccess func() error) {
 	current, _ := w.log.WatchPosition()
 	wasCold := w.client.toRoundTrips(time.Since(current.LoadedAt)) < w.client.options.Tuning.MaxBusyViewAge
 	mayClaim := w.usesExclusivePeriods() && current.State.Status == repostate.Active && !current.State.IsReadableByVersion3()
-	if mayClaim && wasCold && !current.ReadAt.IsZero() {
+	if mayClaim && wasCold && !current.ReadAt.IsZero() && (confirmAccess == nil || confirmAccess() == nil) {
 		w.signs.advertisedAt.Store(new(time.Now()))
 		w.startClaim()
 	}

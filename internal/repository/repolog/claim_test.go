@@ -22,7 +22,7 @@ func advertiseOnColdInstance(t *testing.T, memory objstore.Store) (slotCount uin
 	syncLog(t, log)
 	log.Activity.ExpectPush()
 	previous := syncLog(t, log)
-	log.Writer.ExpectPush()
+	log.Writer.ExpectPush(nil)
 	time.Sleep(5 * time.Second)
 	stats := recorder.GetStats()
 	time.Sleep(2 * time.Minute)

@@ -184,7 +184,7 @@ func TestQuietPushOnAnOverwritingStoreClaimsTheRoleOnlyIfItsInstanceIsCold(t *te
 			if !isCold {
 				log.Activity.ExpectPush()
 				syncLog(t, log)
-				log.Writer.ExpectPush()
+				log.Writer.ExpectPush(nil)
 			}
 			startedAt := time.Now()
 			require.NoError(t, pushToColdInstance(t, log, "quiet"))

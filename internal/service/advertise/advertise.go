@@ -40,6 +40,8 @@ type Client struct {
 	UserAgent string
 	// CredentialIssuedAt, unless zero, suggests when a pusher has cloned.
 	CredentialIssuedAt time.Time
+	// ConfirmAccess, if not nil, fails if the credential of a pusher is revoked. It precedes any write that an advertisement causes.
+	ConfirmAccess func() error
 }
 
 // PlanPush returns the advertisement of git-receive-pack. It adds the

@@ -46,7 +46,7 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 	if err != nil {
 		return nil, err
 	}
-	repo.Log.Writer.ExpectPush()
+	repo.Log.Writer.ExpectPush(client.ConfirmAccess)
 	repo.Heads.RecordState(state)
 	inheritedHeads := repo.ReadInheritedHeads(ctx, state)
 	return s.advertisements.BuildResponse(ctx, repo, state, &memory, func(refs repostate.RefView) *advertise.Listing {

@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/transport/api"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
@@ -36,7 +37,7 @@ func newServerWithToken(t *testing.T, instance *node.Node, subject string) (serv
 	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone)
 	return httpserver.New(httpserver.Options{
 		Git: &httpserver.GitHandler{
-			Authenticator: authenticator, Revocations: revocations, Repositories: instance.Repositories,
+			Authenticator: authenticator, Revocations: revocations, Repositories: instance.Repositories, ReceivePack: instance.ReceivePack,
 			LFS: lfs.NewHandler(lfs.Options{Store: instance.Store, MaxObjectSize: 1 << 20}),
 		},
 		API: api.NewHandler(api.Options{
@@ -76,6 +77,31 @@ func TestRevocationEndsARequestWhoseBodyIsStillArriving(t *testing.T) {
 			server.ServeHTTP(response, request)
 			assert.Equal(t, http.StatusUnauthorized, response.Code, test.path)
 			assert.Equal(t, slot, instance.Sync("acme/app").Slot, test.path)
+		})
+	}
+}
+
+func TestPushAdvertisementForARevokedTokenWritesNoSlot(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := objstore.NewMemory()
+			writer := maintenancetest.StartInstance(t, memory)
+			slot := writer.Push("acme/app", "main", maintenancetest.Commit{}, maintenancetest.NewCommit("base")).Slot
+			cold := maintenancetest.StartInstance(t, storetest.NewRecorder(objstore.WithProfile(memory, objstore.CephProfile), 20*time.Millisecond))
+			server, token := newServerWithToken(t, cold.Node, "agent")
+			if isRevoked {
+				require.NoError(t, revocation.AddEntry(t.Context(), memory, revocation.NewSubjectTarget("agent"), revocation.Entry{RevokedAt: time.Now()}))
+			}
+			time.Sleep(time.Minute)
+			cold.Sync("acme/app") // A claim needs an earlier request on the cold instance.
+			request, response := httptest.NewRequest(http.MethodGet, "/acme/app.git/info/refs?service=git-receive-pack", nil), httptest.NewRecorder()
+			request.SetBasicAuth("user", token)
+
+			server.ServeHTTP(response, request)
+
+			time.Sleep(10 * time.Second)
+			assert.Equal(t, isRevoked, response.Code == http.StatusUnauthorized, "status %d", response.Code)
+			assert.Equal(t, isRevoked, writer.Sync("acme/app").Slot == slot, "isRevoked is %t", isRevoked)
 		})
 	}
 }

@@ -31,7 +31,7 @@ func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitReq
 
 func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
 	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
-	client.CredentialIssuedAt = request.grant.IssuedAt
+	client.CredentialIssuedAt, client.ConfirmAccess = request.grant.IssuedAt, request.confirmAccess
 	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client, request.grant.Refs)
 	if err != nil {
 		return h.redirectIfRenamed(response, request, err)

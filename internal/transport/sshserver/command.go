@@ -133,7 +133,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if _, err := s.waitMeter.SetSizeOrOverflow(waitingPushSize, waitingPushSize); err != nil {
 		return s.reportError(err)
 	}
-	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion, CredentialIssuedAt: grant.IssuedAt}
+	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion, CredentialIssuedAt: grant.IssuedAt, ConfirmAccess: output.confirmAccess}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
 	if err != nil {
 		return s.reportError(err)
