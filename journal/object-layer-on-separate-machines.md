@@ -69,6 +69,9 @@ A build that logged the call stack of every store request ran the busiest reposi
 | A push above 1 MiB searched 64 merged packs for resent objects, and the uploads that have its thin bases. On 200 instances none of those is cached: the slowest 1% of pushes read 10 MB in 69 requests. | One merged pack per 512 KiB, at least 8. The dominant files are looked up first, and their absence ends the search. | 1,070 reads, 100 MB | 540 reads, 41 MB |
 | The cache of slots had the size of a tail, which is 4 slots at 1,000 pushes a second. Event streams and merge calls read the others again. | It also keeps the last 32 slots, up to 4 MiB. | Not visible at this rate | |
 
+The first change also lost a defense: a read that was retried across an outage of 20 R, in which the bucket was restored, served the lost slot, although the check after 12 R had stayed.
+With the profile `aws`, a request whose retry fails too is therefore an interruption again (`TestRestoreDuringAnOutageIsDetectedWithTheProfileAWS`). Independent failures rarely meet that condition. The runs below precede this correction.
+
 Together, a push read 0.54 P instead of 0.72. The machine was saturated, so these runs say nothing about latency.
 
 **Left alone:** the trim of the state cache takes 3.5% of the CPU time at scale 0.3, and blocks `Open` for 15 ms a second. That seemed too little to matter, which was [wrong](#scale-1).
@@ -134,7 +137,7 @@ The instances' machines were 64% busy and lost 14%, and each front end sent 190 
 
 In a profile of the third minute, **11% of the CPU time was the estimate of every cached state, under the mutex of `Open`.** Each large ref listing summed thousands of small repositories at least twice.
 The phase `other` had a p99 of 640-940 ms in the advertisements of all classes of repository, which fits a wait for that mutex. The size of a small unused repository is now cached: with 4,096 of them, one call takes 0.1 ms instead of 12.
-That change was not run on separate machines.
+That change was not run on separate machines. The cached size ends with the next admitted request, because one that waits for the store is admitted seconds after its `Open`.
 
 ## The cold main job on the same machines
 

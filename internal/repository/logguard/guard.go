@@ -2,9 +2,8 @@
 // through three types: ReadChecks while it syncs, WriteChecks around each write, and VerdictChecks before each answer.
 //
 //	Defect                                  Profile                       Files
-//	loses writes in a restart or a restore  every one                     suspects.go
-//	loses or damages a pack in a restart    MayLoseWrites, MayOverwrite   pack.go
-//	loses writes and fails no request       the same                      evidence.go, gap.go
+//	loses writes in a restart or a restore  every one                     suspects.go, pack.go
+//	loses writes and fails no request       MayLoseWrites, MayOverwrite   evidence.go, gap.go
 //	damages a stored slot                   the same                      damage.go
 //	ignores the condition of a write        MayOverwrite                  overwrite.go, exclusive.go
 package logguard
@@ -82,11 +81,12 @@ type listedSlots struct {
 
 func (l *guardedLog) getProfile() objstore.Profile { return l.store.Bucket.GetProfile() }
 
-// mayLoseSlots reports whether the store's profile allows that an applied slot disappears or changes.
-func (l *guardedLog) mayLoseSlots() bool {
-	profile := l.getProfile()
+// mayLoseSlots reports whether profile allows that an applied slot disappears or changes.
+func mayLoseSlots(profile objstore.Profile) bool {
 	return profile.MayLoseWrites || profile.MayOverwrite
 }
+
+func (l *guardedLog) mayLoseSlots() bool { return mayLoseSlots(l.getProfile()) }
 
 func (l *guardedLog) getEpoch() Epoch { return Epoch(l.epoch.Load()) }
 

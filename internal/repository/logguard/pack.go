@@ -18,7 +18,7 @@ const packReadBackSize = 4 << 20
 // isPackLostOrDamaged reports whether pack is live, and an interruption has left it absent or different from source.
 // If source is nil, it checks only for absence. See journal/bugs/author-acknowledges-damaged-upload.md.
 func (l *guardedLog) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pack, source *logwriter.PackSource) (bool, error) {
-	switch count := l.countInterruptions(); {
+	switch count := l.interruptions.count.Load(); {
 	case count == 0, source != nil && count == source.InterruptionCount, !isPackLive(l.state.Load(), pack):
 		return false, nil
 	case source == nil:

@@ -42,7 +42,7 @@ func (c *ReadChecks) HasFailed() bool { return c.log.getError() != nil }
 // IsStoreAvailable reports whether the store has listed some log since its last failure.
 func (c *ReadChecks) IsStoreAvailable() bool {
 	listedCount := c.log.interruptions.listedCount.Load()
-	return listedCount != nil && *listedCount == c.log.interruptions.count.Load()
+	return listedCount != nil && *listedCount == c.log.interruptions.failureCount.Load()
 }
 
 // ReplaceState takes an equal of the last applied state, so that the memory of that one is freed.

@@ -70,7 +70,7 @@ func (t *evidenceTracker) suspectAfterGap(last *slotEvidence, lastContactAt time
 func (t *evidenceTracker) suspectAfterInterruption() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if count := t.log.countInterruptions(); count > t.suspects.interruptionCount {
+	if count := t.log.interruptions.count.Load(); count > t.suspects.interruptionCount {
 		t.recordRestartLocked()
 		t.suspects.interruptionCount = count
 		if count > t.log.initialInterruptionCount {

@@ -36,7 +36,7 @@ func (g *Guard) NewVerdictChecks(owner VerdictLog) *VerdictChecks {
 }
 
 // GetInterruptionCount implements logwriter.Guard.
-func (c *VerdictChecks) GetInterruptionCount() uint64 { return c.log.countInterruptions() }
+func (c *VerdictChecks) GetInterruptionCount() uint64 { return c.log.interruptions.count.Load() }
 
 // WatchRestart implements logwriter.Guard. Within logruntime.MaxProbeAge, only a failed request indicates a restart.
 // The round trip of this call bounds that period too, because a store is often slow after its restart.

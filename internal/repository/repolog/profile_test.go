@@ -5,12 +5,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -62,6 +64,38 @@ func TestFailedRequestCausesReadsOnlyIfTheProfileMayLoseWrites(t *testing.T) {
 			require.True(t, result.Verdict.IsAccepted())
 			assert.Equal(t, expectsReads, hasReadSlot.Load(), profile.Name)
 			assert.Equal(t, expectsReads, hasReadPack.Load(), profile.Name)
+		})
+	}
+}
+
+// One failed attempt is no interruption with this profile, but a request whose retry fails too is.
+func TestRestoreDuringAnOutageIsDetectedWithTheProfileAWS(t *testing.T) {
+	for _, isPush := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 3)
+			var isUnavailable atomic.Bool
+			failing := objstore.Intercept(objstore.WithProfile(memory, objstore.AWSProfile),
+				func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+					if isUnavailable.Load() {
+						return objstore.Response{}, objstore.ErrTransient
+					}
+					return send(ctx)
+				})
+			log := openLog(t, new(objstore.Retrier).Wrap(storetest.NewRecorder(failing, testLatency)), Options{})
+			syncLog(t, log)
+			isUnavailable.Store(true)
+			require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3)))
+			time.AfterFunc(20*testLatency, func() { isUnavailable.Store(false) })
+
+			var err error
+			if isPush {
+				_, err = submitPush(t.Context(), log, newBranchUpdate(4, object.ID{}, newID(4)))
+			} else {
+				_, err = log.ReadState(t.Context(), Fresh)
+			}
+
+			require.ErrorContains(t, err, "lost slot 3", "isPush is %t", isPush)
+			assert.NotContains(t, listKeys(t, memory, keys.LogRoot), keys.GetSlotKey(testRepository, 4))
 		})
 	}
 }
