@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -9,7 +10,9 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -79,6 +82,38 @@ func TestPurgeFailsUntilThePinOfAnOwnerWithADamagedAttachmentListIsReleased(t *t
 			c.requireIntact(project)
 		})
 	}
+}
+
+// The index of the owner is intact and lacks the secret, but collection keeps the upload because it is in the owner's range.
+func TestPurgeReportsThePinOfADamagedAttachmentListWhoseRangeHasAnAbandonedUpload(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.pushLargeBlobs(2, 200<<10)
+		otherStore := objstore.NewMemory()
+		copyKeys(t, c.store, otherStore, c.listKeys("")...)
+		secretKey := maintenancetest.StartInstance(t, otherStore).Push(project, "later", noCommit, parentlessSecret).UploadKey
+		c.Push(project, "later", noCommit, maintenancetest.NewCommit(newRandomContent(2, 200<<10)))
+		c.Push(project, "last", noCommit, maintenancetest.NewCommit(newRandomContent(3, 200<<10)))
+		owner := c.mergeLivePacks(c.Instance, 4, largeBlobs)
+		summary, err := storedpack.ParseSummary(owner.Summary)
+		require.NoError(t, err)
+		copyKeys(t, otherStore, c.store, secretKey)
+		c.forkRepository(project, fork)
+		damaged := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Key == owner.Key && request.Kind == objstore.KindGet && request.Size == summary.Attachments.ListBytes {
+				return objstore.Response{}, objstore.ErrCorrupt
+			}
+			return send(ctx)
+		})
+		request := purge.Request{ObjectIDs: []object.ID{parentlessSecret.BlobID}}
+
+		result, err := maintenancetest.StartInstance(t, damaged).RunPurge(t.Context(), project, request, maintenance.Observer{})
+
+		require.NoError(t, err)
+		require.Contains(t, c.listKeys(keys.UploadsRoot), secretKey)
+		require.Len(t, result.Holders, 1)
+		assert.Equal(t, fork, result.Holders[0].Repository)
+	})
 }
 
 // requireForkKeepsSecret requires that a purge of parentlessSecret reports fork, and deletes secretKey after a purge of fork.

@@ -152,17 +152,10 @@ func TestPruningIgnoresADiscardListThatPrecedesARepair(t *testing.T) {
 	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		deletedCommit, otherStore := maintenancetest.NewCommit("deleted in the replacement", baseCommit), objstore.NewMemory()
-		copyKeys := func(source, destination objstore.Store, storeKeys ...string) {
-			for _, key := range storeKeys {
-				content, err := source.Get(t.Context(), key, objstore.Range{})
-				require.NoError(t, err)
-				require.NoError(t, destination.Put(t.Context(), key, objstore.NewBody(content)))
-			}
-		}
 		c.Push(project, "replaced", noCommit, deletedCommit)
 		pushAndDeleteBranch(c, topicCommit)
 		time.Sleep(pruningDelay)
-		copyKeys(c.store, otherStore, c.listKeys("")...)
+		copyKeys(t, c.store, otherStore, c.listKeys("")...)
 		replacement := maintenancetest.StartInstance(t, otherStore).Push(project, "replaced", deletedCommit, noCommit)
 		pushRecentBranches(c, project, "recent")
 		for index := range shortLogLength / 2 {
@@ -172,7 +165,7 @@ func TestPruningIgnoresADiscardListThatPrecedesARepair(t *testing.T) {
 		}
 		c.crashBeforeCondemn()
 		require.Len(t, c.listDiscardLists(), 1)
-		copyKeys(otherStore, c.store, replacement.UploadKey, keys.GetSlotKey(project, replacement.Slot))
+		copyKeys(t, otherStore, c.store, replacement.UploadKey, keys.GetSlotKey(project, replacement.Slot))
 		logs := repolog.NewClient(c.store, repolog.Options{})
 		defer logs.Close()
 		plan, err := repair.NewPlan(t.Context(), c.store, logs, project, nil)
@@ -186,4 +179,12 @@ func TestPruningIgnoresADiscardListThatPrecedesARepair(t *testing.T) {
 		assert.False(t, c.startInstance().HasObject(project, topicCommit.BlobID))
 		assert.True(t, c.startInstance().HasObject(project, deletedCommit.BlobID))
 	})
+}
+
+func copyKeys(t *testing.T, source, destination objstore.Store, storeKeys ...string) {
+	for _, key := range storeKeys {
+		content, err := source.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, destination.Put(t.Context(), key, objstore.NewBody(content)))
+	}
 }
