@@ -90,7 +90,7 @@ This review is model-labelled. Each fault had a failing test first.
 | An instance whose reads took 3 s stated a period of 6.4 s, for which every other writer waited | A period is at most 2 s, which `CreateSlot` had assumed |
 
 `AwaitFinalRefs` is sound, but not by the read-back delay, which differs between instances: every sync reads the last slot again.
-An advertisement needs write access. Its claim precedes the check for a revocation, so a revoked token can cause those few empty slots.
+An advertisement needs write access. Its claim waits for the check for a revocation, whose read overlaps the sync.
 The empty slot before a large one is counted, but never refused. A restore copies slots without these rules, because no instance may run yet.
 
 | Replaced check | Verdict |

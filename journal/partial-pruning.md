@@ -19,7 +19,7 @@ The operations are still `condemn` and `retire`. A sweep's pruning is *partial* 
 | Objects that a segment has too, such as thin bases and promoted objects | Not copied, once their entries there have been read past the cache | Reading the segments whole: a few thin bases would read the whole history |
 | Memory | One `condemn` takes four segments of objects, the newest first, and the run repeats. Older packs rarely refer to newer ones, so a long dead branch is not copied. | The oldest first, which every later batch keeps alive |
 | Before `retire` | No walk, unless a ref, a retained value or a new pack names a dropped object | |
-| Discard lists | The times and lost values of up to 16,384 slots, under `derived/`. The hash of the last slot identifies the history. | Aligned ranges, which leave the last one to be read again |
+| Discard lists | The times and lost values of up to 16,384 slots, under `derived/`. The hash of the last slot and the slot of the last reset identify the history: a repair may add a deletion to a slot and keep the later hashes. | Aligned ranges, which leave the last one to be read again |
 | Who prunes | The sweep that holds a claim. A regrouping waits for it, since each of its steps rejects a plan. | |
 | Age of a pack | `FirstSlot`, which a merge inherits | Its own slot, which each repack resets |
 
