@@ -375,7 +375,7 @@ These follow [ref-deletions](ref-deletions.md). A second, model-labelled reading
 
 ## The independent recorder
 
-Format 4 outdates none of the reproduction scripts, and one check of [that recorder](independent-promise-check.md#storage-format-4-model-labelled). This entry is model-labelled.
+Format 4 outdates [one reproduction script](#the-keys-of-merge-calls-in-the-log), and one check of [that recorder](independent-promise-check.md#storage-format-4-model-labelled). This entry is model-labelled.
 
 | Check | Reason | Covered by |
 |---|---|---|
@@ -412,3 +412,18 @@ This reading is model-labelled, and covers the [table of that change](merge-keys
 ## Exclusive periods
 
 [Their entry](exclusive-periods.md#second-reading) has the verdicts on three replaced checks, one of which was weaker. They outdate none of the 31 reproduction scripts of the log, repair and the stores that were run.
+
+## Repair's random logs with keyed merges
+
+This reading is model-labelled. `1c8abd9f` added expiries of keys to `TestRepairOfRandomLogsWithKeyedMergesAgreesWithTheOriginalSlots`, and raised its seeds from 600 to 750.
+
+| Finding | Now |
+|---|---|
+| The assertions are the same, and the long run has as many keyed operations. The default run of 400 seeds has a fifth fewer. The former generator still passes its 600 seeds. | |
+| Neither form failed without `sharesRequestKey`, nor the new one without `dropsUnobservedKeys`. | `TestRepairReportsAKeyedMergeThatItsKeyMayHaveRejected` fails without either. |
+| **A fault:** 3 of 15,000 seeds failed, and 5 of 15,000 with the former generator, all without digests. A lost slot had accepted a `MergeAnswer` and rejected a merge with its key. The repair chose the other order, and reported no ambiguity. | Such an answer is a possible cause of a rejection in any rebuilt order, as a refusal is. That test has the three seeds. 30,000 seeds pass, and 15,000 with the former generator. |
+
+## The reproduction scripts on `d94fe245`
+
+339 of 345 passed. `hangs/minio_partial_slot`, `retries/resent_push_reverts_rollback` and `losses/merge_lands_source_of_killed_withdrawal` failed as expected. One is the outdated script above, and `lifecycle/paused_purge_destroys_later_deletion` exceeded the runner's timeout.
+The set-up of `liveness/haproxy_fetch_waits_for_paused_instance` timed out in 2 of 5 runs, and in 1 of 4 on `5930b0b7`; the other runs passed.

@@ -228,6 +228,57 @@ Over all six runs on MinIO, the fastest 90% computed for 0.6% of their time, sen
 Their advertisement, discovery, slot wait and verdict were each 25-90 ms above those on the embedded store. Nothing was changed for speed.
 The run of 1,010 ms has 17 R, which fits a direct write that wins the first slot and causes two read-backs; its own table was not printed.
 
+## All changes of format 4
+
+`8ffe414a` adds attachments, partial pruning, the routing index, exclusive periods, the handling of slow instances, the merge queue and the keys of merge calls to `5930b0b7`.
+They ran alternately on 32 quiet cores, with tmpfs and seeds 1-3. These are all the runs, and no operation failed. Times are in ms. **Bold** marks a median above every run of `5930b0b7`; no cause was examined.
+
+| Workload | Figure | `5930b0b7` | `8ffe414a` |
+|---|---|---|---|
+| `burst-clones`, R 56-57 | Push p50 | 269, 256, 260 | 261, 258, 254 |
+| | Push p99 | 388, 384, 397 | **419, 372, 461** |
+| | Depth-1 clone p99 | 413, 361, 385 | 409, 375, 418 |
+| | Server CPU, s | 71.5, 40.3, 39.7 | 42.9, 45.3, 45.6 |
+| | GB read | 5.00, 4.80, 4.92 | 4.83, 4.93, 4.81 |
+| The same on MinIO, R 57-60 | Push p50 | 983, 919, 954 | 330, 336, 388 |
+| | Push p99 | 1,270, 1,190, 1,190 | 701, 639, 742 |
+| | Server CPU, s | 48.9, 44.6, 45.3 | 45.9, 48.8, 52.5 |
+| | GETs, thousands | 37.5, 37.0, 36.9 | **39.7, 38.8, 39.7** |
+| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` | Push p50 | 400, 503, 415 | **433, 509, 507** |
+| | Push p99 | 576, 727, 592 | **623, 742, 754** |
+| | R | 61, 68, 59 | 59, 64, 62 |
+| | Server CPU, s | 65.8, 68.0, 63.0 | 62.6, 61.1, 71.5 |
+| `land`, R 59-65 | p50 | 1,870, 1,860, 1,830 | 1,790, 1,790, 1,870 |
+| | p99 | 2,090, 2,120, 2,100 | **2,520, 2,090, 2,330** |
+| | GB read | 1.83, 1.84, 1.74 | 1.68, 1.74, 1.84 |
+| `watchers --throttle --duration 5s` | Push p99 among streams | 570, 743, 638 | 612, 809, 718 |
+| | R among streams | 57, 67, 81 | 71, 63, 58 |
+| | Event lag p99 | 631, 566, 523 | 537, 574, 535 |
+| | Push p99 among listings | 4,110, 2,740, 4,830 | 631, 528, 543 |
+| | Listing p99 | 4,870, 5,060, 4,990 | 499, 506, 488 |
+
+The next workloads ran concurrently, each pinned to its own cores. `import` followed `wake`.
+
+| Workload | Cores | Figure | `5930b0b7` | `8ffe414a` |
+|---|--:|---|---|---|
+| `single` | 2 | p50 | 197, 194, 193 | 191, 196, 189 |
+| | | p99, which is the slowest of 30 | 233, 244, 225 | 237, 233, 276 |
+| `steady` | 10 | p50 | 361, 363, 361 | **372, 361, 371** |
+| | | p99 | 501, 492, 516 | 513, 500, 522 |
+| | | Requests per push | 31.8, 30.3, 31.3 | 32.0, 30.5, 31.4 |
+| `wake --samples 10` | 8 | Round trips of a clone; of a push | 3; 4 | 3; 4 |
+| | | Push p50 | 259, 251, 249 | **254, 261, 276** |
+| `history --pushes 5000 --agent-branches 300` | 6 | Round trips of a listing; a depth-1 clone; a full clone | 2; 3; 9 | 2; 3; 9 |
+| `clone --peer --requests 10` | 6 | CPU of a full clone / the peer's | 0.049, 0.055, 0.057 | 0.063, 0.056, 0.057 |
+| | | The same without blobs | 0.043, 0.052, 0.039 | **0.051, 0.056, 0.061** |
+| | | The same at depth 1 | 0.043, 0.039, 0.042 | **0.044, 0.039, 0.048** |
+| | | The same for an incremental fetch | 0.26, 0.24, 0.26 | **0.28, 0.38, 0.29** |
+| `import`, R 79-84 | 8 | Duration / that of `git index-pack` | 0.43, 0.46, 0.43 | 0.45, 0.42, 0.46 |
+| | | Peak MiB | 366, 367, 363 | **372, 365, 375** |
+
+The main job misses its aim of 360 ms in every run of both commits, and MinIO its 600 ms. Ten times the burst exceeds the 470 ms of 0.4.0 on both, and is slower with `8ffe414a` on each seed.
+CPU time has a resolution of 10 ms, so the ratios of `clone` are coarse. `noisy`, `cost`, the large repository and `history` at its default size were not run.
+
 ## On 47 machines
 
 These runs of 0.5.0 preceded `--breakdown`. Their phases come from the instances' logs, and the machines' use from `/proc`. Each row is one run, with the profile `aws` unless it names another, and with `--clone-generators 7`.
