@@ -103,7 +103,7 @@ These used commit `c3a47f9`, shortly before the new one.
 
 300 agents push to one repository within 2 s, through 200 cold instances and among 2,000 clones: the push p99 is **538 ms** (median of 8 runs: 528-585),
 with no refusal and nothing lost. Seven more runs, while the virtual machine waited for its host's cores, gave 630-967 ms and once 2,880 ms, with an R of 60-68 and 202 ms.
-[benchmarks.md](../docs/benchmarks.md) describes the workloads, and [scale.md](../docs/scale.md) has the figures
+[benchmarks.md](../cmd/packlog-bench/README.md) describes the workloads, and [scale.md](../docs/scale.md) has the figures
 from separate machines.
 
 | Setup | |

@@ -73,7 +73,7 @@ Affinity saturated the same links within a minute. The fourth cluster is therefo
 | Store front ends | 14-18 | `packlog-bench store-frontend`, and the fault proxy at 30-80 ms per request, without S3's request quotas |
 | Generators | 12 | `packlog-bench`. With `--affinity`, each has its own HAProxy, with `div(3)` in place of `div(32)` because it sees a twelfth of the requests. |
 
-[Development](../docs/development.md#several-machines) has the command of each part, and [benchmarks](../docs/benchmarks.md) the workloads. Each generator runs:
+[Development](../internal/dev/README.md#several-machines) has the command of each part, and [benchmarks](../cmd/packlog-bench/README.md) the workloads. Each generator runs:
 
 ```sh
 packlog-bench WORKLOAD --ready-file ready.json --start-at TIME --push-generators 12 --generator INDEX

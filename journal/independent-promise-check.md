@@ -85,7 +85,7 @@ commit, and `gc --retention 0s` ran before the clone failed with `not our ref`.
 
 ### Not checked
 
-- Clock skew, loss of machines and power cuts, which [scale](../docs/scale.md) and the [simulation](../docs/simulation.md) cover.
+- Clock skew, loss of machines and power cuts, which [scale](../docs/scale.md) and the [simulation](../internal/dev/simulation/README.md) cover.
 - Paced slots, which need about 700 pushes a second; large packs and multipart uploads; MinIO.
 - SSH certificates, key rotation, TLS, the other limits, stock git-lfs, other git implementations, and the cost of an idle repository.
 - During the faults, a request may fail with a 5xx or a transport error without violating a verdict. Only the final bursts show that contention alone causes no such failure.

@@ -2,7 +2,7 @@
 
 **Problem.** Each workload had one kind of traffic, and kept a record of every push, so none could run a fleet's traffic for an hour.
 
-**Decision.** [`packlog-bench mixed`](../docs/benchmarks.md#the-mixed-workload) checks with bounded memory, and its generators do not communicate.
+**Decision.** [`packlog-bench mixed`](../cmd/packlog-bench/README.md#the-mixed-workload) checks with bounded memory, and its generators do not communicate.
 
 | Check | Chosen | Rejected |
 |---|---|---|

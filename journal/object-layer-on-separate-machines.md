@@ -166,7 +166,7 @@ The run with 711 is unexplained, and the three cold runs of the newer code with 
 
 ## Repeating a run
 
-Every machine derives its steps from the same absolute times. [Development](../docs/development.md#several-machines) has the commands.
+Every machine derives its steps from the same absolute times. [Development](../internal/dev/README.md#several-machines) has the commands.
 
 1. Stop everything. Start the shards, then the front ends with their proxies, then the instances, and a `monitor` on each machine. A front end exits if it dials a shard that is still restarting.
 2. For `mixed`, run `packlog-bench prepare --shape monorepo --seed 1` once, on one machine. Copy its keys to the store, except `location/` and `probe/`, and pass `--prepared --seed 1`.

@@ -405,7 +405,7 @@ Processors differ by up to a factor of 2, and a few machines waited up to 26% of
 | Store front ends | 16 with 8 cores | `dev-frontend`, and the fault proxy at 30-80 ms per request |
 | Generators | 6 with 4 cores push, 16 with 4 cores clone | `packlog-bench` |
 
-[Development](../docs/development.md#several-machines) has the command of each part. Each generator runs:
+[Development](../internal/dev/README.md#several-machines) has the command of each part. Each generator runs:
 
 ```sh
 packlog-bench WORKLOAD --ready-file ready.json --start-at TIME --push-generators 6 --generator INDEX   # burst-clones adds --clone-generators 16

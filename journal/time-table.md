@@ -1,7 +1,7 @@
 # Where the time of the main job goes
 
 The main job is `packlog-bench burst-clones`: 300 pushes in 2 s among 2,000 clones, on 200 cold instances, with 30-80 ms per store request.
-[The manual](../docs/benchmarks.md#where-the-time-goes) defines the phases. Times are in milliseconds.
+[The manual](../cmd/packlog-bench/README.md#where-the-time-goes) defines the phases. Times are in milliseconds.
 
 ```sh
 for seed in 1 2 3 4; do packlog-bench burst-clones --seed $seed --trace $seed.json; done    # add --minio FILE

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The names of the checks. docs/simulation.md says what each requires.
+// The names of the checks. README.md says what each requires.
 const (
 	checkSlotsImmutable = "slots-immutable"
 	checkVerdictInLog   = "verdict-in-log"

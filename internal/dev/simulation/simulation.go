@@ -1,7 +1,7 @@
 // Package simulation runs many instances of the real server code on a memory
 // store in virtual time. A seed selects the workload, the order of the store
 // requests and the faults. An independent model follows the bucket, and checks
-// every write to it and every reply to a client. See docs/simulation.md.
+// every write to it and every reply to a client. See README.md.
 package simulation
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// phase is one of the consecutive parts of a push. docs/benchmarks.md defines each.
+// phase is one of the consecutive parts of a push. cmd/packlog-bench/README.md defines each.
 type phase int
 
 const (
