@@ -33,6 +33,7 @@ type serveCommand struct {
 	sshFlags         `group:"SSH"`
 	packfileURIFlags `group:"Packfile URIs"`
 	webhookFlags     `group:"Webhooks"`
+	remoteFlags      `group:"Remotes"`
 	cacheFlags       `group:"Caches"`
 	maintenanceFlags `group:"Maintenance"`
 	limitFlags       `group:"Limits"`

@@ -1,4 +1,4 @@
-// Package httpclient builds the client for an HTTP endpoint that the operator configures.
+// Package httpclient builds the clients for HTTP endpoints that the operator configures or allows.
 package httpclient
 
 import (
