@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail because of a bug that docs/known-issues.md lists.
+// Package knownbug marks a test as expected to fail because of a bug that docs/known-issues.md lists,
+// or of a limit that docs/limits.md or docs/assumptions.md states.
 //
 // The test sets up its scenario with ordinary assertions, and expresses the
 // promised behavior as an error that is nil if the promise holds.
