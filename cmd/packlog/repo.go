@@ -34,7 +34,7 @@ func (*repoCommand) Help() string {
 Examples:
 
 	packlog repo create acme/app --default-branch main
-	packlog repo fork acme/template acme/task-17 --json
+	packlog repo fork acme/template acme/task-17 --refs main --json
 	packlog repo protect acme/app main 'refs/tags/*'
 	packlog repo restore acme/app --ref main --slot 41`
 }
@@ -101,11 +101,14 @@ func (c *repoListCommand) Run(ctx context.Context, output *console) error {
 	})
 }
 
-type repoForkCommand struct{ pairArguments }
+type repoForkCommand struct {
+	pairArguments
+	Refs []string `aliases:"ref" sep:"none" placeholder:"PATTERN" help:"Copy only these refs, such as main or refs/tags/*. It hides no object. Repeatable."`
+}
 
 func (c *repoForkCommand) Run(ctx context.Context, output *console) error {
 	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
-		return admin.Fork(ctx, c.Actor, c.From, c.To)
+		return admin.ForkWithOptions(ctx, c.Actor, c.From, c.To, repoadmin.ForkOptions{RefPatterns: c.Refs})
 	})
 }
 

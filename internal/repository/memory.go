@@ -34,10 +34,15 @@ func (r *Repository) EstimateReadMemory() int64 {
 
 // EstimateRefListMemory returns what a request should reserve for an operation or event that lists all refs of state, or 0.
 func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
-	if state.Refs.Len() <= maxUnreservedRefCount {
+	return EstimateMemoryOfRefs(ctx, state.Refs.Len())
+}
+
+// EstimateMemoryOfRefs is EstimateRefListMemory for a list of refCount refs.
+func EstimateMemoryOfRefs(ctx context.Context, refCount int) int64 {
+	if refCount <= maxUnreservedRefCount {
 		return 0
 	}
-	return admission.ClampMemory(ctx, memoryPerListedRef*int64(state.Refs.Len()))
+	return admission.ClampMemory(ctx, memoryPerListedRef*int64(refCount))
 }
 
 // isLargeState reports whether state is too large to stay in memory until the Manager's periodic trim.

@@ -40,6 +40,22 @@ func TestAPICreatesConfiguresAndProtects(t *testing.T) {
 	require.Equal(t, "staging", CloneRepository(t, remote).RunGit("branch", "--show-current"))
 }
 
+func TestForkCopiesOnlyTheSelectedRefs(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	template, source := pushNewRepository(t, cluster)
+	source.RunGit("push", cluster.GetRemote(template), "HEAD:refs/heads/agent/1", "HEAD:refs/tags/v1")
+	apiFork, commandFork, client := NewRepositoryName(), NewRepositoryName(), newAPIClient(t, cluster)
+	for _, refs := range []any{[]string{}, []string{"mian"}, []string{""}, "main"} {
+		client.call(http.StatusBadRequest, "POST /"+template+"/fork", jsonObject{"name": apiFork, "refs": refs})
+	}
+	client.call(http.StatusCreated, "POST /"+template+"/fork", jsonObject{"name": apiFork, "refs": []string{"main", "tags/*"}})
+	require.Equal(t, "refs/remotes/origin/main\nrefs/tags/v1",
+		CloneRepository(t, cluster.GetRemote(apiFork)).RunGit("for-each-ref", "--format=%(refname)", "refs/remotes/origin/[a-z]*", "refs/remotes/origin/agent", "refs/tags"))
+	cluster.NewWorkspace(t).RunPacklog("repo", "fork", template, commandFork, "--refs", "agent/*")
+	require.Equal(t, "agent/1", CloneRepository(t, cluster.GetRemote(commandFork)).RunGit("branch", "--show-current"))
+}
+
 func TestAPIForkOutlivesItsSource(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

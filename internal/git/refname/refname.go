@@ -61,6 +61,12 @@ func ValidatePattern(pattern string) error {
 	return nil
 }
 
+// NormalizePattern returns the full form of a pattern that a user has typed, and the result of ValidatePattern for that.
+func NormalizePattern(pattern string) (string, error) {
+	qualified := Qualify(strings.TrimSpace(pattern))
+	return qualified, ValidatePattern(qualified)
+}
+
 func findProblem(name string) string {
 	switch {
 	case !strings.HasPrefix(name, "refs/") || strings.Count(name, "/") < 2:

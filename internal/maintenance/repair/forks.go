@@ -25,8 +25,9 @@ type fork struct {
 	// The latter is nil if that operation was not found.
 	holderSlot  uint64
 	copiedPacks []*repostate.Pack
-	// copiedRefs holds the value of each ref at the pin.
+	// copiedRefs holds the value at the pin of each ref for which isSelected holds.
 	copiedRefs map[string]object.ID
+	isSelected func(refName string) bool
 }
 
 // readForks sets forks and damagedForks.
@@ -78,7 +79,7 @@ func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, sta
 		for _, decision := range record.Decisions {
 			create := decision.Operation.Create
 			if decision.Verdict.IsAccepted() && create != nil && create.Source != nil && create.Source.Name == held.Name && create.Source.PinID == held.PinID {
-				holder.holderSlot, holder.copiedPacks = decision.Operation.ValidatedAt, create.Packs
+				holder.holderSlot, holder.copiedPacks, holder.isSelected = decision.Operation.ValidatedAt, create.Packs, create.SelectsRef
 				holder.copiedRefs = make(map[string]object.ID, len(create.Refs))
 				for _, ref := range create.Refs {
 					holder.copiedRefs[ref.Name] = ref.ID
@@ -97,7 +98,7 @@ func (f fork) isPlacedBy(operation *repostate.Operation) bool {
 // hasOldValueOf reports whether operation changes a ref from the value that the fork copied.
 func (f fork) hasOldValueOf(operation *repostate.Operation) bool {
 	return f.copiedRefs != nil && slices.ContainsFunc(listUpdates(operation), func(update repostate.RefUpdate) bool {
-		return update.Old != update.New && update.Old == f.copiedRefs[update.Name]
+		return f.isSelected(update.Name) && update.Old != update.New && update.Old == f.copiedRefs[update.Name]
 	})
 }
 

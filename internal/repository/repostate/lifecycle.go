@@ -29,6 +29,8 @@ type Create struct {
 	OlderHeads OlderHeads `cbor:"9,keyasint,omitzero"`
 	// RemovedLFSObjects is that of the renamed or restored repository.
 	RemovedLFSObjects []uint64 `cbor:"10,keyasint,omitempty"`
+	// RefPatterns, unless empty, has selected the refs of a fork.
+	RefPatterns []string `cbor:"216,keyasint,omitempty"`
 	// Queues and Checks are those of a renamed repository.
 	Queues []*Queue `cbor:"160,keyasint,omitempty"`
 	Checks []Check  `cbor:"161,keyasint,omitempty"`
@@ -37,8 +39,12 @@ type Create struct {
 // NewCopy returns the operation, without settings, that creates a fork or a renamed
 // repository from v, which must be the state of sourceName right after an AddPin.
 func (v RefView) NewCopy(sourceName reponame.Name) *Create {
+	return v.newCopyWithRefs(sourceName, v.ListRefsWithoutQueues())
+}
+
+func (v RefView) newCopyWithRefs(sourceName reponame.Name, refs []Ref) *Create {
 	create := &Create{
-		Refs:        v.ListRefsWithoutQueues(),
+		Refs:        refs,
 		LFSObjects:  slices.Collect(v.LFSObjects.All()),
 		Source:      &Source{Name: sourceName, PinID: v.Sequence},
 		Packs:       slices.Concat(v.Packs, v.LFSPrefixes),

@@ -3,8 +3,6 @@ package repostate
 import (
 	"slices"
 	"strings"
-
-	"github.com/veltrane/packlog/internal/git/refname"
 )
 
 // maxQuotaScanCount bounds the refs that a slot's writer reads for a RefQuota without IsExact.
@@ -58,7 +56,7 @@ func (q *RefQuota) CheckUpdates(refs RefView, updates []RefUpdate, maxScanCount 
 			if maxScanCount--; maxScanCount < 0 && !q.IsExact || count > q.MaxCount {
 				return q.CheckCount(count)
 			}
-			if slices.ContainsFunc(q.Patterns, func(pattern string) bool { return refname.Match(pattern, ref.Name) }) {
+			if matchesAnyPattern(q.Patterns, ref.Name) {
 				count++
 			}
 		}

@@ -45,13 +45,16 @@ func attributeRejection(source, target reponame.Name, err error) error {
 // Fork creates target with the refs of source. It copies no object: target
 // refers to the packs of source, which a pin protects from collection.
 func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
-	return s.ForkWithRefLimit(ctx, actor, source, target, 0)
+	return s.ForkWithOptions(ctx, actor, source, target, ForkOptions{})
 }
 
-// ForkWithRefLimit is Fork, but rejects a source with more than maxRefCount refs, unless that is 0.
-func (s *Service) ForkWithRefLimit(ctx context.Context, actor string, source, target reponame.Name, maxRefCount int64) (_ *Description, err error) {
+// ForkWithOptions is Fork for some of the refs. The fork can still read every object that source has.
+func (s *Service) ForkWithOptions(ctx context.Context, actor string, source, target reponame.Name, options ForkOptions) (_ *Description, err error) {
 	defer func() { err = attributeRejection(source, target, err) }()
 	if err := checkNamesDiffer(source, target); err != nil {
+		return nil, err
+	}
+	if options.RefPatterns, err = options.normalizePatterns(source); err != nil {
 		return nil, err
 	}
 	pair := repositoryPair{actor: actor, creationID: s.request.ID, checkCreationAccess: s.request.CheckAccess}
@@ -73,31 +76,39 @@ func (s *Service) ForkWithRefLimit(ctx context.Context, actor string, source, ta
 	if err := CheckExistence(ctx, pair.source.Repository, pair.source.state); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
-	quota := repostate.RefQuota{MaxCount: maxRefCount}
-	if err := CheckVerdict(source, quota.CheckCount(int64(pair.source.state.Refs.Len()))); err != nil && maxRefCount > 0 {
+	refCount, err := pair.source.countForkedRefs(ctx, options)
+	if err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{ForkedFrom: source}}}
 	if err := pair.target.write.CheckOrder(ctx, creation); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
-	state, err := pair.createCopy(ctx, pair.target.observedSlot, pair.source.commitFirstStep, func(pinned *repostate.State) repostate.Settings {
-		return repostate.Settings{
-			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided, MissingLFSObjects: pinned.MissingLFSObjects,
-			Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
-		}
+	state, err := pair.createCopy(ctx, copyPlan{
+		freeSlot: pair.target.observedSlot, refCount: refCount, commitPin: pair.source.commitFirstStep,
+		buildCreation: func(ctx context.Context, pinned *repostate.State) (create *repostate.Create, err error) {
+			_, err = pair.source.Log.Refs.ReadRefsAtSlot(ctx, pinned, func(refs repostate.RefView) { create = refs.NewFork(source, options.RefPatterns) })
+			return create, err
+		},
 	})
 	return s.describeWrite(ctx, actor, target, state, err)
 }
 
+// copyPlan holds what differs between a fork and a rename.
+type copyPlan struct {
+	// freeSlot is a slot of the target's log at which its name was free.
+	freeSlot uint64
+	// refCount is an estimate, for the reservation of memory.
+	refCount      int
+	commitPin     func(context.Context, repostate.Operation) (*repostate.State, error)
+	buildCreation func(ctx context.Context, pinned *repostate.State) (*repostate.Create, error)
+}
+
 // createCopy pins the source and creates the target from the pinned state, unless its name was taken
-// after freeSlot. A crash between the two leaves a pin, which collection removes after it has
+// after plan.freeSlot. A crash between the two leaves a pin, which collection removes after it has
 // fenced the target. A paused call then gets Revalidate, and needs a new pin.
-func (p *repositoryPair) createCopy(
-	ctx context.Context, freeSlot uint64, commitPin func(context.Context, repostate.Operation) (*repostate.State, error),
-	getSettings func(pinned *repostate.State) repostate.Settings,
-) (*repostate.State, error) {
-	if memory := repository.EstimateRefListMemory(ctx, p.source.state); memory > 0 {
+func (p *repositoryPair) createCopy(ctx context.Context, plan copyPlan) (*repostate.State, error) {
+	if memory := repository.EstimateMemoryOfRefs(ctx, plan.refCount); memory > 0 {
 		lease, err := admission.Reserve(admission.Demote(ctx), admission.Memory, memory)
 		if err != nil {
 			return nil, err
@@ -107,22 +118,16 @@ func (p *repositoryPair) createCopy(
 	for {
 		targetState := p.target.Log.NewCursor().State
 		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}
-		pinned, err := commitPin(ctx, repostate.Operation{AddPin: addPin}) // An erasure of the fork could not remove an actor from this log.
+		pinned, err := plan.commitPin(ctx, repostate.Operation{AddPin: addPin}) // An erasure of the fork could not remove an actor from this log.
 		if err != nil {
 			return nil, err
 		}
-		refs, err := p.source.Log.Refs.LoadAllRefs(ctx, pinned)
+		create, err := plan.buildCreation(ctx, pinned)
 		if err != nil {
 			return nil, err
-		}
-		create := refs.NewCopy(p.source.Name)
-		if create.Settings = getSettings(pinned); create.Settings.RenamedFrom != "" {
-			create.InheritedHeads = pinned.NewInheritedHeads(p.source.ReadInheritedHeads(ctx, pinned))
-			create.OlderHeads = pinned.SampleFormerHeads()
-			create.InheritQueues(refs)
 		}
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
-		created, err := p.commitCreation(ctx, targetState, freeSlot, operation)
+		created, err := p.commitCreation(ctx, targetState, plan.freeSlot, operation)
 		if err == nil {
 			p.target.Log.StoreRefTable(ctx, p.target.Log.NewCursor().State)
 		} else if isRejection(err) {

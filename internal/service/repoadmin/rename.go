@@ -193,8 +193,8 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	}
 	// The next attempt of each merge follows the rename. A fault of the merge's repository must not keep this one frozen.
 	_ = r.ingester.FenceWithdrawnSources(ctx, r.source.Repository, r.frozen, nil)
-	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, r.source.commitOperation, func(pinned *repostate.State) repostate.Settings {
-		return getRenamedSettings(pinned, repository.GetRename(r.source.Name, r.frozen))
+	created, err := r.createCopy(ctx, copyPlan{
+		freeSlot: r.frozen.RenameTargetSlot, refCount: r.frozen.Refs.Len(), commitPin: r.source.commitOperation, buildCreation: r.buildCreation,
 	})
 	if !isRejection(err) {
 		return created, err
@@ -206,10 +206,19 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	return r.findCreatedTarget(ctx, r.frozen, state)
 }
 
-func getRenamedSettings(pinned *repostate.State, origin repository.Rename) repostate.Settings {
-	settings := pinned.Settings
-	settings.RenamedFrom, settings.OriginSlot = origin.Source, origin.FrozenSlot
-	return settings
+// buildCreation returns the operation that creates the target from the pinned state of the source.
+func (r *rename) buildCreation(ctx context.Context, pinned *repostate.State) (*repostate.Create, error) {
+	refs, err := r.source.Log.Refs.LoadAllRefs(ctx, pinned)
+	if err != nil {
+		return nil, err
+	}
+	create := refs.NewCopy(r.source.Name)
+	create.Settings = pinned.Settings
+	create.Settings.RenamedFrom, create.Settings.OriginSlot = r.source.Name, r.frozen.FrozenSlot
+	create.InheritedHeads = pinned.NewInheritedHeads(r.source.ReadInheritedHeads(ctx, pinned))
+	create.OlderHeads = pinned.SampleFormerHeads()
+	create.InheritQueues(refs)
+	return create, nil
 }
 
 // findCreatedTarget searches the target's log up to state for the renamed repository, which may have been deleted or renamed since.

@@ -117,7 +117,21 @@ paths:
       parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Fork a repository without copying its objects
       description: Requires scope read on the source, and scope write without ref patterns on the new name.
-      requestBody: { $ref: "#/components/requestBodies/NewName" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { $ref: "#/components/schemas/RepositoryName" }
+                refs:
+                  type: array
+                  minItems: 1
+                  maxItems: 100
+                  items: { type: string }
+                  description: Ref patterns, as in tokens. The fork copies only the matching refs, but can read every object that the source has.
       responses:
         "201": { $ref: "#/components/responses/Repository" }
         default: { $ref: "#/components/responses/Error" }

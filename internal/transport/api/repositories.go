@@ -121,8 +121,13 @@ type targetBody struct {
 	Name string `json:"name"`
 }
 
+type forkBody struct {
+	Name string   `json:"name"`
+	Refs []string `json:"refs"`
+}
+
 func forkRepository(c *call) error {
-	var body targetBody
+	var body forkBody
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
@@ -130,7 +135,8 @@ func forkRepository(c *call) error {
 	if err != nil {
 		return err
 	}
-	description, err := c.getAdmin().ForkWithRefLimit(c.ctx, c.grant.Subject, c.repo.Name, target, c.grant.Limits.MaxRefCount)
+	options := repoadmin.ForkOptions{RefPatterns: body.Refs, MaxRefCount: c.grant.Limits.MaxRefCount}
+	description, err := c.getAdmin().ForkWithOptions(c.ctx, c.grant.Subject, c.repo.Name, target, options)
 	return c.writeResult(http.StatusCreated, description, err)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 )
@@ -91,8 +92,8 @@ func (g *Grant) Normalize() (*Grant, error) {
 	normalized := *g
 	var repositoryErr, refErr, mergeRefErr, checkErr error
 	normalized.Repositories, repositoryErr = normalizePatterns(g.Repositories, normalizeRepositoryPattern)
-	normalized.Refs, refErr = normalizePatterns(g.Refs, normalizeRefPattern)
-	normalized.MergeRefs, mergeRefErr = normalizePatterns(g.MergeRefs, normalizeRefPattern)
+	normalized.Refs, refErr = normalizePatterns(g.Refs, refname.NormalizePattern)
+	normalized.MergeRefs, mergeRefErr = normalizePatterns(g.MergeRefs, refname.NormalizePattern)
 	normalized.Checks, checkErr = normalizePatterns(g.Checks, normalizeCheckPattern)
 	if err := errors.Join(repositoryErr, refErr, mergeRefErr, checkErr, g.Limits.Validate()); err != nil {
 		return nil, err

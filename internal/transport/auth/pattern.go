@@ -24,11 +24,6 @@ func normalizeRepositoryPattern(pattern string) (string, error) {
 	return strings.TrimSuffix(strings.ToLower(trimmed), ".git"), nil
 }
 
-func normalizeRefPattern(pattern string) (string, error) {
-	qualified := refname.Qualify(strings.TrimSpace(pattern))
-	return qualified, refname.ValidatePattern(qualified)
-}
-
 // matchAnyPattern serves repository names too: both kinds of pattern have the same wildcard.
 func matchAnyPattern(patterns []string, text string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool { return refname.Match(pattern, text) })
