@@ -8,3 +8,17 @@ One machine runs neither workload: each needs over 100 cores.
 2. What is the p99 of 3,000 pushes among 2,000 clones on 1,000 instances, if no instance depends on one slow front end? [The last run](object-layer-on-separate-machines.md) had such a front end, and took 3.7 s.
 
 At 12 ms of CPU per push, the peak needs 90 cores, and the tunnels as many again. That gives 30 instance machines, with 12 generators, 12 front ends and 4 shards.
+
+## The first cluster
+
+Commit `6fbc45b3` on 58 machines with 8 cores, with the profile `aws` and no request quota; 52 core-hours. Each row is one run. The hosts withheld 3-20% of a role's CPU time.
+
+| Workload | R, ms | Push p50; p99, ms | Read | Failed |
+|---|--:|--:|--:|--:|
+| The main job, cold | 59 | 287; 467 | 4.9 GB | 0 |
+| 3,000 pushes on 1,000 instances | 65 | 570; **948** | 22.3 GB | 0 |
+| 7,500 pushes a second | 144 | 32,400; 70,000 (one generator) | 1.3 GB/s | about 700 |
+
+The peak ran at about 3,500 pushes a second, half of what format version 3 had reached. **60% of the instances' CPU time was `Compactor.ObserveResult`.** Each push planned the merges of all live packs, and the rule for
+[slow instances](slow-instances.md) then scanned the whole slot once per group. A slower instance means larger slots and more live packs, so that cost fed itself. No run of one machine had slots of 880 pushes.
+Now the pushes of a slot share one assignment.

@@ -19,9 +19,10 @@ import (
 // Compactor runs the merges and repacks of one process. It is safe for concurrent use.
 type Compactor struct {
 	*job.Environment
-	queues        *buildqueue.Queues
-	refresher     *treecache.Refresher
-	holderChecker holderChecker
+	queues         *buildqueue.Queues
+	refresher      *treecache.Refresher
+	holderChecker  holderChecker
+	lastAssignment assignmentCache
 	// mutex guards pendingBytes, which has the bytes that await a repack or promotion in each repository with a watcher.
 	mutex        sync.Mutex
 	pendingBytes map[reponame.Name]int64
@@ -45,14 +46,11 @@ func (c *Compactor) ObserveResult(name reponame.Name, result repolog.Result) {
 	if result.Pack == nil || !result.Verdict.IsAccepted() || len(state.Packs) == 0 {
 		return
 	}
-	plan := c.planCompaction(state)
 	if state.Packs[len(state.Packs)-1].Key == result.Pack.Key {
-		c.startWatcher(name, state, plan)
+		c.startWatcher(name, state, c.planCompaction(state))
 	}
-	for _, group := range plan.groups {
-		if owner := group.findOwnerPack(state); owner != nil && replaceSlowOwner(owner, result.Record) == result.Pack.Key {
-			c.scheduleMerge(name, group)
-		}
+	for _, group := range c.getAssignment(result.Record, state)[result.Pack.Key] {
+		c.scheduleMerge(name, group)
 	}
 }
 

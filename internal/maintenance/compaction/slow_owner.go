@@ -9,30 +9,29 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// replaceSlowOwner returns the key of owner, unless a slow instance submitted that pack in record. It then returns the
-// key of another pack of record. Without one, it returns "", and the merge falls to the writer of record.
-func replaceSlowOwner(owner *repostate.Pack, record *repostate.SlotRecord) (ownerKey string) {
+// findSubstituteOwners maps each pack that a slow instance submitted in record to the key of another
+// pack of record. Without one, it maps it to noOwner, and its merge falls to the writer of record.
+func findSubstituteOwners(record *repostate.SlotRecord) map[string]string {
 	var candidateKeys []string
-	isDeclined := false
+	substituteKeys := make(map[string]string)
 	for _, decision := range record.Decisions {
 		switch operation := decision.Operation; {
 		case !decision.Verdict.IsAccepted() || operation == nil || operation.Pack == nil:
-		case !operation.IsFromSlowInstance:
+		case operation.IsFromSlowInstance:
+			substituteKeys[operation.Pack.Key] = noOwner
+		default:
 			candidateKeys = append(candidateKeys, operation.Pack.Key)
-		case operation.Pack.Key == owner.Key:
-			isDeclined = true
 		}
 	}
-	switch {
-	case !isDeclined:
-		return owner.Key
-	case len(candidateKeys) == 0:
-		return ""
+	if len(candidateKeys) > 0 {
+		for key := range substituteKeys {
+			substituteKeys[key] = candidateKeys[crc32.ChecksumIEEE([]byte(key))%uint32(len(candidateKeys))]
+		}
 	}
-	return candidateKeys[crc32.ChecksumIEEE([]byte(owner.Key))%uint32(len(candidateKeys))]
+	return substituteKeys
 }
 
-// AdoptDeclinedMerges takes a slot that this instance wrote, and the state after it. It starts the merges for which replaceSlowOwner finds no owner.
+// AdoptDeclinedMerges takes a slot that this instance wrote, and the state after it. It starts the merges that have no owner.
 func (c *Compactor) AdoptDeclinedMerges(name reponame.Name, record *repostate.SlotRecord, state *repostate.State) {
 	isSlow := func(decision repostate.Decision) bool {
 		return decision.Operation != nil && decision.Operation.IsFromSlowInstance
@@ -40,10 +39,8 @@ func (c *Compactor) AdoptDeclinedMerges(name reponame.Name, record *repostate.Sl
 	if !slices.ContainsFunc(record.Decisions, isSlow) {
 		return
 	}
-	for _, group := range c.planCompaction(state).groups {
-		if owner := group.findOwnerPack(state); owner != nil && replaceSlowOwner(owner, record) == "" {
-			c.scheduleMerge(name, group)
-		}
+	for _, group := range c.getAssignment(record, state)[noOwner] {
+		c.scheduleMerge(name, group)
 	}
 }
 
