@@ -7,6 +7,7 @@ import (
 )
 
 // LoadStateAtSequence returns the state after the operation that raised State.Sequence to sequence, in or right before slot.
+// Its cohorts are expanded.
 func (r *Repository) LoadStateAtSequence(ctx context.Context, slot, sequence uint64) (*repostate.State, error) {
 	previous, err := r.Log.History.LoadStateAt(ctx, slot-1)
 	if err != nil {
@@ -16,7 +17,7 @@ func (r *Repository) LoadStateAtSequence(ctx context.Context, slot, sequence uin
 	if err != nil {
 		return nil, err
 	}
-	return previous.ApplyThrough(record, sequence), nil
+	return r.ExpandCohorts(ctx, previous.ApplyThrough(record, sequence))
 }
 
 // LoadDeletedState returns the state right before the deletion that has placed pin.

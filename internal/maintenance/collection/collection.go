@@ -11,7 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/treecache"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/protection"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -48,7 +47,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if err := c.checkReportedSlots(c.Repository.Name); err != nil {
 		return err
 	}
-	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	state, err := c.ReadState(ctx)
 	if err != nil {
 		return err
 	}

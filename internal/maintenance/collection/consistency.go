@@ -194,7 +194,7 @@ func (c *consistencyChecker) checkUnheldPin(ctx context.Context, state *repostat
 		return err
 	}
 	// The pin may have been released, and the holder's log erased, since state.
-	current, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	current, err := c.ReadState(ctx)
 	if err != nil {
 		return err
 	} else if _, isPinned := current.GetPin(pin.ID); !isPinned {
@@ -232,7 +232,7 @@ func (c *consistencyChecker) checkLiveFile(ctx context.Context, file protection.
 	if _, err := c.Store.Get(ctx, file.Key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
+	state, err := c.ReadState(ctx)
 	if err != nil || !repostate.NewKeySet(state.Packs)[file.Pack.Key] {
 		return err
 	}

@@ -58,6 +58,9 @@ func (c *Compactor) UpdateRoutingIndex(ctx context.Context, name reponame.Name) 
 	if err == nil {
 		err = j.mergeRuns(ctx)
 	}
+	if err == nil {
+		err = j.updateCohorts(ctx)
+	}
 	return job.IgnoreSuperseded(err)
 }
 

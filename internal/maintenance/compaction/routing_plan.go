@@ -19,7 +19,7 @@ const (
 // listUncoveredPacks returns, oldest first, the packs that no merge will rewrite and no run covers, unless they are too few for a run.
 func listUncoveredPacks(state *repostate.State, maxSize buildqueue.Size) (packs []*repostate.Pack) {
 	for _, pack := range state.Packs {
-		if !pack.Condemned && isUnmergeable(pack, maxSize) && !maxSize.IsOversized(pack) && state.RoutingRuns.FindRun(pack.Route.RunID) < 0 {
+		if !pack.Condemned && !pack.IsCohort() && isUnmergeable(pack, maxSize) && !maxSize.IsOversized(pack) && state.RoutingRuns.FindRun(pack.Route.RunID) < 0 {
 			packs = append(packs, pack)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/regroup"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -176,10 +175,13 @@ func (s *Settlement) replaceGroup(ctx context.Context, group mergeGroup) error {
 	if group.isSplit || s.compactor.queues.ChooseQueue(buildqueue.MeasurePacks(group.packs), group.optimize) == s.compactor.queues.LargeRepacks {
 		defer s.compactor.getGroupClaim(s.Repository.Name, group).startRenewal(ctx)()
 	}
+	if err := job.UnsealPacks(ctx, s.Repository, job.ListKeys(group.packs)); err != nil {
+		return err
+	}
 	if !group.isSplit {
 		return s.compactor.mergePacks(ctx, s.Repository, group)
 	}
-	state, err := s.Repository.Log.ReadState(ctx, repolog.Fresh)
+	state, err := s.ReadState(ctx)
 	if err != nil {
 		return err
 	}

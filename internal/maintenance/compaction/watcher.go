@@ -148,6 +148,11 @@ func (w *watcher) runBacklogJob(ctx context.Context, repo *repository.Repository
 			return hasRun, err
 		}
 	}
+	if !isPromoting { // The backlog starts with the sealed packs.
+		if state, err = repo.ExpandCohorts(ctx, state); err != nil {
+			return false, err
+		}
+	}
 	return w.runUnclaimedGroup(ctx, repo, planSharedGroups(job.ListMergeablePacks(state), isPromoting, w.queues.MaxSize))
 }
 

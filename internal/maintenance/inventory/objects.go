@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -96,7 +95,7 @@ func readPacks(ctx context.Context, repo lineage.SyncedRepository, packs []*repo
 	visible.Format, visible.Packs = summary.Format, packs
 	ids, err := read(repo.OpenObjects(&visible))
 	if err != nil {
-		if current, syncErr := repo.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !job.AreLive(packs, current.ListLiveAndPinnedPacks()) {
+		if current, syncErr := repo.ReadExpandedState(ctx); syncErr == nil && !job.AreLive(packs, current.ListLiveAndPinnedPacks()) {
 			return nil, job.ErrSuperseded
 		}
 	}

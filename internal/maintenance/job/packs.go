@@ -91,9 +91,9 @@ func AreLive(packs, livePacks []*repostate.Pack) bool {
 	return len(missing) == 0
 }
 
-// ListMergeablePacks omits condemned packs, and inherited ones: a fork must not store its source again.
+// ListMergeablePacks omits condemned packs, placeholders of cohorts, and inherited ones: a fork must not store its source again.
 func ListMergeablePacks(state *repostate.State) []*repostate.Pack {
 	return slices.DeleteFunc(slices.Clone(state.Packs), func(pack *repostate.Pack) bool {
-		return pack.Condemned || state.IsInherited(pack)
+		return pack.Condemned || pack.IsCohort() || state.IsInherited(pack)
 	})
 }

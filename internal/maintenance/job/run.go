@@ -22,10 +22,16 @@ type Run struct {
 	// ObsoleteManifestKeys holds the uploads of this run's own operations.
 	// The run does or records their follow-up work, so it can delete them.
 	ObsoleteManifestKeys []string
+
+	expander stateExpander
 }
 
-// GetState returns the newest state that this process knows. Every step may start from a stale one.
-func (r *Run) GetState() *repostate.State { return r.Repository.Log.NewCursor().State }
+// GetState returns the newest state that this process knows. Every step may start from a stale one. If it cannot
+// read a cohort, the state keeps the placeholder, on which each step that needs those packs fails.
+func (r *Run) GetState() *repostate.State {
+	state, _ := r.expander.expandState(r.backgroundContext, r.Repository, r.Repository.Log.NewCursor().State)
+	return state
+}
 
 func (r *Run) ReportProgress(format string, arguments ...any) {
 	if r.Observer.OnProgress != nil {

@@ -17,6 +17,9 @@ const actor = "maintenance"
 
 // SubmitUpload commits operation. Its output, which may be nil, is stored under uploads/.
 func SubmitUpload(ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
+	if err := UnsealPacks(ctx, repo, operation.ListInputKeys()); err != nil {
+		return repolog.Result{}, err
+	}
 	if operation.Actor = actor; output == nil {
 		return checkVerdict(repo.Committer.CommitUpload(ctx, commit.Upload{Operation: operation}))
 	}
@@ -29,6 +32,9 @@ func SubmitUpload(ctx context.Context, repo *repository.Repository, operation re
 func (e *Environment) SubmitDurable(
 	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, isMarked bool,
 ) (repolog.Result, error) {
+	if err := UnsealPacks(ctx, repo, operation.ListInputKeys()); err != nil {
+		return repolog.Result{}, err
+	}
 	operation.Actor = actor
 	if isMarked {
 		return checkVerdict(submitUnlessOutdated(ctx, repo, commit.Upload{Operation: operation, IsDurable: true}, output))

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -23,7 +22,7 @@ func IgnoreSuperseded(err error) error {
 // ClassifyReadError returns ErrSuperseded in place of readErr if packs, which
 // are live in state, have since been replaced or pruned: their absence is then no damage.
 func ClassifyReadError(ctx context.Context, repo *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
-	current, err := repo.Log.ReadState(ctx, repolog.Fresh)
+	current, err := repo.ReadExpandedState(ctx)
 	if err == nil && (current.ValidationFloor > state.Slot || !AreLive(packs, current.Packs) ||
 		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
 		return ErrSuperseded

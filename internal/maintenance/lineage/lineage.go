@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -20,10 +19,10 @@ type SyncedRepository struct {
 	State *repostate.State
 }
 
-// SyncRepository reads a fresh state of name.
+// SyncRepository reads a fresh state of name, with its cohorts expanded.
 func SyncRepository(ctx context.Context, env *job.Environment, name reponame.Name) (SyncedRepository, error) {
 	repo := env.OpenRepository(name)
-	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
+	state, err := repo.ReadExpandedState(ctx)
 	return SyncedRepository{Repository: repo, State: state}, err
 }
 

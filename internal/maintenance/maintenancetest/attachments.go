@@ -45,7 +45,7 @@ func (i *Instance) PushAttachments(name reponame.Name, label string) []Commit {
 
 // ListAttachmentKeys returns the attachments of the live packs of a repository.
 func (i *Instance) ListAttachmentKeys(name reponame.Name) (storeKeys []string) {
-	files, lostLists, err := protection.ListAttachments(i.t.Context(), i.Recorder, i.Sync(name).Packs)
+	files, lostLists, err := protection.ListAttachments(i.t.Context(), i.Recorder, i.SyncExpanded(name).Packs)
 	require.NoError(i.t, err)
 	require.Empty(i.t, lostLists)
 	for _, file := range files {

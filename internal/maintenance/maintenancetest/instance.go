@@ -67,6 +67,13 @@ func (i *Instance) Sync(name reponame.Name) *repostate.State {
 	return state
 }
 
+// SyncExpanded is Sync for a state with every sealed pack.
+func (i *Instance) SyncExpanded(name reponame.Name) *repostate.State {
+	state, err := i.Open(name).ReadExpandedState(i.t.Context())
+	require.NoError(i.t, err)
+	return state
+}
+
 // Submit requires operation, validated on the current state, to be accepted.
 func (i *Instance) Submit(name reponame.Name, operation repostate.Operation) repolog.Result {
 	operation.ValidatedAt = i.Sync(name).Slot

@@ -76,6 +76,8 @@ func (i *Instance) HasObject(name reponame.Name, id object.ID) bool {
 func (i *Instance) StartFork(source, fork reponame.Name) repostate.Operation {
 	forkSlot := i.Sync(fork).Slot
 	pinned := i.Submit(source, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: forkSlot}}).GetStateAfterOperation()
+	pinned, err := i.Open(source).ExpandCohorts(i.t.Context(), pinned)
+	require.NoError(i.t, err)
 	return repostate.Operation{ValidatedAt: forkSlot, Create: pinned.MustViewRefs().NewCopy(source)}
 }
 

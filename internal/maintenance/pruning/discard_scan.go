@@ -10,7 +10,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/job"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -49,13 +48,13 @@ func (s *discardScan) readToHead(ctx context.Context, state *repostate.State) (_
 	for previousCount := uint64(math.MaxUint64); ; {
 		unscannedCount := state.LastDiscardSlot - min(state.LastDiscardSlot, s.getNextSlot(state)-1)
 		if unscannedCount <= maxUnscannedSlotCount || unscannedCount >= previousCount { // The log may grow faster than it is read.
-			return state, nil
+			return s.run.Repository.ExpandCohorts(ctx, state)
 		}
 		previousCount = unscannedCount
 		if err = s.readSlots(ctx, state); err != nil {
 			return nil, err
 		}
-		if state, err = s.run.Repository.Log.ReadState(ctx, repolog.Fresh); err != nil {
+		if state, err = s.run.ReadState(ctx); err != nil {
 			return nil, err
 		}
 	}

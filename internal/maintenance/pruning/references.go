@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -67,7 +66,7 @@ func (p *Pruner) visitWithReplacements(
 		if err != nil || errors.Join(deletionErrors...) == nil {
 			return err
 		}
-		current, err := p.Repository.Log.ReadState(ctx, repolog.Fresh)
+		current, err := p.ReadState(ctx)
 		if err != nil {
 			return err
 		}

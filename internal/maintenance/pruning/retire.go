@@ -19,6 +19,10 @@ import (
 // retireCondemnedPacks copies what is still needed out of the condemned packs of
 // state, and retires them. The packs in closed are known to need nothing from them.
 func (p *Pruner) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack, unchecked uncheckedObjects) error {
+	state, err := p.Repository.ExpandCohorts(ctx, state)
+	if err != nil {
+		return err
+	}
 	condemned, others := job.SplitPacks(state.Packs, job.IsCondemned)
 	if len(condemned) == 0 || p.Policy.DryRun {
 		return nil

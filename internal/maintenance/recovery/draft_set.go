@@ -131,6 +131,9 @@ func (s *draftSet) findUnknownState() *draft {
 func (s *draftSet) markDamaged(ctx context.Context, d *draft, damage string) error {
 	d.appended, d.report.Actions, d.report.Lost, d.report.LostLFSObjects, d.report.Damage = nil, nil, nil, nil, damage
 	served, err := s.reader.logs.Open(d.name).ReadState(ctx, repolog.Fresh) // A checkpoint may hide the defect.
+	if err == nil {
+		served, err = s.scanner.substituter.objects.ExpandCohorts(ctx, served)
+	}
 	if isMissingOrDamaged(err) || isUnreadable(err) {
 		served, err = d.head.state, nil
 	}

@@ -92,7 +92,7 @@ func listSubstitutions(state *repostate.State, missingKeys []string, substitutes
 		operations = append(operations, repostate.Operation{Condemn: &repostate.Condemn{}, Pack: pack})
 	}
 	if slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return !pack.Condemned && slices.Contains(missingKeys, pack.Key) }) {
-		operations = append(operations,
+		operations = append(append(operations, state.ListUnseals(missingKeys)...),
 			repostate.Operation{Condemn: &repostate.Condemn{Inputs: missingKeys}},
 			repostate.Operation{Retire: &repostate.Retire{Inputs: missingKeys}})
 	}

@@ -26,6 +26,9 @@ var ErrPlanOutdated = errors.New("the log has changed since the repair was plann
 // the gap, and copies of packs, which are collected. A crash after it leaves a repaired log,
 // which incremental backups see after its next write or repair.
 func (p *Plan) Execute(ctx context.Context) error {
+	if err := p.expandState(ctx); err != nil {
+		return err
+	}
 	options := p.LogOptions
 	options.ReadWallClock = p.stored.log.Runtime.ReadWallClock
 	logs := repolog.NewClient(p.store, options)

@@ -103,22 +103,27 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 			i.checkpointKeys = append(i.checkpointKeys, info.Key)
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			i.checkpointKeys = append(i.checkpointKeys, info.Key)
-			if err := i.addCheckpoint(log.History.LoadStateAt(ctx, checkpoint.Slot)); err != nil {
+			state, err := log.History.LoadStateAt(ctx, checkpoint.Slot)
+			if err := i.addCheckpoint(ctx, state, err); err != nil {
 				return err
 			}
 		}
 	}
 	latest, err := log.History.Checkpoints.ReadLatestCheckpoint(ctx)
 	if err != nil {
-		return i.addCheckpoint(nil, err)
+		return i.addCheckpoint(ctx, nil, err)
 	}
 	i.hasLatest = true
-	return i.addCheckpoint(new(repostate.State).ApplyCheckpoint(latest), nil)
+	return i.addCheckpoint(ctx, new(repostate.State).ApplyCheckpoint(latest), nil)
 }
 
 // addCheckpoint takes the result of reading a checkpoint, and ignores an absent or damaged one.
-func (i *inventory) addCheckpoint(state *repostate.State, readErr error) error {
+func (i *inventory) addCheckpoint(ctx context.Context, state *repostate.State, readErr error) error {
 	if readErr == nil {
+		state, err := expandCohorts(ctx, i.log, state)
+		if err != nil {
+			return err
+		}
 		i.checkpoints[state.Slot] = &checkpointSummary{state: state, content: describeContent(state)}
 		i.head = max(i.head, state.Slot)
 	} else if !errors.Is(readErr, repostate.ErrDamaged) && !errors.Is(readErr, objstore.ErrNotFound) {

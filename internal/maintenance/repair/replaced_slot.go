@@ -42,10 +42,11 @@ func (i *inventory) withReplacements(replacements map[uint64]*repostate.SlotReco
 	return remaining
 }
 
-// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged, promoted or indexed the same packs.
+// mustKeep reports whether the repaired log must accept the operation of a replacement. Both histories may have merged, promoted, indexed or sealed the same packs.
 func mustKeep(decision repostate.Decision) bool {
 	operation := decision.Operation
-	return decision.Verdict.IsAccepted() && operation.Replace == nil && operation.Promote == nil && operation.ReplaceRuns == nil && operation.AdvanceRegrouping == nil
+	return decision.Verdict.IsAccepted() && operation.Replace == nil && operation.Promote == nil && operation.ReplaceRuns == nil && operation.AdvanceRegrouping == nil &&
+		operation.Seal == nil && operation.Unseal == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.

@@ -175,6 +175,7 @@ func (a *appliedLog) applyRecordsAndUnlock() {
 		if state == nil {
 			break
 		}
+		state = state.CollapseCohorts()
 		delete(a.unapplied, record.Slot)
 		if a.isReloading {
 			a.recordsDuringReload = append(a.recordsDuringReload, record)

@@ -107,7 +107,7 @@ func (s *View) ReplaceReader(ctx context.Context, used *packreader.Reader, cause
 // findOtherPacks returns the list on which to repeat an operation that failed on used, or else an error that may be cause.
 func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause error) (*packlist.List, error) {
 	if detached, isDetached := errors.AsType[*packlist.DetachedError](cause); isDetached {
-		return used.LocatePacks(detached)
+		return s.locateDetachedPacks(ctx, used, detached)
 	}
 	key, isUnreadable := FindUnreadablePack(cause)
 	isLive := containsPack(used.Live, key)
@@ -127,7 +127,9 @@ func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause er
 		if err != nil {
 			return nil, fmt.Errorf("find the replacement of pack %s: %w", key, err)
 		}
-		if !containsPack(state.Packs, key) {
+		if isStillLive, err := s.isLive(ctx, state, key); err != nil {
+			return nil, err
+		} else if !isStillLive {
 			return used.Reopen(state.Format, state.Packs, state.RoutingRuns, unreadableKeys), nil
 		}
 		cause = &blockcache.DamageError{Key: key, Description: fmt.Sprintf("live pack %s is not in the store", missing.DescribeKey())}

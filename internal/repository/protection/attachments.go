@@ -22,6 +22,9 @@ const (
 
 // ListAttachments returns the attachments of packs, except those of lostLists. Any other error fails the call.
 func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack) (files []File, lostLists LostListsError, _ error) {
+	if slices.ContainsFunc(packs, (*repostate.Pack).IsCohort) {
+		return nil, nil, repostate.ErrCollapsed
+	}
 	owners := slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return !attachment.IsOwner(pack) })
 	var mutex sync.Mutex
 	lostLists = LostListsError{}
@@ -64,6 +67,9 @@ func NewMatcher(reader Reader) *Matcher {
 // VisitAttachments calls visit, from one goroutine at a time, for each of storeKeys and each of packs that owns it.
 // A pack whose list is absent or damaged owns every key of its attachment.Range, so no attachment is ever omitted.
 func (m *Matcher) VisitAttachments(ctx context.Context, packs []*repostate.Pack, storeKeys []string, visit func(key string, owner *repostate.Pack)) error {
+	if slices.ContainsFunc(packs, (*repostate.Pack).IsCohort) {
+		return repostate.ErrCollapsed
+	}
 	owners := slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return !attachment.IsOwner(pack) })
 	if len(owners) == 0 {
 		return nil

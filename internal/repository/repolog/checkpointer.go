@@ -221,7 +221,10 @@ func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.Sta
 	if state.CountEntries() < minDeltaEntryCount {
 		baseSlot = 0
 	}
-	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
+	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) {
+		checkpoint = refs.NewCheckpoint(baseSlot)
+		checkpoint.Metadata = refs.CollapseCohorts().Metadata
+	})
 	if err != nil || checkpoint.BaseSlot == 0 || isSmallDelta(state, checkpoint.GetDeltaSize()) {
 		return checkpoint, err
 	}

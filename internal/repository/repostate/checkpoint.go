@@ -106,7 +106,7 @@ func (c *Checkpoint) AttachRefs(table []byte) error {
 // MatchesState reports whether c is a checkpoint of state, which must be loaded whole.
 // Of a detached table it compares the checksums.
 func (c *Checkpoint) MatchesState(state *State) bool {
-	expected := state.NewCheckpoint(c.BaseSlot)
+	expected := state.CollapseCohorts().NewCheckpoint(c.BaseSlot)
 	if c.Refs.IsDetached() {
 		expected.DetachRefs()
 		if !bytes.Equal(c.Refs.Excerpt, expected.Refs.Excerpt) { // The versions before 4 do not rank release branches.
@@ -229,7 +229,8 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 // hasEqualHistory compares the fields that the log assigns. After a Reset, a pack may have other sequences in the same slot.
 func (p *Pack) hasEqualHistory(other *Pack) bool {
 	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt &&
-		p.Contents == other.Contents && p.FirstSlot == other.FirstSlot && p.IsPromoted == other.IsPromoted && p.Route == other.Route
+		p.Contents == other.Contents && p.FirstSlot == other.FirstSlot && p.IsPromoted == other.IsPromoted && p.Route == other.Route &&
+		(p.Cohort == other.Cohort || p.Cohort != nil && other.Cohort != nil && *p.Cohort == *other.Cohort)
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.

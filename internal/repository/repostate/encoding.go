@@ -176,7 +176,7 @@ func (o *Operation) isWellFormed() bool {
 		return false
 	}
 	change, _ := o.getChange()
-	return change != nil && (o.ReplaceRuns == nil || o.ReplaceRuns.isWellFormed())
+	return change != nil && o.hasWellFormedCohorts() && (o.ReplaceRuns == nil || o.ReplaceRuns.isWellFormed())
 }
 
 func encodeValue(value any) []byte {

@@ -67,10 +67,11 @@ func (s *State) findInputs(operation *Operation) []*Pack {
 	return nil
 }
 
-// findPacks returns, oldest first, the live packs among packKeys. It searches backward from lastSlot first, because a
+// findPacks returns, oldest first, the unsealed live packs among packKeys. It searches backward from lastSlot first, because a
 // pack merge is validated at the slot of its newest input, and a busy repository has thousands of packs on both sides.
 func (s *State) findPacks(packKeys []string, lastSlot uint64) (found []*Pack) {
-	isNamed := newKeyMatcher(packKeys)
+	hasKey := newKeyMatcher(packKeys)
+	isNamed := func(pack *Pack) bool { return !isSealed(pack) && hasKey(pack) }
 	end := sort.Search(len(s.Packs), func(index int) bool { return s.Packs[index].Slot > lastSlot })
 	for index := end - 1; index >= 0 && len(found) < len(packKeys); index-- {
 		if isNamed(s.Packs[index]) {
@@ -133,7 +134,7 @@ func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict 
 	if state.HasCondemnedPacks() {
 		return reject(Superseded, "pruning is already in progress")
 	}
-	return getFirstRejection(state.checkExists(), state.checkValidation(operation), state.checkDeduplication(operation))
+	return getFirstRejection(state.checkExists(), state.checkValidation(operation), state.checkDeduplication(operation), state.checkUnsealed(operation))
 }
 
 func (c *Condemn) apply(state draftState, _ *Operation) {
@@ -155,7 +156,7 @@ func (c *Condemn) apply(state draftState, _ *Operation) {
 func (s draftState) setCondemned(matches func(*Pack) bool, value bool) (matchCount int) {
 	s.Packs = slices.Clone(s.Packs)
 	for index, pack := range s.Packs {
-		if matches(pack) {
+		if !isSealed(pack) && matches(pack) {
 			changed := *pack
 			changed.Condemned, s.Packs[index] = value, &changed
 			matchCount++

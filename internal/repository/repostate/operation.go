@@ -55,6 +55,8 @@ type Operation struct {
 	Reset         *Reset         `cbor:"26,keyasint,omitempty"`
 	ReplaceLayers *ReplaceLayers `cbor:"35,keyasint,omitempty"`
 	ReplaceRuns   *ReplaceRuns   `cbor:"130,keyasint,omitempty"`
+	Seal          *Seal          `cbor:"230,keyasint,omitempty"`
+	Unseal        *Unseal        `cbor:"231,keyasint,omitempty"`
 	ReserveSlot   *ReserveSlot   `cbor:"32,keyasint,omitempty"`
 
 	SupersedeMerges   *SupersedeMerges   `cbor:"41,keyasint,omitempty"`
@@ -131,6 +133,10 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.ReplaceLayers, "replace_layers"
 	case o.ReplaceRuns != nil:
 		return o.ReplaceRuns, "replace_runs"
+	case o.Seal != nil:
+		return o.Seal, "seal"
+	case o.Unseal != nil:
+		return o.Unseal, "unseal"
 	case o.AdvanceRegrouping != nil:
 		return o.AdvanceRegrouping, "advance_regrouping"
 	case o.Reset != nil:
@@ -157,6 +163,9 @@ func (s *State) evaluateStoredOperation(operation *Operation) Verdict {
 	change, _ := operation.getChange()
 	if change == nil {
 		return reject(Invalid, "operation has no known kind")
+	}
+	if !operation.hasWellFormedCohorts() {
+		return reject(Invalid, "operation has an empty cohort, or the placeholder of one")
 	}
 	if operation.IsRefLimited && s.Status == Deleted {
 		return reject(NotFound, "repository was deleted, and a token that is limited to some refs cannot reuse its name")

@@ -34,6 +34,8 @@ type Pack struct {
 	FirstSlot uint64 `cbor:"110,keyasint,omitempty"`
 	// Route is set once a routing run has covered the pack.
 	Route Route `cbor:"130,keyasint,omitzero"`
+	// Cohort is set in a sealed pack, and in the placeholder of such packs: see IsCohort.
+	Cohort *Cohort `cbor:"230,keyasint,omitempty"`
 	// Sections is set only in the packs of a Layer.
 	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }
@@ -74,7 +76,7 @@ func (s draftState) addPack(pack *Pack, addedAt uint64) *Pack {
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
 	} else {
-		added.Contents, added.FirstSlot, added.IsPromoted = SequenceRange{}, 0, false // Those of an inherited pack refer to another log.
+		added.Contents, added.FirstSlot, added.IsPromoted, added.Cohort = SequenceRange{}, 0, false, nil // Those of an inherited pack refer to another log.
 	}
 	if added.IsLFSPrefix() {
 		s.LFSPrefixes = append(s.LFSPrefixes, &added)

@@ -111,7 +111,7 @@ func (r *ReplaceRuns) apply(state draftState, _ *Operation) {
 	state.RoutingRuns, state.Packs = slices.Insert(state.RoutingRuns, index, r.Run), slices.Clone(state.Packs)
 	for index, pack := range state.Packs {
 		offset, isInput := runOffsets[pack.Route.RunID]
-		if offset += pack.Route.Offset; !isInput {
+		if offset += pack.Route.Offset; !isInput && !isSealed(pack) {
 			offset, isInput = packOffsets[pack.Key]
 		}
 		if isInput {

@@ -82,10 +82,12 @@ type Metadata struct {
 	RenameTarget reponame.Name `cbor:"8,keyasint,omitempty"`
 	FrozenSlot   uint64        `cbor:"9,keyasint,omitempty"`
 
-	// Packs holds the live packs, oldest first.
+	// Packs holds the live packs, oldest first. Here and in Retained, a placeholder may stand for sealed ones: see Pack.IsCohort.
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
 	// RoutingRuns is the index of the packs that no merge will rewrite.
 	RoutingRuns RoutingRuns `cbor:"130,keyasint,omitempty"`
+	// UnsealedSlot is the slot of the last Unseal. No rule reads it.
+	UnsealedSlot uint64 `cbor:"230,keyasint,omitempty"`
 	// LFSPrefixes holds the key prefixes under which LFSObjects are stored. They
 	// have no Base, Size or Summary. Pins protect an LFS prefix as they protect a pack.
 	LFSPrefixes []*Pack `cbor:"11,keyasint,omitempty"`

@@ -22,7 +22,7 @@ func (s *State) ListTipPacks(ref Ref) (packs []*Pack) {
 // MayHoldPush reports whether the pack may have taken the objects of the push with sequence.
 func (p *Pack) MayHoldPush(sequence uint64) bool {
 	contents := p.getContents()
-	return contents.First <= sequence && sequence <= contents.Last
+	return !p.IsCohort() && contents.First <= sequence && sequence <= contents.Last
 }
 
 func (p *Pack) getContents() SequenceRange {

@@ -101,7 +101,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		ProtectedRefs:   append([]string{}, state.Protected...),
 		RefRules:        state.RefRules,
 		RefCount:        state.Refs.Len(),
-		PackCount:       len(state.Packs),
+		PackCount:       state.CountPacks(),
 		UnoptimizedSize: odb.SumUnoptimizedSizes(state),
 		Slot:            state.Slot,
 		CreatedAt:       state.CreatedAt.ToTime(),

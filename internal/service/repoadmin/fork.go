@@ -123,6 +123,9 @@ func (p *repositoryPair) createCopy(ctx context.Context, plan copyPlan) (*repost
 			return nil, err
 		}
 		create, err := plan.buildCreation(ctx, pinned)
+		if err == nil {
+			create.Packs, err = p.source.ExpandPacks(ctx, create.Packs)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -140,7 +140,7 @@ func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state
 	if isWhole && isLegacyLog(state) {
 		return createRecord(ctx, w.target, keys.GetRestoredLogKey(name), state.Slot)
 	}
-	checkpoint := state.NewCheckpoint(0)
+	checkpoint := state.CollapseCohorts().NewCheckpoint(0)
 	if state.Refs.Len() > maxInlineRefCount {
 		table := objstore.NewBody(checkpoint.DetachRefs())
 		if err := w.target.Put(ctx, keys.GetRefTableKey(name, state.Slot), table); err != nil {

@@ -12,6 +12,7 @@ import (
 
 // A busy repository outgrows the 32 bits of a Location within two days. So its old packs are detached: each has an
 // ordinal but no locations, until a request finds an object in it, and starts again on a list that has located it.
+// The placeholder of a cohort is always detached, and the request starts again on a list with its members.
 const (
 	// MaxLocatedObjectCount bounds the locations that the live packs have at first, and again those that a request adds.
 	// The other half of the range is for the preferred packs, which may repeat them.
@@ -44,7 +45,7 @@ func newNumbering(live []*repostate.Pack, objectCount int64, addedCounts map[str
 	}
 	findFirstSlot := func(isSegment bool) uint64 {
 		for _, listed := range slices.Backward(live) {
-			if storedpack.IsOptimized(listed.Summary) == isSegment {
+			if storedpack.IsOptimized(listed.Summary) == isSegment && !listed.IsCohort() {
 				if remainingCount -= int64(listed.ObjectCount); remainingCount < 0 {
 					return listed.Slot + 1
 				}
@@ -56,8 +57,8 @@ func newNumbering(live []*repostate.Pack, objectCount int64, addedCounts map[str
 }
 
 func (n *numbering) isDetached(listed *repostate.Pack) bool {
-	if listed.Slot >= max(n.firstSegmentSlot, n.firstSlot) {
-		return false
+	if listed.IsCohort() || listed.Slot >= max(n.firstSegmentSlot, n.firstSlot) {
+		return listed.IsCohort()
 	}
 	firstSlot := n.firstSlot
 	if storedpack.IsOptimized(listed.Summary) {

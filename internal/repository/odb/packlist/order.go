@@ -25,10 +25,11 @@ type Order struct {
 	// The trusted packs are filtered, and segments and merged without a filter. merged includes the large pushes.
 	trusted, condemned packClasses
 	// covered has the trusted packs of each of runs. trusted lacks them.
-	runs      repostate.RoutingRuns
-	covered   [][]*repostate.Pack
-	numbering numbering
-	runCache  FilterRunCache
+	runs       repostate.RoutingRuns
+	covered    [][]*repostate.Pack
+	numbering  numbering
+	runCache   FilterRunCache
+	hasCohorts bool
 
 	getCoveredGroups func() []packGroup
 	// getBySize returns the order for a walk of history: the segments and the merged packs, each by descending size, and then the filtered packs.
@@ -87,7 +88,12 @@ func newOrder(live []*repostate.Pack, runs repostate.RoutingRuns, runCache Filte
 func (o *Order) classifyPacks() (objectCount int64) {
 	runID, runIndex := uint64(0), -1
 	for _, candidate := range o.live {
-		if objectCount += int64(candidate.ObjectCount); candidate.Route.RunID != 0 && candidate.Route.RunID != runID {
+		if candidate.IsCohort() {
+			o.hasCohorts = true
+		} else {
+			objectCount += int64(candidate.ObjectCount)
+		}
+		if candidate.Route.RunID != 0 && candidate.Route.RunID != runID {
 			runID, runIndex = candidate.Route.RunID, o.runs.FindRun(candidate.Route.RunID)
 		}
 		switch {
@@ -103,7 +109,7 @@ func (o *Order) classifyPacks() (objectCount int64) {
 }
 
 func (o *Order) hasDetachedPacks() bool {
-	return o.numbering.firstSlot > 0 || o.numbering.firstSegmentSlot > 0
+	return o.hasCohorts || o.numbering.firstSlot > 0 || o.numbering.firstSegmentSlot > 0
 }
 
 func (o *Order) hasManyMergedPacks() bool { return len(o.trusted.merged) > MaxQuietPackCount }

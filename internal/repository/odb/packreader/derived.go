@@ -37,6 +37,9 @@ func NewDerivedKey(packs *packlist.List, at packlist.Location, variant any) Deri
 	return DerivedKey{packKey: packs.GetPack(ordinal).Key, position: position, variant: variant}
 }
 
+// NewVariantKey returns the key of a result that depends only on variant.
+func NewVariantKey(variant any) DerivedKey { return DerivedKey{variant: variant} }
+
 // GetDerived returns the result that was stored under key.
 func GetDerived[T any](cache *DerivedCache, key DerivedKey) (value T, isFound bool) {
 	if cache == nil {

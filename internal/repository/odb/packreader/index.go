@@ -33,6 +33,9 @@ func (x *Index) OpenPack(ordinal int) (*storedpack.Pack, error) {
 
 // OpenStoredPack opens a pack that need not be in any list. It does no I/O.
 func OpenStoredPack(reader *blockcache.Reader, listed *repostate.Pack) (*storedpack.Pack, error) {
+	if listed.IsCohort() {
+		return nil, &packlist.DetachedError{Packs: []*repostate.Pack{listed}}
+	}
 	summary, err := storedpack.ParseSummary(listed.Summary)
 	if err != nil {
 		return nil, fmt.Errorf("open pack %s: %w", listed.Key, err)

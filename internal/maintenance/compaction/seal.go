@@ -1,0 +1,61 @@
+package compaction
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/odb/attachment"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// planCohort returns the packs to seal, or nil. Those are the longest range among the old packs, once all of them would fill a cohort.
+func planCohort(state *repostate.State, policy job.CohortPolicy) (members []*repostate.Pack) {
+	if len(state.Packs) < policy.UnsealedPackCount+policy.PackCount || state.UnsealedSlot > 0 && state.Slot < state.UnsealedSlot+policy.ResealDelay {
+		return nil
+	}
+	ranges := state.ListSealableRanges()
+	sealable := slices.SortedFunc(slices.Values(slices.Concat(ranges...)), job.CompareAges)
+	if len(sealable) < policy.UnsealedPackCount+policy.PackCount {
+		return nil
+	}
+	newest := sealable[len(sealable)-policy.UnsealedPackCount-1]
+	for _, packs := range ranges {
+		old, _ := job.SplitPacks(packs, func(pack *repostate.Pack) bool { return pack.AddedAt <= newest.AddedAt })
+		if old = old[:min(len(old), policy.PackCount)]; len(old) > len(members) {
+			members = old
+		}
+	}
+	return members
+}
+
+// listUncoveredCohorts returns the placeholders whose routing run has been dropped. Every search must expand those.
+func listUncoveredCohorts(state *repostate.State) []*repostate.Pack {
+	placeholders, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
+		return pack.IsCohort() && state.RoutingRuns.FindRun(pack.Route.RunID) < 0
+	})
+	return placeholders
+}
+
+// updateCohorts dissolves the uncovered cohorts, so that their packs are covered again, and seals those that are due.
+func (j *routingJob) updateCohorts(ctx context.Context) error {
+	ctx = trace.WithCause(ctx, trace.CauseRouting)
+	if uncovered := listUncoveredCohorts(j.state); len(uncovered) > 0 {
+		if err := job.UnsealCohorts(ctx, j.repo, uncovered); err != nil {
+			return err
+		}
+		j.state = j.repo.Log.NewCursor().State
+	}
+	for members := planCohort(j.state, j.Cohorts); members != nil; members = planCohort(j.state, j.Cohorts) {
+		seal := &repostate.Seal{Repository: j.repo.Name, Packs: members}
+		for _, member := range members {
+			seal.StoredSize += attachment.GetStoredSize(member)
+		}
+		if _, err := job.SubmitUpload(ctx, j.repo, repostate.Operation{ValidatedAt: j.state.Slot, Seal: seal}, nil); err != nil {
+			return err
+		}
+		j.state = j.repo.Log.NewCursor().State
+	}
+	return nil
+}

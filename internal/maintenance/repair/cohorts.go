@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// expandCohorts returns state with every pack, except those of a cohort whose slot and the state before that are both lost.
+func expandCohorts(ctx context.Context, log *repolog.Log, state *repostate.State) (*repostate.State, error) {
+	members := repostate.CohortMembers{}
+	for _, placeholder := range state.ListCollapsedCohorts() {
+		stored, err := readMembers(ctx, log, placeholder.Cohort)
+		if err != nil && !errors.Is(err, repostate.ErrDamaged) && !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, repostate.ErrLostHistory) {
+			return nil, err
+		} else if stored != nil {
+			members[placeholder] = placeholder.UpdateMembers(stored)
+		}
+	}
+	return state.ExpandCohorts(members), nil
+}
+
+// readMembers returns the members of cohort as its Seal had them, or nil. If it cannot read that slot, it replays the earlier ones.
+func readMembers(ctx context.Context, log *repolog.Log, cohort *repostate.Cohort) ([]*repostate.Pack, error) {
+	if record, err := log.History.ReadRecord(ctx, cohort.Slot); err == nil {
+		if members := cohort.FindMembers(record); members != nil {
+			return members, nil
+		}
+	}
+	previous, err := log.History.LoadPartialStateAt(ctx, cohort.Slot-1, func(repostate.RefView) {})
+	if err != nil {
+		return nil, err
+	}
+	return cohort.RebuildMembers(previous), nil
+}
+
+// expandState precedes the Reset, which must have every pack.
+func (p *Plan) expandState(ctx context.Context) (err error) {
+	if p.state == nil {
+		return nil
+	}
+	if p.state, err = expandCohorts(ctx, p.stored.log, p.state); err != nil {
+		return err
+	}
+	if lost := p.state.ListCollapsedCohorts(); lost != nil {
+		return fmt.Errorf("%w of %s: slot %d listed %d live packs, and an earlier slot is lost too; nothing was changed. Restore one of them from a backup",
+			ErrUnrepairable, p.name, lost[0].Cohort.Slot, lost[0].Cohort.PackCount)
+	}
+	return nil
+}
