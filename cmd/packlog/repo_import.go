@@ -23,6 +23,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/repoimport"
+	"github.com/veltrane/packlog/internal/transport/lfs"
 )
 
 const importProgressInterval = time.Second
@@ -47,7 +48,9 @@ type repoImportCommand struct {
 	nameArgument
 	progressFlags
 	spoolFlags
-	Source                string `arg:"" help:"Local repository or bundle file."`
+	remoteFlags
+	Source                string `arg:"" help:"Local repository, bundle file, or HTTP URL of a repository."`
+	AuthorizationFile     string `type:"path" placeholder:"FILE" help:"File with the value of the Authorization header for a URL, such as 'Bearer TOKEN'."`
 	AllowMalformedHistory bool   `help:"Accept trees that a push refuses, such as those with duplicate or .git entries."`
 	Force                 bool   `help:"Overwrite refs that were pushed to, even if that discards commits."`
 	// Repack makes the first clones fast. It is off because it triples the time, and the next sweep does the same.
@@ -65,11 +68,11 @@ type importResult struct {
 
 func (*repoImportCommand) Help() string {
 	return `Copies every ref and the default branch. Repeat it to catch up: refs that an import has set follow the
-source, and refs that were pushed are only fast-forwarded. A directory needs git; a bundle does not.
+source, and refs that were pushed are only fast-forwarded. A directory needs git; a bundle or URL does not.
 
 Examples:
 
-	git clone --mirror https://example.com/acme/app.git
+	packlog repo import acme/app https://example.com/acme/app.git --allowed-remote-host example.com
 	packlog repo import acme/app app.git
 	packlog repo import acme/app app.bundle --allow-malformed-history`
 }
@@ -78,12 +81,10 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	if err := c.createSpoolDirectory(); err != nil {
 		return err
 	}
-	source, err := c.openSource(ctx) // An invalid source is reported without a request to the store.
-	if err != nil {
-		return err
-	}
-	for _, name := range source.ListOneLevelRefs() {
-		c.printProgress(output, c.Name, "importing "+name+" as "+repoimport.RenameOneLevelRef(name))
+	if !c.hasRemoteSource() { // An invalid source is reported without a request to the store.
+		if _, err := c.openLocalSource(ctx); err != nil {
+			return err
+		}
 	}
 	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
@@ -105,10 +106,10 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	return c.printResult(output, result, "%supdated refs    %d\n", formatDescription(result.Description), result.UpdatedRefCount)
 }
 
-func (c *repoImportCommand) openSource(ctx context.Context) (*repoimport.Source, error) {
+func (c *repoImportCommand) openLocalSource(ctx context.Context) (*repoimport.Source, error) {
 	source, err := repoimport.OpenSource(ctx, c.Source)
 	if errors.Is(err, fs.ErrNotExist) { // The message omits the argument, which may be a URL with a password.
-		err = errors.New("the source does not exist: expected a local repository or bundle; for a URL, run 'git clone --mirror' first")
+		err = errors.New("the source does not exist: expected a local repository, a bundle, or a URL that starts with https:// or http://")
 	}
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), withExitCode(exitcode.Usage, err))
@@ -117,10 +118,26 @@ func (c *repoImportCommand) openSource(ctx context.Context) (*repoimport.Source,
 }
 
 func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, progress *importProgress, printWarning func(missingOIDs []string)) (result importResult, err error) {
+	openSource, description := c.openLocalSource, c.Source
+	if c.hasRemoteSource() {
+		remotes := c.newRemotes(bucket, lfs.NewHandler(lfs.Options{Store: bucket.Store, SpoolDirectory: c.SpoolDirectory, MaxObjectSize: importLimits.MaxPackSize}), nil)
+		defer remotes.Close()
+		openSource = func(ctx context.Context) (*repoimport.Source, error) { return c.openRemoteSource(ctx, bucket, remotes) }
+		description = "the remote" // Its URL may hold a password.
+	}
 	importer := repoimport.Importer{
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
-		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
-		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
+		OpenSource: func() (*repoimport.Source, error) {
+			source, err := openSource(ctx)
+			if err != nil {
+				return nil, err
+			}
+			for _, name := range source.ListOneLevelRefs() {
+				progress.printLine("importing " + name + " as " + repoimport.RenameOneLevelRef(name))
+			}
+			return source, nil
+		},
+		Actor: c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
 		OnMissingLFSObjects: func(oids []string) { // The repack may yet fail or be interrupted.
 			result.MissingLFSOIDs = oids
 			printWarning(oids)
@@ -131,7 +148,7 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 	if c.AllowMalformedHistory {
 		importer.OnMalformedObject = func(cause error) { progress.printLine("accepting " + cause.Error()) }
 	}
-	progress.printLine("reading " + c.Source)
+	progress.printLine("reading " + description)
 	if result.UpdatedRefCount, err = importer.Run(ctx); err != nil {
 		return result, err
 	}

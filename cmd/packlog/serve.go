@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/transport/api"
 	"github.com/veltrane/packlog/internal/transport/httpserver"
 	"github.com/veltrane/packlog/internal/transport/lfs"
+	"github.com/veltrane/packlog/internal/transport/remotesync"
 	"github.com/veltrane/packlog/internal/transport/sshserver"
 )
 
@@ -109,7 +110,11 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 		logger = logger.With("ssh_address", sshListener.Addr().String())
 		group.Go(func() error { return c.newSSHServer(running, *loaded.ssh).Serve(ctx, sshListener) })
 	}
-	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
+	group.Go(func() error {
+		remotes := c.newRemotes(running.Node, c.newLFSHandler(running), loaded.revocations)
+		defer remotes.Close()
+		return c.newHTTPServer(running, loaded, remotes, ctx.Done()).Serve(ctx, httpListener)
+	})
 	if c.SweepInterval > 0 {
 		policy := c.getPolicy()
 		policy.SweepRate = c.SweepRate
@@ -121,7 +126,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	return group.Wait()
 }
 
-func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stopping <-chan struct{}) *httpserver.Server {
+func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, remotes *remotesync.Service, stopping <-chan struct{}) *httpserver.Server {
 	return httpserver.New(httpserver.Options{
 		Git: &httpserver.GitHandler{
 			Authenticator: loaded.authenticator,
@@ -129,13 +134,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Repositories:  running.Repositories,
 			UploadPack:    running.UploadPack,
 			ReceivePack:   running.ReceivePack,
-			LFS: lfs.NewHandler(lfs.Options{
-				Store:          running.Store,
-				PublicURL:      c.PublicURL,
-				SpoolDirectory: c.SpoolDirectory,
-				MaxObjectSize:  int64(c.MaxLFSObjectSize),
-				WriteRates:     running.Ingester.GetRateLimiter(),
-			}),
+			LFS:           c.newLFSHandler(running),
 		},
 		API: api.NewHandler(api.Options{
 			Authenticator:  loaded.authenticator,
@@ -145,6 +144,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Ingester:       running.Ingester,
 			Merger:         running.Merger,
 			Queues:         running.Queues,
+			Remotes:        remotes,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,
@@ -161,6 +161,16 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 		DrainTimeout:    c.DrainTimeout,
 		Logger:          running.logger,
 		OnRequest:       running.metrics.ObserveHTTPRequest,
+	})
+}
+
+func (c *serveCommand) newLFSHandler(running *instance) *lfs.Handler {
+	return lfs.NewHandler(lfs.Options{
+		Store:          running.Store,
+		PublicURL:      c.PublicURL,
+		SpoolDirectory: c.SpoolDirectory,
+		MaxObjectSize:  int64(c.MaxLFSObjectSize),
+		WriteRates:     running.Ingester.GetRateLimiter(),
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 
 var (
 	// ErrHostNotAllowed means that no entry of AllowedHosts matches a URL. No connection was opened.
-	ErrHostNotAllowed = errors.New("the server's --allowed-remote-host does not include the host")
+	ErrHostNotAllowed = errors.New("--allowed-remote-host does not include the host")
 	// ErrInvalidURL means that a URL is not an absolute HTTP URL.
 	ErrInvalidURL = errors.New("the URL must have the form http[s]://HOST[:PORT][/PATH]")
 )

@@ -29,6 +29,11 @@ func (c lfsObjectCheck) checkLFSObjects(ctx context.Context) error {
 	if slot := c.request.LFSCheckedSlot; slot > 0 && c.basis.state.LFSFloor > slot {
 		return newRejection("", "%v", repository.ErrLFSKeyFenced)
 	}
+	if c.request.stopsAtMissingLFSObjects {
+		if err := c.reportUnfetchedLFSObjects(ctx); err != nil {
+			return err
+		}
+	}
 	if c.request.ImportedPointers != nil {
 		return c.checkImport(ctx)
 	}

@@ -132,6 +132,9 @@ type Request struct {
 	MayBeResent bool
 	// Precondition tells which slots the sender has observed.
 	Precondition commit.Precondition
+
+	// stopsAtMissingLFSObjects is set by PushWithLFSObjects.
+	stopsAtMissingLFSObjects bool
 }
 
 // Push validates and commits request, and returns its final verdict: never

@@ -9,6 +9,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// NonFastForwardMessage is that of the rejection for Request.RequiresFastForward.
+const NonFastForwardMessage = "the update would discard pushed commits or tags; merge them into the source, or pass --force"
+
 // updateDescriber completes the ref updates of a push whose closureCheck has passed.
 type updateDescriber struct {
 	*pendingPush
@@ -71,9 +74,7 @@ func (d updateDescriber) checkFastForward(ctx context.Context, prover *ancestryP
 			return err
 		}
 	}
-	return &rejectionError{repostate.Verdict{
-		Code: repostate.Stale, Ref: update.Name, Message: "the update would discard pushed commits or tags; merge them into the source, or pass --force",
-	}}
+	return &rejectionError{repostate.Verdict{Code: repostate.Stale, Ref: update.Name, Message: NonFastForwardMessage}}
 }
 
 func (d updateDescriber) findAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {

@@ -1,4 +1,4 @@
-// Package repoimport copies a local repository or a bundle into the bucket. Its refs change in one push.
+// Package repoimport copies a repository or a bundle into the bucket. Its refs change in one push.
 package repoimport
 
 import (
@@ -31,7 +31,7 @@ type Importer struct {
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
 	// OnMissingLFSObjects receives, just before the refs are set, the sorted OIDs of the Git LFS objects that the new commits
-	// need and Repository lacks, if there are any. An import copies no such object, so none rejects it.
+	// need and Repository lacks, if there are any. None of them rejects an import.
 	OnMissingLFSObjects func(oids []string)
 	// BatchLimit, unless zero, is the intended size of each pack of a large source. OnBatch is
 	// then required, and receives the number of stored commits after each batch.
@@ -94,7 +94,7 @@ func (i *Importer) pushUpdates(ctx context.Context, state *repostate.State, plan
 }
 
 func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spool, precondition commit.Precondition) (repolog.Result, error) {
-	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
+	result, err := i.Ingester.AllowImports().PushWithLFSObjects(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:           planned.configure,
 		RetainedIDs:         planned.retainedIDs,
@@ -104,7 +104,7 @@ func (i *Importer) pushPack(ctx context.Context, planned *plan, spool *pack.Spoo
 		ImportedPointers:    i.missingPointers,
 		OnMissingLFSObjects: i.reportMissingLFSObjects,
 		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
-	})
+	}, i.source.fetchLFSObjects)
 	return result, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
 

@@ -11,12 +11,13 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // stashRef holds uncommitted work of one work tree. Git's servers refuse it too.
 const stashRef = "refs/stash"
 
-// Source is a local repository or a bundle, with its refs as they were when it was opened.
+// Source is a local or remote repository or a bundle, with its refs as they were when it was opened.
 type Source struct {
 	format object.Format
 	refs   map[string]object.ID
@@ -34,6 +35,8 @@ type Source struct {
 	// listCommits, if not nil, writes for each commit of that pack a line with its ID and those of its
 	// parents, which precede it. It writes nothing if the whole source is within limit.
 	listCommits func(ctx context.Context, wants, haves []object.ID, limit repack.SegmentLimit, output io.Writer) error
+	// fetchLFSObjects is nil unless the repository is remote.
+	fetchLFSObjects ingest.LFSFetcher
 	// bundle is nil for a repository.
 	bundle           *bundlePack
 	hasPrerequisites bool

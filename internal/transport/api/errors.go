@@ -42,6 +42,7 @@ var codeByStatus = map[int]string{
 	http.StatusRequestTimeout:               "timeout",
 	http.StatusRequestEntityTooLarge:        "limit_exceeded",
 	http.StatusRequestedRangeNotSatisfiable: "range_not_satisfiable",
+	http.StatusFailedDependency:             "remote_failed",
 	http.StatusTooManyRequests:              "rate_limited",
 	http.StatusServiceUnavailable:           "unavailable",
 }

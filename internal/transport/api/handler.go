@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
+	"github.com/veltrane/packlog/internal/transport/remotesync"
 )
 
 const (
@@ -43,6 +44,7 @@ type Options struct {
 	Ingester      *ingest.Service
 	Merger        *merge.Service
 	Queues        *mergequeue.Service
+	Remotes       *remotesync.Service
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
 	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().

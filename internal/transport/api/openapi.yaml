@@ -199,6 +199,36 @@ paths:
                   slot: { $ref: "#/components/schemas/Slot" }
         default: { $ref: "#/components/responses/Error" }
 
+  /repositories/{namespace}/{name}/fetch:
+    parameters: *repository
+    post:
+      operationId: fetchFromRemote
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
+      summary: Copy refs, with their objects and Git LFS objects, from another git server
+      description: >-
+        Requires scope write. It is a push by the caller, so it can create the repository, and obeys its rules and the token's limits.
+        It continues if the connection closes; repeat the request for the results.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Transfer" } } } }
+      responses:
+        "200":
+          description: The refs with the status updated have changed in one slot.
+          content: { application/json: { schema: { $ref: "#/components/schemas/TransferResults" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/push:
+    parameters: *repository
+    post:
+      operationId: pushToRemote
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      summary: Copy refs, with their objects and Git LFS objects, to another git server
+      description: Requires scope write, and refspecs. It continues if the connection closes; repeat the request for the results.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Transfer" } } } }
+      responses:
+        "200":
+          description: The remote has decided each ref.
+          content: { application/json: { schema: { $ref: "#/components/schemas/TransferResults" } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /repositories/{namespace}/{name}/refs:
     parameters: *repository
     get:
@@ -867,14 +897,49 @@ components:
           type: string
           enum:
             [invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, limit_exceeded, range_not_satisfiable, stale,
-             name_conflict, protected, already_exists, renamed, superseded, restricted, rate_limited, unavailable, outcome_unknown, internal]
+             name_conflict, protected, already_exists, renamed, superseded, restricted, rate_limited, remote_failed, unavailable, outcome_unknown, internal]
           x-statuses:
             { invalid: 400, unauthenticated: 401, forbidden: 403, restricted: 403, not_found: 404, method_not_allowed: 405, timeout: 408,
               stale: 409, name_conflict: 409, protected: 409, already_exists: 409, renamed: 409, superseded: 409, rate_limited: 429,
-              limit_exceeded: 413, range_not_satisfiable: 416, internal: 500, unavailable: 503, outcome_unknown: 504 }
+              limit_exceeded: 413, range_not_satisfiable: 416, remote_failed: 424, internal: 500, unavailable: 503, outcome_unknown: 504 }
           description: x-statuses has the HTTP status of each code.
         message: { type: string }
         ref: { type: string, description: The ref that caused the rejection. }
+
+    Transfer:
+      type: object
+      required: [url]
+      properties:
+        url: { type: string, description: "HTTP URL of the remote repository, on a host that --allowed-remote-host names." }
+        authorization: { type: string, description: "Value of the Authorization header. It goes only to the scheme, host and port of url, and is neither stored nor logged." }
+        refspecs:
+          type: array
+          maxItems: 1000
+          items: { type: string }
+          description: "[+]SOURCE[:DESTINATION] with at most one * on each side, or :DESTINATION for a deletion. A fetch defaults to refs/heads/* and refs/tags/*."
+        prune: { type: boolean, description: Delete the refs that match the destination of a pattern and have no source. }
+        push_options: { $ref: "#/components/schemas/PushOptions" }
+
+    TransferResults:
+      type: object
+      additionalProperties: false
+      required: [results]
+      properties:
+        results:
+          type: array
+          description: One for each destination, ordered by name.
+          items:
+            type: object
+            additionalProperties: false
+            required: [ref, old, new, status]
+            properties:
+              ref: { type: string, description: The destination. }
+              source: { type: string, description: Absent for a deletion. }
+              old: { $ref: "#/components/schemas/RefValue" }
+              new: { $ref: "#/components/schemas/RefValue" }
+              status: { type: string, enum: [updated, up_to_date, rejected] }
+              code: { type: string, description: "The cause of a rejection: non_fast_forward, remote_rejected, or a code of Error." }
+              message: { type: string }
 
     Repository:
       type: object

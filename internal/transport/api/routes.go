@@ -32,6 +32,8 @@ var routes = []route{
 	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, withRenameRecovery(renameRepository), ""},
 	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository, ""},
 	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, withRenameRecovery(restoreRef), ""},
+	{http.MethodPost, repositoryPath + "/fetch", auth.ScopeWrite, withRenameRecovery(fetchFromRemote), ""},
+	{http.MethodPost, repositoryPath + "/push", auth.ScopeWrite, pushToRemote, ""},
 	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},
 	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withRenameRecovery(withAdmission(updateRefs)), ""},
 	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef, ""},
