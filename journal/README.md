@@ -94,6 +94,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [merge-keys](merge-keys.md) | The log holds the keys of merge calls | A keyed merge on MinIO: 18 to 11 round trips |
 | [revert](revert.md) | A revert is one more merge method | 300 random reverts equal git's |
 | [merge-queue](merge-queue.md) | Merge requests meet in the bucket, and land in one push | 300 calls in 2.3 s; racing took 90 s for 100 branches |
+| [merge-builders](merge-builders.md) | Leases elect one builder per batch, and a batch records the commits that it adds | A merge 80 merges after its fork: 345 reads to 36 |
 | [three-way-merge](three-way-merge.md) | Merge with git's diff and tie-breaks | 9,770 real merges: no wrong tree, 8 more conflicts |
 | [api-paging](api-paging.md) | A cursor restarts from a commit or a path | All pages of history cost 0.07-0.87 times git's CPU |
 | [malformed-trees](malformed-trees.md) | Normalize trees on reading | Right answers for unsorted and duplicate entries |

@@ -886,7 +886,7 @@ The [known issues](../../docs/known-issues.md) are those that remain. "Open" in 
 - [A withdrawn source landed after a canceled rename of the target](frozen-target-drops-fence.md)
 - [An interrupted `verify --prefix` exited with 1](interrupted-verify-exits-with-1.md)
 - [Leads on contents, merges and webhooks](leads-contents-and-webhooks.md)
-- [Merge calls to one branch timed out on a saturated store (partly open)](merge-calls-time-out-on-saturated-store.md)
+- [Merge calls to one branch timed out on a saturated store](merge-calls-time-out-on-saturated-store.md)
 - [A running merge took a later repository of its fork's name for the fork](merge-confuses-fork-with-later-repository.md)
 - [A merge got 409 although its source was unchanged](merge-is-stale-for-unchanged-source.md)
 - [A long overload lost goodput once its instances took their limits for futile](overload-looks-futile-after-baseline.md)

@@ -1,4 +1,4 @@
-# Merge calls to one branch timed out on a saturated store (partly open)
+# Merge calls to one branch timed out on a saturated store
 
 **Found by** [the mixed workload](../mixed-workload.md#merges) on separate machines: 186 of 301 calls got 504.
 
@@ -16,10 +16,10 @@ Timeouts in the model, with four calls a second and a limit of 15 s; the attempt
 | 4 s | 120 | 120 | 69 |
 | 5 s | 120 | 120 | 119 |
 
-**Still open.** The second call starts before the first one's reservation, and an attempt that has lost runs to its end. So two or three attempts still share the store.
+**Remainder.** The second call started before the first one's reservation, and an attempt that had lost ran to its end. [An election of the builder](../merge-builders.md) replaced this fix.
 
 **Failed attempt** at that remainder. Postponing by up to 10 s changed no figure.
 
 **Cost.** If a call's instance stalls or dies more than 2 s into its attempt, the next call merges up to 5 s later. The fix was not measured on separate machines.
 
-**Test.** `TestCallsToOneBranchFinishOnASaturatedStore` and `TestCallTakesOverFromAStalledCallThatKeepsItsReservation`. `TestCallsToOneBranchFinishOnASaturatedStoreWithLongerAttempts` is an expected failure.
+**Test.** `TestEachBatchHasOneBuilderOnASaturatedStore`, `TestCallsToOneBranchFinishOnASaturatedStoreWithLongerAttempts` and `TestCallsRecoverFromAStallThatExceedsTheirTimeout`.

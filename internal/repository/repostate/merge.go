@@ -53,6 +53,8 @@ type MergeBatch struct {
 	Outcomes []MergeOutcome `cbor:"1,keyasint"`
 	// RequiredRefs holds the refs of the merged sources.
 	RequiredRefs []RequiredRef `cbor:"2,keyasint,omitempty"`
+	// RecentUpdates, unless it is empty, holds consecutive updates of the ref, oldest first. The last is this push.
+	RecentUpdates []RecentUpdate `cbor:"200,keyasint,omitempty"`
 }
 
 // MergeOutcome is the answer to one merge request.

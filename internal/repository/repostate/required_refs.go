@@ -39,7 +39,8 @@ func (s *State) advanceRequiredRefs(operation *Operation, previous *State, recor
 	}
 	recent, current := previous.recent.alignTo(previous.Slot), listSlotChanges(record)
 	advanced := *operation
-	advanced.Merges = &MergeBatch{Outcomes: operation.Merges.Outcomes, RequiredRefs: slices.Clone(operation.Merges.RequiredRefs)}
+	advanced.Merges = new(*operation.Merges)
+	advanced.Merges.RequiredRefs = slices.Clone(operation.Merges.RequiredRefs)
 	for index, required := range advanced.Merges.RequiredRefs {
 		ref, exists := s.Refs.get(required.Name)
 		if exists && !current.mayHaveRewoundRef(required.Name) && !recent.mayHaveRewoundRef(required.Name, operation.GetObservedSlot()) {

@@ -10,7 +10,7 @@ import (
 // ListDivergence returns the stored commits that only ours reaches, roughly newest
 // first, and those that only theirs reaches, in the order in which git rebases them.
 func (w *Walker) ListDivergence(ctx context.Context, ours CommitChain, theirs object.ID) (onlyOurs, onlyTheirs []*Commit, err error) {
-	ourIDs, theirIDs := ours.listStoredIDs(), []object.ID{theirs}
+	ourIDs, theirIDs := ours.ListStoredIDs(), []object.ID{theirs}
 	if onlyTheirs, err = w.listRange(ctx, commitRange{included: theirIDs, excluded: ourIDs, isExact: true}); len(onlyTheirs) == 0 {
 		return nil, nil, err
 	}

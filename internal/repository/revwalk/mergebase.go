@@ -20,7 +20,7 @@ const (
 // in the order of "git merge-base --all". Only that order depends on commit times.
 func (w *Walker) FindMergeBases(ctx context.Context, ours CommitChain, theirs object.ID) ([]object.ID, error) {
 	search := w.newMergeBaseSearch()
-	if err := search.markCommits(ctx, w.getNodes(ours.listStoredIDs()...), w.getNodes(theirs)); err != nil {
+	if err := search.markCommits(ctx, w.getNodes(ours.ListStoredIDs()...), w.getNodes(theirs)); err != nil {
 		return nil, err
 	}
 	bases, err := w.removeAncestors(ctx, search.listCommits(fromOurs|fromTheirs))

@@ -22,7 +22,8 @@ type UnstoredCommit struct {
 	SecondParent object.ID
 }
 
-func (c CommitChain) listStoredIDs() []object.ID {
+// ListStoredIDs returns Base and the second parents.
+func (c CommitChain) ListStoredIDs() []object.ID {
 	ids := []object.ID{c.Base}
 	for _, commit := range c.Unstored {
 		if !commit.SecondParent.IsZero() {

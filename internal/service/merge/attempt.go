@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,20 +17,23 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return err
 	}
 	if c.lease == nil {
-		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID)
+		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay)
 	}
 	basisSlot, startedAt := c.target.state.Slot, time.Now()
-	outcomes, slot, err := c.target.commitRequests(ctx, c.history, requests, c.selectLeases)
+	attemptContext, stopWatching := c.watchAttempt(ctx)
+	merges, slot, err := c.target.commitRequests(attemptContext, c.history, requests, c.selectLeases)
+	cause := stopWatching()
 	switch refusal := getRefusal(err); {
 	case err == nil:
-		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: basisSlot}, outcomes...)
-		return c.finishBatch(ctx, requests[:len(outcomes)])
-	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
+		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: basisSlot}, merges)
+		return c.finishBatch(ctx, requests[:len(merges.Outcomes)])
+	case errors.Is(cause, errAttemptPreempted):
+		return c.target.advanceState(ctx)
+	case errors.Is(cause, errAttemptLost), refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded,
 		refusal.Code == repostate.Protected && c.target.repo.Log.NewCursor().State.Slot > basisSlot: // A source lost its check.
 		c.recordLoss(ctx, refusal.Ref, startedAt)
 		return c.target.advanceState(ctx)
 	}
-	c.builder.releaseIfOwned(c)
 	c.isUnbatched, c.others = true, nil
 	if syncErr := c.target.syncState(ctx); syncErr != nil {
 		return syncErr

@@ -28,6 +28,8 @@ type batch struct {
 	tip      object.ID
 	head     mergeHead
 	outcomes []repostate.MergeOutcome
+	// newCommitIDs holds the results of appendCommit, also those that the tip no longer reaches.
+	newCommitIDs []object.ID
 	// patchHashes caches the results of hashPatches.
 	patchHashes map[patchQuery]uint64
 	sourcePaths sourcePaths
@@ -46,12 +48,15 @@ func newBatch(ctx context.Context, merger *commitMerger, target *target, tip obj
 
 // runBatch lets build extend a batch on top of base, and writes the new objects to packOutput. It repeats build if that lacks memory.
 func (t *target) runBatch(
-	ctx context.Context, base object.ID, requests []*repostate.MergeRequest, packOutput io.Writer, build func(context.Context, *batch) error,
+	ctx context.Context, base object.ID, recentUpdates []repostate.RecentUpdate, requests []*repostate.MergeRequest,
+	packOutput io.Writer, build func(context.Context, *batch) error,
 ) error {
 	return runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
 		objects := t.repo.OpenObjects(t.state)
-		objects.ReadAhead(ctx, t.state.GetHeadID())
-		merger := t.newMerger(ctx, objects, memory)
+		if len(recentUpdates) < 2 { // Otherwise most batches walk no history.
+			objects.ReadAhead(ctx, t.state.GetHeadID())
+		}
+		merger := t.newMerger(ctx, objects, memory, base, recentUpdates)
 		merger.prefetchSources(ctx, base, requests)
 		built, err := newBatch(ctx, merger, t, base)
 		if err == nil {
@@ -135,6 +140,7 @@ func (b *batch) applyMethod(ctx context.Context, request *repostate.MergeRequest
 func (b *batch) appendCommit(commit object.Commit, secondParent object.ID) {
 	commit.Parents = slices.DeleteFunc([]object.ID{b.tip, secondParent}, object.ID.IsZero)
 	b.tip = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit))
+	b.newCommitIDs = append(b.newCommitIDs, b.tip)
 	if secondParent.IsZero() {
 		b.head.newChanges = append(b.head.newChanges, newCommitChange(commit, b.head.tree))
 	}

@@ -55,7 +55,7 @@ type Chain struct {
 // BuildChain merges the only source of each request, the first into base, and writes the new objects to packOutput.
 // maxPathBytes bounds the paths of each conflict.
 func (b *Branch) BuildChain(ctx context.Context, base object.ID, requests []*repostate.MergeRequest, maxPathBytes int, packOutput io.Writer) (chain Chain, _ error) {
-	err := b.target.runBatch(ctx, base, requests, packOutput, func(ctx context.Context, built *batch) error {
+	err := b.target.runBatch(ctx, base, nil, requests, packOutput, func(ctx context.Context, built *batch) error {
 		chain = Chain{}
 		for index := 0; index < len(requests) && !built.isFull(); index++ {
 			merged, err := built.applyWithinLimits(ctx, requests[index], requests[index].Sources[0])

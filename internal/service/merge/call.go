@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -18,6 +19,9 @@ type call struct {
 	// decideEarly may return the outcome of the resolved request, before any other call can see that.
 	decideEarly func(context.Context, *refHistory, *repostate.MergeRequest) (_ slotOutcome, isDecided bool)
 
+	// awaitListing returns the oldest entries that the queue had on arrival.
+	awaitListing func() []queueEntry
+
 	write   *commit.Write
 	target  *target
 	history *refHistory
@@ -27,7 +31,15 @@ type call struct {
 
 func (c *call) run(ctx context.Context, repo *repository.Repository) ([]Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	c.target = c.service.newTarget(ctx, repo, c.request)
+	c.awaitListing = func() []queueEntry { return nil }
+	if !c.request.IsDryRun && c.request.Old.IsZero() {
+		c.awaitListing = c.service.openQueue(c.target).startListing(ctx)
+	}
+	defer func() {
+		cancel()
+		c.awaitListing()
+	}()
 	if err := c.readFirstState(ctx, repo); err != nil {
 		return nil, err
 	}
@@ -58,7 +70,6 @@ func (c *call) readFirstState(ctx context.Context, repo *repository.Repository) 
 	if err != nil {
 		return err
 	}
-	c.target = c.service.newTarget(ctx, repo, c.request)
 	if err := c.target.setState(ctx, state); err != nil {
 		return err
 	}
@@ -83,13 +94,24 @@ func (c *call) resolveRequest(ctx context.Context) error {
 // decideRequest returns the outcome of the request, which may be a refusal.
 func (c *call) decideRequest(ctx context.Context) (outcome slotOutcome, err error) {
 	isDecided := true
-	if err = c.resolveRequest(ctx); err == nil && c.resolved.Refusal.IsAccepted() {
-		outcome, isDecided = c.decideEarly(ctx, c.history, c.resolved)
-	} else {
+	switch err = c.resolveRequest(ctx); {
+	case err != nil || !c.resolved.Refusal.IsAccepted():
 		outcome = newUnloggedRefusal(c.resolved, c.resolved.Refusal)
+	case c.expectsBatch(ctx):
+		isDecided = false
+	default:
+		outcome, isDecided = c.decideEarly(ctx, c.history, c.resolved)
 	}
 	if err := cmp.Or(c.target.confirmAccess(ctx, c.resolved), err); err != nil || isDecided {
 		return outcome, err
 	}
 	return c.service.newQueuedCall(c.history, c.resolved, c.request.Sources).run(ctx)
+}
+
+// expectsBatch reports whether another request was pending on arrival. A push then follows anyway, so a trial merge would save none.
+func (c *call) expectsBatch(ctx context.Context) bool {
+	return slices.ContainsFunc(c.awaitListing(), func(entry queueEntry) bool {
+		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
+		return err == nil && isPending && entry.ID != c.resolved.ID
+	})
 }

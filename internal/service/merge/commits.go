@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/uploadindex"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -58,24 +59,29 @@ func (h *mergeHead) addCommit(tree object.ID, commit revwalk.UnstoredCommit) {
 type commitMerger struct {
 	objects *odb.View
 	walker  *revwalk.Walker
+	recent  *recentHistory
 	stage   *meteredStage
+	// uploads may be nil.
+	uploads *uploadindex.View
 	// chargedCommitCount is the number of walker's commits that are charged to the memory of stage.
 	chargedCommitCount int
 }
 
 func newCommitMerger(objects *odb.View, memory *memoryAccount) *commitMerger {
-	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: newMeteredStage(objects, memory)}
+	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), recent: &recentHistory{}, stage: newMeteredStage(objects, memory)}
 }
 
-// newMerger walks commits in objects, and prefers the tree cache of the default branch for trees and blobs.
-func (t *target) newMerger(ctx context.Context, objects *odb.View, memory *memoryAccount) *commitMerger {
+// newMerger returns a merger into tip. It prefers the tree cache of the default branch and recent uploads, except in a walk of
+// history. recentUpdates are those of a recentHistory, and may be empty.
+func (t *target) newMerger(ctx context.Context, objects *odb.View, memory *memoryAccount, tip object.ID, recentUpdates []repostate.RecentUpdate) *commitMerger {
 	merger := newCommitMerger(cmp.Or(t.repo.OpenRecentTrees(ctx, t.state), objects), memory)
-	merger.walker = revwalk.NewWalker(objects)
+	merger.walker, merger.recent = revwalk.NewWalker(objects), newRecentHistory(merger.objects, tip, recentUpdates)
+	merger.uploads = t.repo.Log.RecentPushes.GetUploads(t.state)
 	return merger
 }
 
 func (m *commitMerger) chargeCommitGraph() error {
-	commitCount := m.walker.CountCommits()
+	commitCount := m.walker.CountCommits() + m.recent.countCommits()
 	err := m.stage.memory.chargeMemory(memoryPerCommit * int64(commitCount-m.chargedCommitCount))
 	if err == nil {
 		m.chargedCommitCount = commitCount
@@ -118,7 +124,7 @@ func (m *commitMerger) finishMerge(merged mergedTree, err error) (mergedTree, er
 func (m *commitMerger) mergeRecursively(
 	ctx context.Context, ours mergeHead, theirs object.ID, input treemerge.Input, remainingBaseCount *int,
 ) (mergedTree, error) {
-	bases, err := m.walker.FindMergeBases(ctx, ours.chain, theirs)
+	bases, err := m.findMergeBases(ctx, ours.chain, theirs)
 	*remainingBaseCount -= len(bases)
 	switch err = cmp.Or(err, m.chargeCommitGraph()); {
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 // MergeCommits returns the merged tree, or the zero ID and the conflict.
@@ -67,4 +68,23 @@ func NewNoncanonicalPointerLister(objects *odb.View) func(context.Context, objec
 		})
 		return oids, chargedTreeCount, err
 	}
+}
+
+// CompareMergeBases returns the merge bases of theirs with a merge of secondParents into refName: first with the recent updates, and then without.
+func (s *Service) CompareMergeBases(
+	ctx context.Context, repo *repository.Repository, refName string, secondParents []object.ID, theirs object.ID,
+) (bases, expected []object.ID, hasForkPoint bool, err error) {
+	t := s.newTarget(ctx, repo, Request{Ref: refName})
+	if err := t.syncState(ctx); err != nil {
+		return nil, nil, false, err
+	}
+	merger := t.newMerger(ctx, repo.OpenObjects(t.state), &memoryAccount{}, t.ref.ID, t.readRecentUpdates(ctx))
+	ours := revwalk.CommitChain{Base: t.ref.ID}
+	for _, id := range secondParents {
+		ours.Unstored = append(ours.Unstored, revwalk.UnstoredCommit{SecondParent: id})
+	}
+	if bases, err = merger.findMergeBases(ctx, ours, theirs); err == nil {
+		expected, err = merger.walker.FindMergeBases(ctx, ours, theirs)
+	}
+	return bases, expected, merger.recent.forkPoints[theirs] != nil, err
 }

@@ -32,6 +32,8 @@ type slotOutcome struct {
 	slot uint64
 	// basisSlot is the slot of the state on which the sources were merged.
 	basisSlot uint64
+	// recentUpdates, unless it is empty, describes the history of the tip of each result.
+	recentUpdates []repostate.RecentUpdate
 	// unconfirmed has the number and the stamp of the slot if the call has only read it, and is otherwise nil.
 	unconfirmed *repostate.SlotRecord
 	// isUnlogged means that the outcome needs no push, and that no slot holds it. slot is then basisSlot.
@@ -83,6 +85,15 @@ func (h *refHistory) readMissingSlots(ctx context.Context, afterSlot uint64) err
 	return nil
 }
 
+// readLastBatch extends the history to the last batch if the state has leases, which that batch may have made obsolete. It ignores errors.
+func (h *refHistory) readLastBatch(ctx context.Context) {
+	const maxSlotAge = 64
+	state := h.target.state
+	if slot := max(h.target.ref.Slot, state.EmptyMergeSlot); len(state.RefLeases) > 0 && slot > state.Floor && slot+maxSlotAge > state.Slot {
+		_ = h.readMissingSlots(ctx, slot-1)
+	}
+}
+
 func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord) error {
 	for _, decision := range record.Decisions {
 		push := decision.Operation.Push
@@ -95,7 +106,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord
 		}
 		if merges := decision.Operation.Merges; merges != nil {
 			unconfirmed := &repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp}
-			h.addOutcomes(slotOutcome{slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(), unconfirmed: unconfirmed}, merges.Outcomes...)
+			h.addOutcomes(slotOutcome{slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(), unconfirmed: unconfirmed}, merges)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {
@@ -108,9 +119,10 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord
 	return nil
 }
 
-// addOutcomes adds each of outcomes with the other fields of position.
-func (h *refHistory) addOutcomes(position slotOutcome, outcomes ...repostate.MergeOutcome) {
-	for _, outcome := range outcomes {
+// addOutcomes adds each outcome of merges with the other fields of position.
+func (h *refHistory) addOutcomes(position slotOutcome, merges *repostate.MergeBatch) {
+	position.recentUpdates = merges.RecentUpdates
+	for _, outcome := range merges.Outcomes {
 		position.MergeOutcome = outcome
 		h.outcomes[outcome.RequestID] = append(h.outcomes[outcome.RequestID], position)
 		for _, source := range outcome.ListMergedSources() {

@@ -174,13 +174,13 @@ func TestWaitingPushMergesNoRequestOfARevokedCredential(t *testing.T) {
 	const attemptDuration = 3 * time.Minute
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), attemptDuration*19/10)
+		ctx, cancel := context.WithTimeout(t.Context(), attemptDuration*14/10)
 		defer cancel()
 		store := newStore(t)
 		committer, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
 		time.Sleep(attemptDuration / 2)
 		pushToMain(t, committer, committer, 0) // The merge loses its first attempt, and then keeps its lease.
-		time.Sleep(attemptDuration/2 + 10*time.Second)
+		time.Sleep(15 * time.Second)
 		require.NoError(t, revocation.AddEntry(t.Context(), store, revocation.NewSubjectTarget("agent-1"), revocation.Entry{RevokedAt: time.Now()}))
 		duration, verdict := pushThroughNode(t, committer, 1)
 		assert.Greater(t, duration, 90*time.Second)

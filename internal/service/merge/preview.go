@@ -23,7 +23,8 @@ func decideIfUnchanged(ctx context.Context, history *refHistory, request *repost
 	state := t.state
 	var confirmation errgroup.Group // A source can be up to date because of a slot that the store is about to overwrite.
 	confirmation.Go(panicguard.Wrap(func() error { return t.repo.Log.Verdicts.AwaitFinalSlot(ctx, state.Slot, state.Stamp) }))
-	results, err := t.trySources(ctx, request, true)
+	recentUpdates := t.readRecentUpdates(ctx)
+	results, err := t.trySources(ctx, request, recentUpdates, true)
 	if err != nil || len(results) < len(request.Sources) || confirmation.Wait() != nil { // After an error the queue decides the request.
 		return slotOutcome{}, false
 	}
@@ -32,7 +33,7 @@ func decideIfUnchanged(ctx context.Context, history *refHistory, request *repost
 		outcome.Results = append(outcome.Results, result.MergeResult)
 		outcome.Sources = append(outcome.Sources, request.DescribeSource(request.Sources[index]))
 	}
-	return slotOutcome{MergeOutcome: outcome, slot: state.Slot, basisSlot: state.Slot, isUnlogged: true}, true
+	return slotOutcome{MergeOutcome: outcome, slot: state.Slot, basisSlot: state.Slot, recentUpdates: recentUpdates, isUnlogged: true}, true
 }
 
 // previewRequest returns the results that resolved would have as the next update of the ref. failure is the error of its resolution.
@@ -40,7 +41,7 @@ func (t *target) previewRequest(ctx context.Context, resolved *repostate.MergeRe
 	if err := cmp.Or(failure, repoadmin.CheckVerdict(t.repo.Name, resolved.Refusal)); err != nil {
 		return nil, err
 	}
-	results, err := t.trySources(ctx, resolved, false)
+	results, err := t.trySources(ctx, resolved, t.readRecentUpdates(ctx), false)
 	if err = cmp.Or(repoadmin.CheckVerdict(t.repo.Name, getRefusal(err)), err, t.confirmAccess(ctx, resolved)); err != nil {
 		return nil, err
 	}
@@ -48,9 +49,15 @@ func (t *target) previewRequest(ctx context.Context, resolved *repostate.MergeRe
 }
 
 // trySources merges the sources of request and stores nothing. With stopsAtChange, it omits the first that changes the ref, and the rest.
-func (t *target) trySources(ctx context.Context, request *repostate.MergeRequest, stopsAtChange bool) (results []Result, err error) {
+func (t *target) trySources(
+	ctx context.Context, request *repostate.MergeRequest, recentUpdates []repostate.RecentUpdate, stopsAtChange bool,
+) (results []Result, err error) {
 	err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-		trial, err := newBatch(ctx, t.newMerger(ctx, t.repo.OpenObjects(t.state), memory), t, t.ref.ID)
+		merger := t.newMerger(ctx, t.repo.OpenObjects(t.state), memory, t.ref.ID, recentUpdates)
+		if len(request.Sources) > 0 {
+			merger.readAheadUploads(ctx, request.Sources[0].Commit)
+		}
+		trial, err := newBatch(ctx, merger, t, t.ref.ID)
 		if results = nil; err != nil {
 			return err
 		}

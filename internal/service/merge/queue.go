@@ -97,6 +97,28 @@ func (q *queue) listEntries(ctx context.Context, pageSize int) iter.Seq2[queueEn
 	}
 }
 
+// startListing reads the first page of entries in the background. await omits those after an error.
+func (q *queue) startListing(ctx context.Context) (await func() []queueEntry) {
+	var entries []queueEntry
+	var listing sync.WaitGroup
+	listing.Go(func() {
+		panicguard.RunPrefetch(func() {
+			for entry, err := range q.listEntries(ctx, minPageSize) {
+				if err != nil {
+					return
+				}
+				if entries = append(entries, entry); len(entries) == minPageSize {
+					return
+				}
+			}
+		})
+	})
+	return func() []queueEntry {
+		listing.Wait()
+		return entries
+	}
+}
+
 // readRequests omits each request that it cannot read, which leaves that to its own call.
 func (q *queue) readRequests(ctx context.Context, entries []queueEntry) []*repostate.MergeRequest {
 	requests := make([]*repostate.MergeRequest, len(entries))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -26,12 +25,8 @@ import (
 const (
 	// pollInterval separates the reads of the log while another call is expected to merge.
 	pollInterval = 50 * time.Millisecond
-	// takeoverDelay is the wait for the call with the oldest request. Each doubling of the older requests adds it again.
-	takeoverDelay = 1500 * time.Millisecond
-	// maxBuilderWait limits the further wait for a call that has reserved the ref, and may since have crashed.
-	maxBuilderWait = 5 * time.Second
-	// maxRank is the largest number of older requests that a call counts.
-	maxRank = 8
+	// withdrawalTimeout bounds the deletion of the request of a call that has been canceled.
+	withdrawalTimeout = 2 * time.Second
 	// minPageSize leaves room in a listing for requests that are decided but not yet deleted.
 	minPageSize = 64
 )
@@ -43,17 +38,14 @@ type queuedCall struct {
 	own     *repostate.MergeRequest
 	queue   *queue
 	history *refHistory
-	builder *batchBuilder
 	// sources is parallel to own.Sources.
 	sources     []Source
 	copyRetries copyRetries
-	builders    *builderTable
 
-	// mergeAt is when the call stops waiting for others, and others holds the requests that it has then read.
-	mergeAt time.Time
-	others  []*repostate.MergeRequest
-	// olderEntries holds the pending requests that preceded own when mergeAt was set.
-	olderEntries []queueEntry
+	queuedAt time.Time
+	schedule buildSchedule
+	// others is nil until the call has read the requests for its next batch.
+	others []*repostate.MergeRequest
 	// isUnbatched makes the call ignore the queue, for example after a batch failed, perhaps because of another request.
 	isUnbatched bool
 	// unservedIDs holds the listed requests that precede a pruning.
@@ -64,13 +56,15 @@ type queuedCall struct {
 	failure error
 	// lease is nil until the call has tried to merge.
 	lease *refLease
+	// hasSyncedLease means that the target's state follows the first write of lease.
+	hasSyncedLease bool
 	// sourceLeases is nil until an attempt has lost to an update of a source.
 	sourceLeases map[string]*refLease
 }
 
 func (s *Service) newQueuedCall(history *refHistory, own *repostate.MergeRequest, sources []Source) *queuedCall {
 	return &queuedCall{
-		target: history.target, own: own, sources: sources, builders: &s.builders,
+		target: history.target, own: own, sources: sources, queuedAt: time.Now(),
 		queue: s.openQueue(history.target), history: history, isUnbatched: own.RequiresUnchangedRef,
 	}
 }
@@ -87,8 +81,10 @@ func (c *queuedCall) run(ctx context.Context) (slotOutcome, error) {
 		}
 		return outcome, nil
 	}
-	c.queue.deleteRequests(ctx, c.own)
-	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
+	deletionContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+	defer cancel()
+	c.queue.deleteRequests(deletionContext, c.own) // An abandoned request would enlarge a batch, and delay its builder.
+	if getRefusal(err).Code != repostate.Stale {   // Only that stops every other call too.
 		return slotOutcome{}, markOutcomeUnknown(err)
 	}
 	return newUnloggedRefusal(c.own, getRefusal(c.target.preferRenameRejection(ctx, err))), nil
@@ -105,10 +101,7 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	if err := start.Wait(); err != nil {
 		return err
 	}
-	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
-	defer closeBuilder()
 	defer c.stopLeases()
-	c.builder = builder
 	return c.waitForDecision(ctx)
 }
 
@@ -117,15 +110,15 @@ func (c *queuedCall) waitForDecision(ctx context.Context) error {
 		if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
 			return err
 		}
-		if c.lease != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The owner of the builder may be waiting for this call.
-			c.builder.releaseIfOwned(c)
-			c.isUnbatched, c.others, c.mergeAt = true, nil, time.Time{}
+		if c.lease != nil && c.history.precedesPruning(c.own.MergeRequestHeader) { // The builder may be waiting for this call.
+			c.isUnbatched, c.others = true, nil
 		}
 		if !c.isUnbatched && len(c.history.outcomes) != rankedOutcomeCount {
 			if err := c.scheduleMerge(ctx); err != nil {
 				return err
 			}
 			rankedOutcomeCount = len(c.history.outcomes)
+			continue // The state may have advanced.
 		}
 		if err := c.runStep(ctx); err != nil {
 			return err
@@ -148,37 +141,45 @@ func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err err
 
 func (c *queuedCall) runStep(ctx context.Context) error {
 	switch {
-	case time.Now().Before(c.mergeAt) || !c.isUnbatched && (c.awaitsOtherBuilder() || !c.builder.tryAcquire(c)):
+	case c.isUnbatched:
+		return c.mergePending(ctx)
+	case !c.tryBecomeBuilder(ctx):
+		c.others, c.hasSyncedLease = nil, c.lease != nil && c.lease.hasRenewed()
 		ctxtime.Sleep(ctx, pollInterval)
 		return c.target.syncState(ctx)
-	case c.others == nil && !c.isUnbatched:
+	case c.others == nil:
 		return c.readOtherRequests(ctx)
 	default:
 		return c.mergePending(ctx)
 	}
 }
 
-// awaitsOtherBuilder reports whether the call of an older request has reserved the ref, which shows that it is building a batch.
-// On a saturated store, a second batch would only slow that one down.
-func (c *queuedCall) awaitsOtherBuilder() bool {
-	return c.builder.owner.Load() != c && time.Since(c.mergeAt) < maxBuilderWait && slices.ContainsFunc(c.target.state.RefLeases, func(lease repostate.RefLease) bool {
-		return lease.Ref == c.target.refName && slices.ContainsFunc(c.olderEntries, func(entry queueEntry) bool { return entry.ID == lease.Holder })
-	})
+// tryBecomeBuilder reports whether the call may start an attempt. The order of the leases in the log selects one of the calls that take over.
+func (c *queuedCall) tryBecomeBuilder(ctx context.Context) bool {
+	c.history.readLastBatch(ctx)
+	now, leaseCount := time.Now(), c.countPrecedingLeases(c.target.state)
+	c.schedule.setLeaseCount(now, leaseCount, now.Sub(c.queuedAt))
+	isDue, isOldest := c.schedule.isDue(now, leaseCount), c.schedule.rank == 0
+	switch {
+	case c.lease != nil:
+	case isOldest && c.schedule.isDue(now, 0): // Later leases then cannot delay it.
+		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay)
+	case isDue:
+		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, 0)
+	}
+	return isDue && (isOldest || c.hasSyncedLease)
 }
 
-// scheduleMerge sets mergeAt by the number of older requests that are pending.
+// scheduleMerge sets the schedule by the number of older requests that are pending.
 func (c *queuedCall) scheduleMerge(ctx context.Context) error {
-	c.builder.releaseIfOwned(c)
+	ownKey := cmp.Or(c.slowKey, c.queue.getKey(c.own.MergeRequestHeader))
 	entries, err := c.listOtherEntries(ctx, maxRank)
-	rank, _ := slices.BinarySearchFunc(entries, cmp.Or(c.slowKey, c.queue.getKey(c.own.MergeRequestHeader)), func(entry queueEntry, ownKey string) int {
-		return strings.Compare(entry.key, ownKey)
-	})
-	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))+c.getSlowInstanceDelay()), nil
-	c.olderEntries = entries[:rank]
-	if len(entries) == 0 {
-		c.others = []*repostate.MergeRequest{}
+	rank, _ := slices.BinarySearchFunc(entries, ownKey, func(entry queueEntry, key string) int { return strings.Compare(entry.key, key) })
+	c.schedule, c.others = newBuildSchedule(time.Now(), c.own.ID, rank, c.getSlowInstanceDelay()), nil
+	if err != nil || c.schedule.delay > 0 || len(entries) == maxRank {
+		return err
 	}
-	return err
+	return c.readListedRequests(ctx, entries)
 }
 
 // listOtherEntries returns the oldest pending requests of other calls, at most maxCount.
@@ -203,11 +204,18 @@ func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entrie
 	return entries, nil
 }
 
-// readOtherRequests syncs after the listing, so that the state has the sources of every request.
 func (c *queuedCall) readOtherRequests(ctx context.Context) error {
 	entries, err := c.listOtherEntries(ctx, MaxSourceCount)
 	if err != nil {
 		return err
+	}
+	return c.readListedRequests(ctx, entries)
+}
+
+// readListedRequests syncs after the listing of entries, so that the state has the sources of every request.
+func (c *queuedCall) readListedRequests(ctx context.Context, entries []queueEntry) error {
+	if c.others = []*repostate.MergeRequest{}; len(entries) == 0 {
+		return nil
 	}
 	var reading sync.WaitGroup
 	defer reading.Wait()

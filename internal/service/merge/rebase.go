@@ -33,7 +33,7 @@ type rebasedCommit struct {
 
 // fastForward moves the tip to source if that loses no commit.
 func (b *batch) fastForward(ctx context.Context, source object.ID) (mergedTree, error) {
-	bases, err := b.walker.FindMergeBases(ctx, b.head.chain, source)
+	bases, err := b.findMergeBases(ctx, b.head.chain, source)
 	switch err = cmp.Or(err, b.chargeCommitGraph()); {
 	case err != nil:
 		return mergedTree{}, err

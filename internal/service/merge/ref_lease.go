@@ -53,6 +53,22 @@ func (c *queuedCall) selectLeases(leases []repostate.RefLease) (selected []repos
 	return selected
 }
 
+// countPrecedingLeases returns the number of other calls that have reserved the ref in state before this one.
+// It omits a lease that has reached the log after the outcome of its holder. It may run during an attempt.
+func (c *queuedCall) countPrecedingLeases(state *repostate.State) (leaseCount int) {
+	now := c.queue.clock.ReadTime()
+	for _, lease := range state.RefLeases {
+		switch {
+		case lease.Ref != c.target.refName:
+		case lease.Holder == c.own.ID:
+			return leaseCount
+		case lease.Holder != deletionHolder && len(c.history.outcomes[lease.Holder]) == 0 && now.Before(lease.ExpiresAt.ToTime()):
+			leaseCount++
+		}
+	}
+	return leaseCount
+}
+
 // recordLoss reports that an update of refName, which may be "", has defeated the attempt that began at startedAt. From
 // the second loss to a source, the call reserves each such source too, since forced updates could defeat every attempt.
 func (c *queuedCall) recordLoss(ctx context.Context, refName string, startedAt time.Time) {
@@ -65,7 +81,7 @@ func (c *queuedCall) recordLoss(ctx context.Context, refName string, startedAt t
 		return
 	}
 	if c.sourceLeases[refName] == nil {
-		c.sourceLeases[refName] = c.target.startLease(ctx, refName, c.own.ID)
+		c.sourceLeases[refName] = c.target.startLease(ctx, refName, c.own.ID, leaseDelay)
 	}
 	c.sourceLeases[refName].recordLoss(startedAt)
 }
@@ -85,12 +101,14 @@ func (c *queuedCall) stopLeases() {
 type refLease struct {
 	// recordLoss reports that another update of the ref has defeated the attempt that began at startedAt.
 	recordLoss func(startedAt time.Time)
+	// hasRenewed reports whether the first write of the lease has ended, also with an error.
+	hasRenewed func() bool
 	stop       func()
 }
 
-// startLease keeps refName reserved for holder from leaseDelay until stop. The push that decides holder
+// startLease keeps refName reserved for holder from the end of delay until stop. The push that decides holder
 // ends the lease by itself. Errors are ignored, because no answer depends on a lease.
-func (t *target) startLease(ctx context.Context, refName string, holder repostate.MergeRequestID) *refLease {
+func (t *target) startLease(ctx context.Context, refName string, holder repostate.MergeRequestID, delay time.Duration) *refLease {
 	renewalContext, cancel := context.WithCancel(ctx)
 	// A canceled write can still apply, and would reserve the ref after its release.
 	writeContext, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
@@ -99,7 +117,7 @@ func (t *target) startLease(ctx context.Context, refName string, holder repostat
 	var latencies latencyRange
 	var margin skewMargin
 	renewals.Go(func() {
-		ctxtime.Sleep(renewalContext, leaseDelay)
+		ctxtime.Sleep(renewalContext, delay)
 		for firstSentAt := time.Now(); renewalContext.Err() == nil; {
 			interval, lifetime := latencies.computeSchedule(time.Since(firstSentAt))
 			renewals.Go(func() { // A slow renewal does not delay the next one.
@@ -133,7 +151,7 @@ func (t *target) startLease(ctx context.Context, refName string, holder repostat
 		markContested()
 		margin.recordLoss(startedAt)
 	}
-	return &refLease{recordLoss: recordLoss, stop: stop}
+	return &refLease{recordLoss: recordLoss, hasRenewed: func() bool { return margin.firstRenewalAt.Load() != nil }, stop: stop}
 }
 
 // skewMargin prolongs a lease that pushes keep ignoring, because it has expired by the clock of their

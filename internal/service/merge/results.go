@@ -26,7 +26,7 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 		case repostate.Blocked:
 			merged.MissingChecks, err = checks.listMissingChecks(ctx, request.Sources[index].Commit)
 		case repostate.Conflict:
-			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip, outcome.basisSlot, loadBasis)
+			merged, err = target.repeatConflict(ctx, objects, request, request.Sources[index], result.Tip, outcome, loadBasis)
 		}
 		if err != nil {
 			return nil, markOutcomeUnknown(err)
@@ -48,15 +48,17 @@ func (t *target) loadBasis(ctx context.Context, slot uint64) (*repostate.State, 
 	return state, err
 }
 
-// repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis. The source was a conflict after basisSlot.
+// repeatConflict merges source into tip again. If that is clean, it applies the limits in the result of loadBasis. The source was a conflict in outcome.
 func (t *target) repeatConflict(
 	ctx context.Context, objects *odb.View, request *repostate.MergeRequest, source repostate.MergeSource, tip object.ID,
-	basisSlot uint64, loadBasis func() (*repostate.State, error),
+	outcome slotOutcome, loadBasis func() (*repostate.State, error),
 ) (merged mergedTree, _ error) {
 	err := odb.ErrNotFound // The objects of a later repository are not read.
 	if t.state.DeletedSlot <= request.ObservedSlot {
 		err = runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-			repeated, err := newBatch(ctx, t.newMerger(ctx, objects, memory), new(*t), tip)
+			merger := t.newMerger(ctx, objects, memory, tip, outcome.recentUpdates)
+			merger.readAheadUploads(ctx, source.Commit)
+			repeated, err := newBatch(ctx, merger, new(*t), tip)
 			if err == nil {
 				merged, err = repeated.applyMethod(ctx, request, source)
 			}
@@ -66,7 +68,7 @@ func (t *target) repeatConflict(
 			if repeated.target.state, err = loadBasis(); err != nil {
 				return err
 			}
-			repeated.basisSlot, merged = basisSlot, newConflict("the paths are unknown, because the repository has changed since the merge")
+			repeated.basisSlot, merged = outcome.basisSlot, newConflict("the paths are unknown, because the repository has changed since the merge")
 			conflict, err := repeated.findCleanMergeConflict(ctx, request, tip, source.Commit)
 			if len(conflict.Paths) > 0 {
 				merged.Conflict = conflict

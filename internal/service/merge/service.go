@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -34,8 +35,9 @@ type Service struct {
 	store    objstore.Store
 	clock    *objstore.Clock
 	ingester *ingest.Service
-	builders builderTable
 	pointers *pointerFinder
+	// takeovers holds the prefix of each queue for which MergeForHolder is building a batch.
+	takeovers sync.Map
 	// openRepository opens the fork of another call's source.
 	openRepository func(reponame.Name) *repository.Repository
 }
@@ -103,7 +105,7 @@ func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository,
 // newTarget returns a target without a state.
 func (s *Service) newTarget(ctx context.Context, repo *repository.Repository, request Request) *target {
 	return &target{
-		repo: repo, store: s.store, ingester: s.ingester, pointers: s.pointers, openRepository: s.openRepository, spoolBudget: newSpoolBudget(ctx),
+		repo: repo, store: s.store, clock: s.clock, ingester: s.ingester, pointers: s.pointers, openRepository: s.openRepository, spoolBudget: newSpoolBudget(ctx),
 		refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited, policy: request.Policy,
 		checkAccess: request.CheckAccess, checkCredential: request.CheckCredential,
 	}

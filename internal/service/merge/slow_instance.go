@@ -8,9 +8,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// slowInstanceDelay is the additional wait of a slow instance's call for the batch of another.
+const slowInstanceDelay = 1500 * time.Millisecond
+
 // slowRequestOffset is added to the time in the key of a slow instance's request. The calls that
 // start within that time precede it in the queue, so they do not wait for its batch, and merge it in theirs.
-const slowRequestOffset = 2 * takeoverDelay
+const slowRequestOffset = 2 * slowInstanceDelay
 
 // announceRequest stores the call's request in the queue.
 func (c *queuedCall) announceRequest(ctx context.Context) error {
@@ -33,7 +36,7 @@ func (c *queuedCall) deleteSlowRequest(ctx context.Context) {
 // getSlowInstanceDelay returns how much longer the call waits for the batch of another.
 func (c *queuedCall) getSlowInstanceDelay() time.Duration {
 	if c.slowKey != "" {
-		return takeoverDelay
+		return slowInstanceDelay
 	}
 	return 0
 }

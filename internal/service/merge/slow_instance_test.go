@@ -3,7 +3,6 @@ package merge_test
 import (
 	"context"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,7 +63,7 @@ func TestCallsOfSlowInstancesShareOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var uploadCount atomic.Int64
 		store := objstore.Intercept(newStore(t), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) {
+			if isPackUpload(request) {
 				uploadCount.Add(1)
 			}
 			return send(ctx)

@@ -69,7 +69,7 @@ func (d *sourceDeletion) deleteSources(ctx context.Context) error {
 			return err
 		}
 		if needsUnchangedTarget && lease == nil {
-			lease = t.startLease(ctx, t.refName, deletionHolder)
+			lease = t.startLease(ctx, t.refName, deletionHolder, leaseDelay)
 			defer lease.stop()
 		}
 		if lease != nil {

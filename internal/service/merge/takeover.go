@@ -19,21 +19,23 @@ func (s *Service) MergeForHolder(
 		return false, err
 	}
 	call := s.newQueuedCall(newRefHistory(target), &repostate.MergeRequest{}, nil)
-	builder, closeBuilder := s.builders.openBuilder(call.queue.prefix, call)
-	defer closeBuilder()
+	_, isDuplicate := s.takeovers.LoadOrStore(call.queue.prefix, struct{}{})
+	if !isDuplicate {
+		defer s.takeovers.Delete(call.queue.prefix)
+	}
 	isHolder := func(request *repostate.MergeRequest) bool { return request.ID == lease.Holder }
 	for {
 		if err := call.readOtherRequests(ctx); err != nil { // The history then covers every listed request.
 			return false, err
 		}
 		requests, err := call.selectRequests(ctx)
-		if err != nil || !slices.ContainsFunc(requests, isHolder) || !builder.tryAcquire(call) {
+		if err != nil || !slices.ContainsFunc(requests, isHolder) || isDuplicate {
 			return call.history.isDecided(repostate.MergeRequestHeader{ID: lease.Holder}), err
 		}
 		target.actor = requests[slices.IndexFunc(requests, isHolder)].Actor // A batch that merges nothing has no other actor.
-		outcomes, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases)
+		merges, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases)
 		if err == nil {
-			call.queue.deleteRequests(ctx, requests[:len(outcomes)]...)
+			call.queue.deleteRequests(ctx, requests[:len(merges.Outcomes)]...)
 		} else if code := getRefusal(err).Code; code != repostate.Stale && code != repostate.Superseded {
 			return false, err
 		}

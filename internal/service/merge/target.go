@@ -24,6 +24,7 @@ type target struct {
 	checkAccess  func(context.Context) error
 	repo         *repository.Repository
 	store        objstore.Store
+	clock        *objstore.Clock
 	ingester     *ingest.Service
 	refName      string
 	actor        string
@@ -135,7 +136,7 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolo
 // commitRequests decides the first request, and as many further ones as fit in one push. It returns the slot of that push.
 func (t *target) commitRequests(
 	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectLeases func([]repostate.RefLease) []repostate.RefLease,
-) (_ []repostate.MergeOutcome, slot uint64, err error) {
+) (_ *repostate.MergeBatch, slot uint64, err error) {
 	sources, noticeKeys, err := t.readSourcesAfterNotices(ctx, history, requests)
 	defer func() { t.deleteNotices(ctx, noticeKeys, err) }()
 	if err != nil {
@@ -143,12 +144,16 @@ func (t *target) commitRequests(
 	}
 	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID}
 	var outcomes []repostate.MergeOutcome
+	var recentUpdates []repostate.RecentUpdate
 	var trustedBranches *repostate.TrustedBranches
 	spool := t.ingester.NewSpool(ctx)
 	defer spool.Close()
-	err = t.runBatch(ctx, t.ref.ID, requests, spool, func(ctx context.Context, built *batch) (err error) {
+	err = t.runBatch(ctx, t.ref.ID, t.readRecentUpdates(ctx), requests, spool, func(ctx context.Context, built *batch) (err error) {
 		for index := 0; err == nil && index < len(requests) && !built.isFull(); index++ {
 			err = built.addRequest(ctx, requests[index], sources)
+		}
+		if err == nil {
+			recentUpdates, err = built.listRecentUpdates(ctx)
 		}
 		update.New, outcomes, trustedBranches = built.tip, built.outcomes, built.trustedBranches
 		return err
@@ -157,9 +162,9 @@ func (t *target) commitRequests(
 		return nil, 0, err
 	}
 	usesTrustedBranches := slices.ContainsFunc(requests[:len(outcomes)], hasDeniedPaths)
+	merges := &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes), RecentUpdates: recentUpdates}
 	result, err := t.commitPush(ctx, ingest.Request{
-		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(),
-		Merges:        &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes)},
+		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(), Merges: merges,
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectLeases: selectLeases,
 		IsRefLimited:    usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
 		TrustedBranches: trustedBranches,
@@ -168,7 +173,7 @@ func (t *target) commitRequests(
 		return nil, 0, err
 	}
 	t.state, t.ref = result.State, repostate.Ref{} // A call that reads more than objects syncs first.
-	return outcomes, result.Slot, nil
+	return merges, result.Slot, nil
 }
 
 // findLastMergingActor returns the actor whose request gave the ref its new value, or "".

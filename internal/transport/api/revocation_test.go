@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,8 +98,13 @@ func TestStoredMergeRequestIsNotMergedAfterARevocation(t *testing.T) {
 		runWithHistory(t, func(t *testing.T, h *literalHistory) {
 			h.createTopicBranches(t)
 			client := newTokenClient(t, h, "agent")
+			var isStored atomic.Bool
 			pause := client.PauseBefore(func(request objstore.Request) bool {
-				return request.Kind == objstore.KindList && strings.HasPrefix(request.Key, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))
+				isInQueue := strings.HasPrefix(request.Key, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))
+				if isInQueue && request.Kind == objstore.KindPut {
+					isStored.Store(true)
+				}
+				return isInQueue && request.Kind == objstore.KindList && isStored.Load()
 			})
 			response := client.startRequest(http.MethodPost, "/merges", `{"ref": "main", "sources": ["a"]}`)
 			<-pause.Reached
