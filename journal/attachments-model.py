@@ -11,7 +11,8 @@ from collections.abc import Iterable
 
 PARENTS = {"base": (), "old": ("base",), "new": ("old",)}
 RULES = ("base-in-name", "floor", "revalidate", "rescue-packs", "rescue-refs", "no-condemned-input",
-         "protect-attachments", "list-passed-attachments", "lists-after-fence", "lost-list-keeps-range", "live-inputs", "copy-attachments")
+         "protect-attachments", "list-passed-attachments", "lists-after-fence", "lost-list-keeps-range", "live-inputs", "copy-attachments",
+         "live-sources", "whole-attachments")
 
 # A pack is (kind, base slot, objects, pointers, listed). pointers holds the packs that store some of its objects,
 # and listed is its attachment list. live and condemned are sets of packs; condemned packs are still live.
@@ -98,6 +99,11 @@ def step_compactor(local: tuple, repository: Repository, stored: frozenset, rule
     return None, append_record(repository, live=repository.live - inputs | {local[2]}), stored
 
 
+def step_repacker(local: tuple, repository: Repository, stored: frozenset, rules: set[str]) -> StepResult:
+    """Replace all uncondemned live packs with one that has no pointers. That does not raise the validation floor."""
+    return step_compactor(("merge", repository.live - repository.condemned) if local[0] == "choose" else local, repository, stored, rules)
+
+
 def step_attaching_merger(local: tuple, repository: Repository, stored: frozenset, rules: set[str]) -> StepResult:
     """Merge all uncondemned live packs, and leave the objects of each upload where they are."""
     if local[0] == "merge":
@@ -156,6 +162,29 @@ def step_pruner(local: tuple, repository: Repository, stored: frozenset, rules: 
     return None, append_record(repository, live=repository.live - repository.condemned | {pack}, condemned=frozenset()), stored
 
 
+def step_partial_pruner(local: tuple, repository: Repository, stored: frozenset, rules: set[str]) -> StepResult:
+    """Add a merged pack with the reachable objects of all merged packs, which keeps their pointers. Then condemn and retire those."""
+    if local[0] == "plan":
+        sources = frozenset(pack for pack in repository.live if pack[3])
+        kept = get_objects(sources) & get_closure(repository.refs)
+        attachments = frozenset().union(*(pack[3] for pack in sources))
+        pointers = frozenset(pack for pack in attachments if (pack[2] <= kept if "whole-attachments" in rules else pack[2] & kept))
+        return ("upload", sources, repository.slot, kept, pointers) if sources and not repository.condemned else None, repository, stored
+    if local[0] == "upload":
+        pack = name_pack("survivors", repository, local[3], rules, local[4], local[4])
+        return ("add", *local[1:3], pack, repository.slot), repository, stored | {pack}
+    if local[0] not in ("add", "mark"):
+        return step_pruner(local, repository, stored, rules)
+    phase, sources, validated_at = local[:3]
+    if repository.condemned or validated_at < repository.validation_floor:
+        return None, repository, stored
+    if phase == "mark":
+        return ("rescue",), append_record(repository, condemned=sources & repository.live, validation_floor=repository.slot + 1), stored
+    if is_fenced(local[4], repository, rules) or "live-sources" in rules and not sources <= repository.live:
+        return None, repository, stored
+    return ("mark", sources, validated_at), append_record(repository, live=repository.live | {local[3]}), stored
+
+
 def create_pack(*objects: str) -> tuple:
     return ("upload", 0, frozenset(objects), frozenset(), frozenset())
 
@@ -164,7 +193,8 @@ PUSHER = (step_pusher, ("validate", "new", frozenset({"new"})))
 DELETER, COLLECTOR, PRUNER = (step_deleter, ("delete", "old")), (step_collector, ("list",)), (step_pruner, ("repack",))
 COMPACTOR = (step_compactor, ("merge", frozenset({create_pack("new"), create_pack("base")})))
 MERGER, REPAIRER = (step_attaching_merger, ("merge",)), (step_repairer, ("remember",))
-HISTORY = {create_pack("base", "old")}
+PARTIAL_PRUNER, REPACKER = (step_partial_pruner, ("plan",)), (step_repacker, ("choose",))
+HISTORY, SEPARATE_HISTORY = {create_pack("base", "old")}, {create_pack("base"), create_pack("old")}
 # (initial refs, initial packs, actors)
 SCENARIOS = (
     ({"base", "old"}, HISTORY, (PUSHER, DELETER, COLLECTOR, COLLECTOR, PRUNER)),
@@ -175,17 +205,26 @@ SCENARIOS = (
     ({"base", "old"}, HISTORY, (PUSHER, MERGER, MERGER, COLLECTOR)),
     ({"base", "old"}, HISTORY, (MERGER, DELETER, PRUNER, COLLECTOR)),
     ({"base", "old"}, HISTORY, (MERGER, REPAIRER, PRUNER, COLLECTOR)),
+    ({"base", "old"}, HISTORY, (MERGER, DELETER, PARTIAL_PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, PARTIAL_PRUNER, PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, MERGER, PARTIAL_PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, PUSHER, PARTIAL_PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, REPAIRER, PARTIAL_PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, PARTIAL_PRUNER, PARTIAL_PRUNER, COLLECTOR)),
+    ({"base"}, SEPARATE_HISTORY, (MERGER, PARTIAL_PRUNER, REPACKER, COLLECTOR)),
 )
 
 
 def check_scenario(rules: set[str], refs: set[str], packs: set[tuple], actors: tuple) -> tuple[int, bool]:
-    """Return the number of states explored and whether a reachable object was ever missing."""
+    """Return the number of states explored and whether a reachable object was ever missing, or an attachment had an object that its owner lacks."""
     repository = Repository(1, frozenset(refs), frozenset(packs), frozenset(), 0, 0)
     initial = (tuple(local for _, local in actors), repository, repository.live)
     visited, queue = {initial}, collections.deque([initial])
     while queue:
         local_states, repository, stored = queue.popleft()
         if not get_closure(repository.refs) <= get_readable_objects(repository.live, stored) or any(not pack[3] <= stored for pack in repository.live):
+            return len(visited), True
+        if any(not get_objects(pack[3]) <= pack[2] for pack in repository.live):  # A purge searches only the index of an owner.
             return len(visited), True
         for index, local in enumerate(local_states):
             if local is not None:
@@ -207,7 +246,7 @@ def main() -> None:
                 break
         state_count, lost_data = sum(result[0] for result in results), any(result[1] for result in results)
         label = f"without {disabled_rule}" if disabled_rule else "all rules"
-        print(f"{label:28}{state_count:9} states  {'DATA LOSS' if lost_data else 'safe'}", flush=True)
+        print(f"{label:28}{state_count:9} states  {'VIOLATION' if lost_data else 'safe'}", flush=True)
         as_expected &= lost_data == bool(disabled_rule)
     sys.exit(0 if as_expected else 1)
 

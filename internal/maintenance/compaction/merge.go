@@ -67,7 +67,10 @@ func (c *Compactor) submitMergedPack(ctx context.Context, repo *repository.Repos
 	newest := slices.MaxFunc(group.packs, func(left, right *repostate.Pack) int { return cmp.Compare(left.Slot, right.Slot) })
 	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: replace}
 	if group.isTemporary || output == nil {
-		_, err := job.SubmitUpload(ctx, repo, operation, output)
+		result, err := job.SubmitUpload(ctx, repo, operation, output)
+		if err == nil {
+			c.storeReferenceList(ctx, repo, result.Pack, output)
+		}
 		return err
 	}
 	// A repack takes long. If a purge ended meanwhile, storing the output would bring the purged objects back.
@@ -109,6 +112,7 @@ func (c *Compactor) buildMergedPack(
 		build, options.KeptIDs = repack.OptimizePacks, plan.keptIDs
 	} else {
 		visible.Packs, options.KeepsPointers = listParentPacks(state.Packs, group.packs), group.isTemporary
+		options.ListsReferences = group.isTemporary && c.needsReferenceList(state, group.packs)
 		if options.KeepsPointers && odb.SumUnoptimizedSizes(state) >= c.Attachments.MinUnoptimizedBytes {
 			options.Detachment = c.Attachments.Detachment
 		}

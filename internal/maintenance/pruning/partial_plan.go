@@ -138,6 +138,6 @@ func (p *Pruner) dividePartialInputs(ctx context.Context, state *repostate.State
 		return err
 	}
 	plan.keptObjects = kept
-	plan.prunedObjects, err = pruned.ListIDs(ctx)
+	plan.prunedObjects, err = listSortedIDs(ctx, pruned)
 	return err
 }

@@ -28,7 +28,7 @@ type prunePlan struct {
 	isPartial         bool
 	searchedPacks     []*repostate.Pack
 	prunedThroughSlot uint64
-	prunedObjects     []object.ID
+	prunedObjects     inventory.ObjectIDs
 	// retainedIDs is that of the Condemn.
 	retainedIDs []object.ID
 	// role is that of the output of a regrouping.
@@ -128,6 +128,11 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 	remaining.Subtract(survey.Reachable)
 	p.inheritedObjectCount = remaining.Len()
 	p.keptObjects = kept
-	p.prunedObjects, err = pruned.ListIDs(ctx)
+	p.prunedObjects, err = listSortedIDs(ctx, pruned)
 	return err
+}
+
+func listSortedIDs(ctx context.Context, objects *reach.Set) (inventory.ObjectIDs, error) {
+	ids, err := objects.ListIDs(ctx)
+	return object.SortIDs(ids), err
 }

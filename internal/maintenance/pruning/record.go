@@ -22,7 +22,7 @@ func (r *recorder) recordDroppedObjects(ctx context.Context, state *repostate.St
 	if len(ids) == 0 {
 		return nil
 	}
-	record := inventory.Record{ObjectIDs: inventory.NewObjectIDs(ids), Slot: slot}
+	record := inventory.Record{ObjectIDs: object.SortIDs(ids), Slot: slot}
 	cache := lineage.StateCache{}
 	for _, source := range state.Sources {
 		ancestors, err := lineage.ListAncestors(ctx, r.Environment, cache, lineage.SyncedRepository{Repository: r.Repository, State: r.GetState()}, source)

@@ -5,13 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -91,8 +92,7 @@ func (p *Pruner) loadReferences(ctx context.Context, state *repostate.State, pac
 	if (buildqueue.Size{}).AddPack(pack).IsWithin(buildqueue.Size{ObjectCount: maxSize.ObjectCount / storedListDivisor, ByteCount: maxSize.ByteCount / storedListDivisor}) {
 		return parseReferences(ctx, p.openPacks(state, pack), pack)
 	}
-	packKeyHash := sha256.Sum256([]byte(pack.Key))
-	key := keys.GetDerivedKey(p.Repository.Name, keys.ReferenceList, fmt.Sprintf("%x", packKeyHash))
+	key, packKeyHash := getReferenceListKey(p.Run, pack)
 	if list, err := loadList[referenceList](ctx, p.Run, referenceListMagic, key); err != nil {
 		return nil, err
 	} else if list != nil && list.PackKeyHash == packKeyHash {
@@ -102,20 +102,27 @@ func (p *Pruner) loadReferences(ctx context.Context, state *repostate.State, pac
 	if err != nil {
 		return nil, err
 	}
-	return ids, storeList(ctx, p.Run, referenceListMagic, key, referenceList{PackKeyHash: packKeyHash, IDs: ids})
+	return ids, StoreReferenceList(ctx, p.Run, pack, ids)
 }
 
-// parseReferences reads every commit, tree and tag of pack. Change lists would omit the references of thin bases and of unreachable objects.
-func parseReferences(ctx context.Context, objects *odb.View, pack *repostate.Pack) ([]object.ID, error) {
-	entries, err := objects.ReadEntries(ctx, pack)
+// StoreReferenceList spares a pruning the read of pack. ids is the result of repack.ListExternalReferences for it.
+func StoreReferenceList(ctx context.Context, run *job.Run, pack *repostate.Pack, ids []object.ID) error {
+	key, packKeyHash := getReferenceListKey(run, pack)
+	return storeList(ctx, run, referenceListMagic, key, referenceList{PackKeyHash: packKeyHash, IDs: ids})
+}
+
+func getReferenceListKey(run *job.Run, pack *repostate.Pack) (key string, packKeyHash [sha256.Size]byte) {
+	packKeyHash = sha256.Sum256([]byte(pack.Key))
+	return keys.GetDerivedKey(run.Repository.Name, keys.ReferenceList, fmt.Sprintf("%x", packKeyHash)), packKeyHash
+}
+
+// parseReferences reads every commit, tree and tag of listed. Change lists would omit the references of thin bases and of unreachable objects.
+func parseReferences(ctx context.Context, objects *odb.View, listed *repostate.Pack) ([]object.ID, error) {
+	entries, err := objects.ReadEntries(ctx, listed)
 	if err != nil {
 		return nil, err
 	}
-	references := map[object.ID]struct{}{}
-	addReference := object.ReferenceVisitor(func(id object.ID, _ object.Type) error {
-		references[id] = struct{}{}
-		return nil
-	})
+	references := repack.ReferenceSet{}
 	for _, objectType := range []object.Type{object.TypeCommit, object.TypeTree, object.TypeTag} {
 		var ids []object.ID
 		for index := range entries {
@@ -123,19 +130,19 @@ func parseReferences(ctx context.Context, objects *odb.View, pack *repostate.Pac
 				ids = append(ids, entries[index].ID)
 			}
 		}
+		var previous []byte // The versions of a tree are adjacent.
 		for batch := range slices.Chunk(ids, parsedObjectsPerRead) {
 			err := objects.VisitObjects(ctx, batch, objectType, func(_ int, content []byte) error {
-				return object.VisitReferences(objects.GetFormat(), objectType, content, addReference)
+				err := references.AddObject(objects.GetFormat(), pack.ParsedObject{Type: objectType, Content: content, BaseContent: previous})
+				previous = append(previous[:0], content...)
+				return err
 			})
 			if err != nil {
 				return nil, err
 			}
 		}
 	}
-	for index := range entries {
-		delete(references, entries[index].ID)
-	}
-	return object.SortIDs(slices.Collect(maps.Keys(references))), nil
+	return repack.ListExternalReferences(entries, references), nil
 }
 
 // openPacks returns a view of packs alone. It moves to all live packs if one of them is deleted.

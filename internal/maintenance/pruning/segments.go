@@ -95,7 +95,7 @@ func (p *Pruner) stageSegments(ctx context.Context, state *repostate.State, plan
 		}
 		return err
 	}
-	if buildqueue.MeasurePacks(plan.inputs).IsWithin(p.queues.MaxSize) {
+	if remainingCount == 0 || buildqueue.MeasurePacks(plan.inputs).IsWithin(p.queues.MaxSize) {
 		err = stageSegment(plan.keptObjects, true)
 	} else {
 		err = repack.SplitObjects(ctx, plan.objects, plan.keptObjects, p.queues.GetSegmentLimit(), stageSegment)

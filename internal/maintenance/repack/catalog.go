@@ -44,6 +44,8 @@ type catalog struct {
 	indexes map[object.ID]int32
 	// pointers is the result of stagingArea.readPointers.
 	pointers map[object.ID][]inputPointer
+	// referenceSets has one set for each goroutine that has verified the output, if Options.ListsReferences is set.
+	referenceSets []ReferenceSet
 }
 
 // newCatalog takes each object from the first input that has it. A delta's base

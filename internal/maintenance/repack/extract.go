@@ -17,7 +17,7 @@ func extractObjects(ctx context.Context, objects *odb.View, ids []object.ID, opt
 	if err != nil {
 		return nil, err
 	}
-	indexed, err := indexOutput(ctx, options, func(output io.Writer) error { return plan.Write(ctx, output) })
+	indexed, err := indexOutput(ctx, options, nil, func(output io.Writer) error { return plan.Write(ctx, output) })
 	if err != nil {
 		return nil, err
 	}

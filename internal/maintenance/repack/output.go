@@ -38,7 +38,7 @@ func (c *catalog) writePack(output io.Writer, order []int32) error {
 // object is rebuilt from the new bytes and hashed, and compares the IDs.
 func (c *catalog) writeVerifiedPack(ctx context.Context, order []int32) (*pack.IndexedPack, error) {
 	c.indexes, c.options.KeptIDs, c.options.Regrouping = nil, nil, Regrouping{} // The indexer needs their memory.
-	indexed, err := indexOutput(ctx, c.options, func(output io.Writer) error { return c.writePack(output, order) })
+	indexed, err := indexOutput(ctx, c.options, c.newReferenceVisitor, func(output io.Writer) error { return c.writePack(output, order) })
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +65,8 @@ func checkObjects(entries []pack.Entry, expected map[object.ID]struct{}) error {
 	return nil
 }
 
-// indexOutput indexes the pack that write produces, while it is being written.
-func indexOutput(ctx context.Context, options Options, write func(io.Writer) error) (*pack.IndexedPack, error) {
+// indexOutput indexes the pack that write produces, while it is being written. newVisitor is pack.IndexOptions.NewVisitor.
+func indexOutput(ctx context.Context, options Options, newVisitor func() pack.ObjectVisitor, write func(io.Writer) error) (*pack.IndexedPack, error) {
 	reader, writer := io.Pipe()
 	done := make(chan struct{})
 	go func() {
@@ -80,7 +80,7 @@ func indexOutput(ctx context.Context, options Options, write func(io.Writer) err
 	}()
 	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
 		Format: options.Format, Limits: pack.NoLimits, SkipCollisionDetection: true, SpoolDirectory: options.SpoolDirectory,
-		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit / 2,
+		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit / 2, NewVisitor: newVisitor,
 	})
 	reader.CloseWithError(err)
 	<-done

@@ -14,7 +14,7 @@ import (
 // BuildPlainPack returns a stored pack of ids in that order, without a commit graph. writeEntry writes the entry of the ID at index.
 func BuildPlainPack(ctx context.Context, ids []object.ID, options Options, writeEntry func(writer *pack.Writer, index int) error) (*Result, error) {
 	options.applyDefaults()
-	indexed, err := indexOutput(ctx, options, func(output io.Writer) error {
+	indexed, err := indexOutput(ctx, options, nil, func(output io.Writer) error {
 		writer, err := pack.NewWriter(output, options.Format, uint32(len(ids)))
 		for index := 0; err == nil && index < len(ids); index++ {
 			err = writeEntry(writer, index)

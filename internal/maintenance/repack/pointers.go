@@ -94,7 +94,7 @@ func (c *catalog) resolvePointers(ctx context.Context, objects *odb.View) (kept 
 // canKeepPointer takes all pointers to one blob. Of several, only a read shows which is intact: a user pushes a blob again to replace
 // a damaged copy. The output also holds each git object once, so no object of the inputs may equal the pointer's content.
 func (c *catalog) canKeepPointer(pointers []inputPointer) bool {
-	if !c.options.KeepsPointers || len(pointers) > 1 {
+	if !c.options.KeepsPointers || len(pointers) > 1 || c.options.KeptIDs != nil && !c.options.KeptAttachments[pointers[0].Key] {
 		return false
 	}
 	_, isTaken := c.indexes[c.format.HashObject(object.TypeBlob, pointers[0].EncodeContent())]

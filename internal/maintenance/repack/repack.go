@@ -50,6 +50,10 @@ type Options struct {
 	KeptIDs []object.ID
 	// KeepsPointers lets the output of MergePacks have attachments, so it must be stored under uploads/. Otherwise it copies their blobs.
 	KeepsPointers bool
+	// KeptAttachments has the keys of the attachments into which an output with KeptIDs may point. KeptIDs must have all their objects.
+	KeptAttachments map[string]bool
+	// ListsReferences sets Result.References.
+	ListsReferences bool
 	// Detachment adds pointers, and needs KeepsPointers.
 	Detachment Detachment
 	Regrouping
@@ -68,6 +72,8 @@ type Regrouping struct {
 type Result struct {
 	// Pack has Size, ObjectCount and Summary.
 	Pack *repostate.Pack
+	// References is the result of ListExternalReferences for the pack, if Options.ListsReferences was set.
+	References []object.ID
 	// DiskLease, which may be nil, is released by Close.
 	DiskLease *admission.Lease
 	spool     *pack.Spool
@@ -118,7 +124,13 @@ func repackStoredPacks(ctx context.Context, objects *odb.View, packs []*repostat
 	options.applyDefaults()
 	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
 	defer staging.spool.Close()
-	inputs, err := staging.stagePacks(ctx, objects, packs, options.Detachment)
+	var inputs []stagedPack
+	var err error
+	if graph.IsMerge && options.KeptIDs != nil {
+		inputs, err = staging.stageSubsets(ctx, objects, packs, options.KeptIDs)
+	} else {
+		inputs, err = staging.stagePacks(ctx, objects, packs, options.Detachment)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +176,7 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	if err != nil {
 		return nil, errors.Join(err, spool.Close())
 	}
-	return &Result{Pack: stored, spool: spool}, nil
+	return &Result{Pack: stored, References: ListExternalReferences(indexed.Entries, c.referenceSets...), spool: spool}, nil
 }
 
 func (c *catalog) buildPack(ctx context.Context, isMerge bool) (*pack.IndexedPack, error) {

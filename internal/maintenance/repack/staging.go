@@ -51,6 +51,8 @@ type stagedPack struct {
 	key     string
 	offset  int64
 	entries []pack.Entry
+	// rows has every entry of the stored pack if entries omits some, and is nil otherwise.
+	rows []pack.Entry
 	// wasSearched reports that the input is the output of a delta search.
 	wasSearched bool
 	// isStaged is false until offset is set.
@@ -115,9 +117,13 @@ func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.View, sto
 func readKnownChanges(ctx context.Context, objects *odb.View, packs []*repostate.Pack, inputs []stagedPack, graph *trailer.GraphInput) error {
 	graph.KnownChanges = odb.ChangeLists{}
 	for index, stored := range packs {
-		lists, err := objects.ReadChangeLists(ctx, stored, inputs[index].entries)
+		rows := inputs[index].rows
+		if inputs[index].rows = nil; rows == nil {
+			rows = inputs[index].entries
+		}
+		lists, err := objects.ReadChangeLists(ctx, stored, rows)
 		if err == nil {
-			err = graph.KnownPaths.AddPack(ctx, objects.GetReader().Blocks, stored, inputs[index].entries)
+			err = graph.KnownPaths.AddPack(ctx, objects.GetReader().Blocks, stored, rows)
 		}
 		if err != nil {
 			return wrapReadError(stored, err)

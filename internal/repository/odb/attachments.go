@@ -40,7 +40,12 @@ func (s *View) ReadPointers(ctx context.Context, listed *repostate.Pack) (map[ui
 	}
 	members := roaring.New()
 	members.AddRange(0, uint64(listed.ObjectCount))
-	return s.cache.newReader(packlist.New(s.GetFormat(), []*repostate.Pack{listed})).ReadPointers(ctx, members)
+	return s.ReadSelectedPointers(ctx, listed, members)
+}
+
+// ReadSelectedPointers is ReadPointers for the entries at positions.
+func (s *View) ReadSelectedPointers(ctx context.Context, listed *repostate.Pack, positions *roaring.Bitmap) (map[uint32]*attachment.Pointer, error) {
+	return s.cache.newReader(packlist.New(s.GetFormat(), []*repostate.Pack{listed})).ReadPointers(ctx, positions)
 }
 
 // CheckAttachedEntries verifies the block checksums of the entries that the pointers of a pack locate.

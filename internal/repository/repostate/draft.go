@@ -44,13 +44,14 @@ func (s draftState) applyDecision(decision Decision) {
 	s.Spared = spared
 	if pack := decision.Operation.Pack; pack != nil {
 		// Two instances may build the same bytes on the same base, and so under one key.
-		isSame := func(live *Pack) bool { return live.Key == pack.Key }
+		isSame := func(live *Pack) bool { return live.Key == pack.Key && !isSealed(live) }
 		if decision.Operation.Push == nil && slices.ContainsFunc(s.Packs, isSame) {
 			s.Packs = s.removePacks(s.Packs, isSame)
 		}
+		origins := append(s.findSources(decision.Operation), inputs...)
 		added := s.addPack(pack, s.Sequence)
-		added.Contents, added.IsPromoted = s.getContentRange(inputs), addsPromotedPack(decision.Operation, inputs)
-		added.FirstSlot = s.findFirstSlot(inputs)
+		added.Contents, added.IsPromoted = s.getContentRange(origins), addsPromotedPack(decision.Operation, inputs)
+		added.FirstSlot = s.findFirstSlot(origins)
 	}
 }
 

@@ -67,6 +67,14 @@ func (s *State) findInputs(operation *Operation) []*Pack {
 	return nil
 }
 
+// findSources returns, oldest first, the live packs among the Condemn.Sources of operation.
+func (s *State) findSources(operation *Operation) []*Pack {
+	if operation.Condemn == nil || len(operation.Condemn.Sources) == 0 {
+		return nil
+	}
+	return s.findPacks(operation.Condemn.Sources, operation.ValidatedAt)
+}
+
 // findPacks returns, oldest first, the unsealed live packs among packKeys. It searches backward from lastSlot first, because a
 // pack merge is validated at the slot of its newest input, and a busy repository has thousands of packs on both sides.
 func (s *State) findPacks(packKeys []string, lastSlot uint64) (found []*Pack) {
@@ -119,6 +127,14 @@ type Condemn struct {
 	KeepsObjects bool `cbor:"6,keyasint,omitempty"`
 	// IsPartial means that the pruning has not surveyed every pack, so another stays due. See journal/partial-pruning.md.
 	IsPartial bool `cbor:"110,keyasint,omitempty"`
+	// Sources, unless empty, holds the keys of the packs whose objects Operation.Pack copies. That may have pointers into
+	// their attachments, so they must be live. A key may omit its manifest. Inputs is then empty, and the pack counts as a staged segment.
+	Sources KeyList `cbor:"205,keyasint,omitempty"`
+}
+
+// NewCopyingCondemn returns a Condemn with sources. It omits their manifests.
+func NewCopyingCondemn(sources []*Pack) *Condemn {
+	return &Condemn{Sources: NewReplace(sources).Inputs}
 }
 
 // MayDropObjects reports whether the repository may lack an object after o that it had before. A restore and `recover` end with a Fence of both floors.
@@ -134,11 +150,17 @@ func (c *Condemn) evaluateOperation(state *State, operation *Operation) Verdict 
 	if state.HasCondemnedPacks() {
 		return reject(Superseded, "pruning is already in progress")
 	}
+	if liveCount := len(state.findSources(operation)); liveCount != len(c.Sources) {
+		return reject(Superseded, "%d of %d source packs are live", liveCount, len(c.Sources))
+	}
 	return getFirstRejection(state.checkExists(), state.checkValidation(operation), state.checkDeduplication(operation), state.checkUnsealed(operation))
 }
 
 func (c *Condemn) apply(state draftState, _ *Operation) {
-	state.StagedSegmentCount = max(state.StagedSegmentCount, c.SegmentNumber)
+	if state.StagedSegmentCount = max(state.StagedSegmentCount, c.SegmentNumber); len(c.Sources) > 0 {
+		state.StagedSegmentCount++
+		return
+	}
 	liveInputCount := state.setCondemned(newKeyMatcher(c.Inputs), true)
 	if liveInputCount > 0 {
 		state.ValidationFloor = state.Slot

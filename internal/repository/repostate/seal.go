@@ -152,7 +152,7 @@ func (o *Operation) ListInputKeys() []string {
 	case o.Replace != nil:
 		return o.Replace.Inputs
 	case o.Condemn != nil:
-		return o.Condemn.Inputs
+		return slices.Concat(o.Condemn.Inputs, o.Condemn.Sources)
 	}
 	return nil
 }
