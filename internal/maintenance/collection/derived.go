@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/maintenance/compaction"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
@@ -45,6 +46,9 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 	kind, _, isDerived := keys.ParseDerivedKey(info.Key)
 	if kind == keys.Version3MergeKey { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = job.DefaultGrace
+	}
+	if kind == keys.RepackClaim && !policy.IsPurge() && !policy.IsPartOfPurge() {
+		policy.Grace = max(policy.Grace, compaction.MaxClaimLifetime)
 	}
 	if (kind == keys.ReferenceList || kind == keys.DiscardList) && !policy.IsPurge() && !policy.IsPartOfPurge() && policy.Retention > 0 {
 		return isDerived && job.HasElapsed(policy.Retention, info.ModifiedAt.Add(policy.Retention/2), now) // A pruning is due after 1.25 periods.

@@ -18,6 +18,9 @@ import (
 // TakeoverPeriod is the time that one key of a claim covers. Another instance takes over within 2.5 periods of the owner's crash.
 const TakeoverPeriod = 20 * time.Second
 
+// MaxClaimLifetime bounds the time from the creation of a key of a claim to the end of its period.
+const MaxClaimLifetime = 2 * TakeoverPeriod
+
 // claim marks a job as running. It only avoids duplicate work: the log decides between two jobs on the same packs.
 type claim struct {
 	env  *job.Environment

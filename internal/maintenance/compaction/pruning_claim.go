@@ -26,7 +26,7 @@ func (c *pruningClaim) TryHold(ctx context.Context) (release func(), _ error) {
 	stopRenewal := c.startRenewal(ctx)
 	return func() {
 		stopRenewal()
-		c.expiresAt = c.env.Clock.ReadTime().Truncate(TakeoverPeriod).Add(2 * TakeoverPeriod)
+		c.expiresAt = c.env.Clock.ReadTime().Truncate(TakeoverPeriod).Add(MaxClaimLifetime)
 	}, nil
 }
 
