@@ -9,10 +9,10 @@ Bounded groups removed the threshold that started it. A saturated store or CPU c
 
 ## Design
 
-Above 8,192 unmerged uploads, each instance admits the pushes of that repository in order, one per 100 ms. The interval doubles with every 1,024 further uploads, up to 1.6 s.
+An upload is *overdue* once it has been unmerged for 12 slots. Above 8,192 of those, each instance admits the pushes of that repository in order, one per 100 ms. The interval doubles with every 1,024 further uploads, up to 1.6 s.
 All waiting pushes continue as soon as a slot brings the count below the limit, and none waits for more than 30 s.
 
-| Unmerged uploads | Pushes a second on 200 instances, at most (computed) |
+| Overdue uploads | Pushes a second on 200 instances, at most (computed) |
 |---:|---:|
 | Up to 8,192 | No limit |
 | 8,193 | 2,000 |
@@ -27,7 +27,9 @@ All waiting pushes continue as soon as a slot brings the count below the limit, 
 | An instance with `--no-compaction` delays nothing, and inherited uploads do not count | No merge would end the wait |
 | Merges of branches and pushes without a pack are exempt | The former hold a lease, and the latter add no upload |
 
-`TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing` and its neighbors check these times in virtual time. No benchmark has reached the limit.
+`TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing` and its neighbors check these times in virtual time.
+
+The first rule counted all unmerged uploads. Since a merge takes 1.6 s, that [capped the rate](peak-on-separate-machines.md) at about 5,000 pushes a second, although no merge was late.
 
 A build with a limit of 0 and an interval of 100 s delayed real clients for 29-30 s, and refused none: git through `deploy/haproxy.cfg` with 10 bytes, 400 KiB and 8 MiB, git over SSH, and a commit through the API.
 HAProxy repeats a push of up to 256 KiB once after 17 s, and the copy waits anew. So that push may take 47 s.

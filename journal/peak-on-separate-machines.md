@@ -22,3 +22,13 @@ Commit `6fbc45b3` on 58 machines with 8 cores, with the profile `aws` and no req
 The peak ran at about 3,500 pushes a second, half of what format version 3 had reached. **60% of the instances' CPU time was `Compactor.ObserveResult`.** Each push planned the merges of all live packs, and the rule for
 [slow instances](slow-instances.md) then scanned the whole slot once per group. A slower instance means larger slots and more live packs, so that cost fed itself. No run of one machine had slots of 880 pushes.
 Now the pushes of a slot share one assignment.
+
+## The second cluster
+
+The same layout with that change; 28 core-hours. The peak ran at about 4,400 pushes a second, with an R of 97 ms, and about 4,900 pushes failed on the slowest machines, which had lost up to 39% of their CPU time.
+
+| Obstacle | Measurement | Change |
+|---|---|---|
+| [Backpressure](backpressure.md) | 7,000 uploads were in running merges, near the limit of 8,192, and a push queued for 0.9 s at p90 | Only uploads that are 12 slots old count |
+| Reads of a push's bases | 4.1 GETs and 300 KB for a push of 22 KB: 80 of the 117 GB that the instances read | |
+| CPU time | 21% encodes the advertisement of 15,000 changing refs, since these agents have no ref-limited tokens; 20% applies slots | |

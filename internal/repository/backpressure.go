@@ -11,8 +11,11 @@ import (
 
 // The constants are derived in journal/backpressure.md.
 const (
-	// MaxLiveUploadCount is the number of unmerged uploads above which pushes wait. First merges leave about 5,000 at 7,500 pushes a second.
-	MaxLiveUploadCount = 8192
+	// MergeDelaySlots is the age from which an unmerged upload is overdue. A merge takes about 7 slots, so
+	// the number of younger uploads follows the push rate, and is no sign that merges are behind.
+	MergeDelaySlots = 12
+	// MaxOverdueUploadCount is the number of overdue uploads above which pushes wait.
+	MaxOverdueUploadCount = 8192
 	// Above that, an instance admits one push per interval. The interval doubles with each uploadsPerDoubling further uploads.
 	// Those pushes write the slots in which the merge of a crashed instance is taken over.
 	minPushInterval, maxIntervalDoublings = 100 * time.Millisecond, 4
@@ -26,14 +29,14 @@ type pushQueue struct {
 	// semaphore admits the first push, and guards the other fields.
 	semaphore  chan struct{}
 	admittedAt time.Time
-	// uploadCount is the number of unmerged uploads after countedSlot.
+	// uploadCount is the number of overdue uploads after countedSlot.
 	countedSlot uint64
 	uploadCount int
 }
 
 // DelayPush waits while pack merges are behind, for at most MaxPushDelay. It fails only if ctx ends.
 func (w *PackMergeWaiter) DelayPush(ctx context.Context) error {
-	if len(w.log.Reader.GetState().Packs) <= MaxLiveUploadCount || !w.expectsMerges() {
+	if len(w.log.Reader.GetState().Packs) <= MaxOverdueUploadCount || !w.expectsMerges() {
 		return nil
 	}
 	defer trace.StartWait(ctx, trace.PhaseQueue)()
@@ -53,20 +56,23 @@ func (w *PackMergeWaiter) DelayPush(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// getInterval returns the least time between two pushes, which is 0 up to MaxLiveUploadCount.
+// getInterval returns the least time between two pushes, which is 0 up to MaxOverdueUploadCount.
 func (q *pushQueue) getInterval(state *repostate.State) time.Duration {
 	if state.Slot != q.countedSlot {
-		q.countedSlot, q.uploadCount = state.Slot, countUnmergedUploads(state)
+		q.countedSlot, q.uploadCount = state.Slot, countOverdueUploads(state)
 	}
-	if q.uploadCount <= MaxLiveUploadCount {
+	if q.uploadCount <= MaxOverdueUploadCount {
 		return 0
 	}
-	return minPushInterval << min((q.uploadCount-MaxLiveUploadCount)/uploadsPerDoubling, maxIntervalDoublings)
+	return minPushInterval << min((q.uploadCount-MaxOverdueUploadCount)/uploadsPerDoubling, maxIntervalDoublings)
 }
 
-// countUnmergedUploads omits the uploads that no pack merge may take.
-func countUnmergedUploads(state *repostate.State) (count int) {
+// countOverdueUploads omits the uploads that no pack merge may take.
+func countOverdueUploads(state *repostate.State) (count int) {
 	for _, pack := range state.Packs {
+		if pack.Slot+MergeDelaySlots > state.Slot {
+			break
+		}
 		if pack.Contents == (repostate.SequenceRange{}) && !pack.Condemned && packlist.IsFiltered(pack) && !state.IsInherited(pack) {
 			count++
 		}

@@ -20,8 +20,8 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// startWithUploads returns an instance that runs no merge, of a repository with uploadCount empty uploads.
-func startWithUploads(t *testing.T, store objstore.Store, uploadCount int, expectsMerges bool, source *repostate.Source) (*instance, []*repostate.Pack) {
+// startWithUploads returns an instance that runs no merge, of a repository with uploadCount empty uploads that are ageInSlots old.
+func startWithUploads(t *testing.T, store objstore.Store, uploadCount, ageInSlots int, expectsMerges bool, source *repostate.Source) (*instance, []*repostate.Pack) {
 	objects, err := odb.NewCache(store, odb.CacheOptions{})
 	require.NoError(t, err)
 	t.Cleanup(objects.Close)
@@ -35,6 +35,9 @@ func startWithUploads(t *testing.T, store objstore.Store, uploadCount int, expec
 		uploads[index] = &repostate.Pack{Key: fmt.Sprint("uploads/", index), Summary: summary}
 	}
 	started.submitOperation(repostate.Operation{Create: &repostate.Create{Packs: uploads, Source: source}})
+	for range ageInSlots {
+		started.submitOperation(repostate.Operation{Fence: &repostate.Fence{}})
+	}
 	return started, uploads
 }
 
@@ -60,16 +63,18 @@ func TestPushesAreNotDelayedUnlessMergesAreBehind(t *testing.T) {
 	const pushCount = 20
 	for name, test := range map[string]struct {
 		uploadCount   int
+		ageInSlots    int
 		expectsMerges bool
 		source        *repostate.Source
 	}{
-		"below the limit":    {repository.MaxLiveUploadCount - pushCount, true, nil},
-		"without compaction": {2 * repository.MaxLiveUploadCount, false, nil},
-		"inherited uploads":  {2 * repository.MaxLiveUploadCount, true, &repostate.Source{Name: "test/source", PinID: 1}},
+		"below the limit":    {repository.MaxOverdueUploadCount - pushCount, repository.MergeDelaySlots, true, nil},
+		"recent uploads":     {2 * repository.MaxOverdueUploadCount, 0, true, nil},
+		"without compaction": {2 * repository.MaxOverdueUploadCount, repository.MergeDelaySlots, false, nil},
+		"inherited uploads":  {2 * repository.MaxOverdueUploadCount, repository.MergeDelaySlots, true, &repostate.Source{Name: "test/source", PinID: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
-				pusher, _ := startWithUploads(t, store, test.uploadCount, test.expectsMerges, test.source)
+				pusher, _ := startWithUploads(t, store, test.uploadCount, test.ageInSlots, test.expectsMerges, test.source)
 				assert.Less(t, slices.Max(measurePushes(pusher, pushCount)), time.Second)
 			})
 		})
@@ -78,7 +83,7 @@ func TestPushesAreNotDelayedUnlessMergesAreBehind(t *testing.T) {
 
 func TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		pusher, _ := startWithUploads(t, store, 2*repository.MaxLiveUploadCount, true, nil)
+		pusher, _ := startWithUploads(t, store, 2*repository.MaxOverdueUploadCount, repository.MergeDelaySlots, true, nil)
 
 		durations := measurePushes(pusher, 30)
 
@@ -91,7 +96,7 @@ func TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing(t *testing.T) {
 func TestDelayedPushesContinueAfterAMerge(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		const mergeDelay = 5 * time.Second
-		pusher, uploads := startWithUploads(t, store, 2*repository.MaxLiveUploadCount, true, nil)
+		pusher, uploads := startWithUploads(t, store, 2*repository.MaxOverdueUploadCount, repository.MergeDelaySlots, true, nil)
 		var merge sync.WaitGroup
 		defer merge.Wait()
 		merge.Go(func() {
