@@ -153,13 +153,8 @@ func listDiscardedValues(ctx context.Context, repo lineage.SyncedRepository, slo
 			return nil, err
 		}
 		for _, decision := range record.Decisions {
-			push := decision.Operation.Push
-			if !decision.Verdict.IsAccepted() || push == nil || push.Format != repo.State.Format {
-				continue
-			}
-			values = append(values, push.RetainedIDs...)
-			for _, update := range slices.DeleteFunc(slices.Clone(push.Updates), func(update repostate.RefUpdate) bool { return !update.MayDiscardObjects() }) {
-				values = append(values, update.Old)
+			if operation := decision.Operation; decision.Verdict.IsAccepted() && operation.Push != nil {
+				values = append(values, operation.ListDiscardedIDs(repo.State.Format)...)
 			}
 		}
 	}

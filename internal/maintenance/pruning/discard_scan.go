@@ -151,7 +151,7 @@ func (s *discardScan) readRecords(ctx context.Context, state *repostate.State, l
 			discards := slotDiscards{Time: record.Time, LatestTime: record.LatestTime}
 			for _, decision := range record.Decisions {
 				if decision.Verdict.IsAccepted() {
-					discards.IDs = append(discards.IDs, listDiscardedIDs(decision.Operation, s.history.format)...)
+					discards.IDs = append(discards.IDs, decision.Operation.ListDiscardedIDs(s.history.format)...)
 				}
 			}
 			s.addSlot(record.Slot, discards)
@@ -175,20 +175,4 @@ func (s *discardScan) addSlot(slot uint64, discards slotDiscards) {
 	for index := 0; retainedSlot > 0 && index < len(discards.IDs); index++ {
 		s.values = append(s.values, discardedValue{discards.IDs[index], retainedSlot})
 	}
-}
-
-func listDiscardedIDs(operation *repostate.Operation, format object.Format) []object.ID {
-	if operation.Condemn != nil {
-		return operation.Condemn.RetainedIDs
-	}
-	if operation.Push == nil || operation.Push.Format != format {
-		return nil
-	}
-	ids := slices.Clip(operation.Push.RetainedIDs)
-	for _, update := range operation.Push.Updates {
-		if update.MayDiscardObjects() {
-			ids = append(ids, update.Old)
-		}
-	}
-	return ids
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -23,24 +24,30 @@ const (
 
 // planPartialPrune drops the objects of surveyed packs that no ref, no retained value and no object of a remaining pack reaches.
 func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, error) {
-	values, err := p.loadRoots(ctx, s, false)
+	plan := prunePlan{isPartial: true}
+	var valueRoots []object.ID
+	var deferrableSlot uint64
+	err := runConcurrently(ctx, func(ctx context.Context) error {
+		values, err := p.loadRoots(ctx, s, false)
+		if plan.prunedThroughSlot = values.prunedThroughSlot; err == nil {
+			valueRoots, err = p.selectRoots(ctx, s, append(values.retained, values.tips...), nil)
+		}
+		return err
+	}, func(ctx context.Context) (err error) {
+		plan.basis, err = p.advanceBasis(ctx, s)
+		return err
+	}, func(ctx context.Context) (err error) {
+		overdueAt := p.Clock.ReadTime().Add(-p.Policy.Retention).Add(-p.Policy.Retention) // Their sum may overflow a Duration.
+		deferrableSlot, err = p.findFirstSlotAfter(ctx, overdueAt, s.surveyed)
+		return err
+	})
 	if err != nil {
 		return prunePlan{}, err
 	}
-	roots, err := p.selectRoots(ctx, s, append(values.retained, values.tips...), s.recent)
-	if err != nil {
-		return prunePlan{}, err
-	}
-	overdueAt := p.Clock.ReadTime().Add(-p.Policy.Retention).Add(-p.Policy.Retention) // Their sum may overflow a Duration.
-	deferrableSlot, err := p.findFirstSlotAfter(ctx, overdueAt, s.surveyed)
-	if err != nil {
-		return prunePlan{}, err
-	}
-	plan := prunePlan{isPartial: true, prunedThroughSlot: values.prunedThroughSlot}
 	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) error {
 		plan.objects, plan.searchedPacks = objects, state.Packs
 		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
-		if err := survey.AddRoots(ctx, roots); err != nil {
+		if err := survey.AddRoots(ctx, slices.Concat(valueRoots, plan.basis.roots)); err != nil {
 			return err
 		}
 		if err := p.choosePartialInputs(ctx, s, survey, deferrableSlot, &plan); err != nil {

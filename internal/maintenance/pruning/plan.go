@@ -24,6 +24,7 @@ type prunePlan struct {
 	objects     *odb.View
 	// hasFurtherBatch means that inputs omits packs only to bound the memory.
 	hasFurtherBatch bool
+	basis           batchBasis
 	// isPartial is that of the Condemn. searchedPacks then holds the packs of objects.
 	isPartial         bool
 	searchedPacks     []*repostate.Pack

@@ -25,7 +25,7 @@ type scope struct {
 	isPartial bool
 	// surveyed holds the packs whose objects the pruning compares with the reachable ones.
 	surveyed []*repostate.Pack
-	// recent holds the packs whose objects were all pushed within the retention period.
+	// recent holds the packs whose objects were all pushed within the retention period, or that became live after the first batch was planned.
 	// They stay whole, and so does all that they refer to, so the pruning reads only their reference lists.
 	recent []*repostate.Pack
 }
@@ -38,6 +38,9 @@ func (p *Pruner) chooseScope(ctx context.Context, state *repostate.State) (scope
 	whole, own := newWholeScope(state), job.ListMergeablePacks(state)
 	if p.Policy.Exhaustive || p.Policy.Retention == 0 || buildqueue.MeasurePacks(own).IsWithin(p.queues.MaxSize) {
 		return whole, nil
+	}
+	if p.basis.surveyed != nil {
+		return p.basis.narrowScope(state), nil
 	}
 	recentSlot, err := p.findFirstSlotAfter(ctx, p.Clock.ReadTime().Add(-p.Policy.Retention), own)
 	added, _ := job.SplitPacks(own, func(pack *repostate.Pack) bool { return pack.Slot >= recentSlot })
