@@ -86,6 +86,23 @@ Alternating runs on 32 cores. * marks a run during which the host was contended.
 | The same: push p99, ms | 589*, 1,560*, 597 | 581*, 687, 619 |
 | `mixed --scale 0.1 --shape default --repositories 2000 --duration 20s --windows 2 --failures brown-out`: push p99 of the worst class, s | 4.9*, 5.6*, 3.0 | 3.6*, 2.4, 2.7 |
 
+## A saturated link
+
+On separate machines, 5-6% of the store requests were hedges while the links were saturated, and 90% of them lost. The budget of one hedge per ten answers never stopped that, because a delay of
+1.25 times the 90th percentile selects fewer. The hedged requests are also the largest ones, so they add more than their share of the bytes.
+
+`TestHedgesAddLittleLoadToASaturatedLink` sends reads of 4 KiB and 1 MiB over one queue. The brown-out is that of the table above. The cells are the p99 in ms, and the hedges per read.
+
+| Tokens: cost of a hedge; reward of a win | Link 50% used | 70% | 85% | Brown-out of 20% | Of 35% |
+|---|---|---|---|---|---|
+| 10; 10, as before | 634; 0.074 | 1,619; 0.062 | 3,256; 0.045 | 262; 0.23 | 928; 0.28 |
+| 50; 50 | 476; 0.021 | 897; 0.021 | 2,673; 0.018 | **931**; 0.11 | 981; 0.08 |
+| **100; 150** | 454; 0.011 | 767; 0.011 | 2,448; 0.012 | 262; 0.24 | 943; 0.29 |
+| 100; 200 | 499; 0.011 | 767; 0.011 | 2,383; 0.012 | 263; 0.23 | 414; **0.51** |
+
+A higher cost alone ends the hedging in a brown-out, where a fifth of the hedges are slow too. The reward lets the winners pay for those. With a reward of 200, a store on which a third of the requests are slow
+would get 50% more of them, which a test forbids. The change was not measured on separate machines.
+
 ## Random throttling of probes
 
 A reader stops hedging paced slots, and prefers the tail, for a minute after a series of throttled probes. That series was one probe, and then two within eight.

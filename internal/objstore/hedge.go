@@ -22,10 +22,11 @@ const (
 	maxLatencySamples  = 64
 	// A latency above outlierFactor times the median is what hedges avoid, so it must not raise their delay.
 	outlierFactor = 4
-	// Each answered request earns one token and each hedge costs hedgeCost, so
-	// that ineffective hedges add at most a tenth to the load.
-	hedgeCost      = 10
-	maxHedgeTokens = 16 * hedgeCost
+	// Each answered request earns one token and each hedge costs hedgeCost, so that ineffective hedges add at most 1% to
+	// the load. A winning hedge earns winningHedgeReward, so the budget lasts while two of three hedges win.
+	hedgeCost          = 100
+	winningHedgeReward = hedgeCost * 3 / 2
+	maxHedgeTokens     = 16 * hedgeCost
 )
 
 // WithHedging returns a Store that sends further copies of a request that
@@ -101,12 +102,12 @@ func (h *hedger) getDelay() time.Duration {
 	return h.delay * (maxHedgeTokens / 2) / time.Duration(min(max(h.tokens, 2*hedgeCost), maxHedgeTokens/2))
 }
 
-// recordWinningHedge refunds a hedge that answered first, unless it was slow too: the store had the capacity for it.
+// recordWinningHedge rewards a hedge that answered first, unless it was slow too: the store had the capacity for it.
 func (h *hedger) recordWinningHedge(latency time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if latency <= h.delay {
-		h.tokens = min(h.tokens+hedgeCost, maxHedgeTokens)
+		h.tokens = min(h.tokens+winningHedgeReward, maxHedgeTokens)
 	}
 }
 
