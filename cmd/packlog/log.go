@@ -54,6 +54,9 @@ func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog
 		return newNotFoundError(c.Name)
 	}
 	for record, err := range log.History.ReadRecords(ctx, c.FromSlot, state.Slot) {
+		if err == nil {
+			err = log.History.LoadRefFiles(ctx, record)
+		}
 		if err != nil {
 			return err
 		}

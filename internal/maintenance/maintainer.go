@@ -80,6 +80,11 @@ func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
 	m.Compactor.ObserveResult(name, result)
 }
 
+// DropInheritedPack is treecache.Refresher.DropInheritedPack.
+func (m *Maintainer) DropInheritedPack(fork reponame.Name, packKey string) {
+	m.refresher.DropInheritedPack(fork, packKey)
+}
+
 // ReplaceLayer rebuilds, in the background, the layer of a tree cache or the routing run whose file is unreadable.
 func (m *Maintainer) ReplaceLayer(key string) {
 	m.refresher.ReplaceLayer(key)

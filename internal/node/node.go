@@ -105,6 +105,11 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	objects.GetLink().GetRoundTrip = func() time.Duration { return n.Logs.GetLatency().Read }
 	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
 	options.Repositories.FinishRename = func(ctx context.Context, rename repository.Rename) error { return n.Admin.FinishRename(ctx, rename) }
+	options.Repositories.OnUnreadableInheritedPack = func(fork reponame.Name, packKey string) {
+		if n.CompactsInBackground.Load() {
+			n.Maintainer.DropInheritedPack(fork, packKey)
+		}
+	}
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))

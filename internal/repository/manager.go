@@ -36,6 +36,8 @@ type Options struct {
 	ExpectsMerges func() bool
 	// FinishRename takes the remaining steps of an interrupted rename. Nil takes none.
 	FinishRename func(context.Context, Rename) error
+	// OnUnreadableInheritedPack, unless nil, receives each lost or damaged pack that a request finds in the inherited cache of a fork. It must not block.
+	OnUnreadableInheritedPack func(fork reponame.Name, packKey string)
 }
 
 // Manager gives concurrent requests for a repository the same Log, so that
@@ -122,6 +124,7 @@ func (m *Manager) newRepository(name reponame.Name) *Repository {
 		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges, pushes: pushQueue{semaphore: make(chan struct{}, 1)}},
 		Tip:         TipLoader{name: name, log: log, objects: m.objects},
 		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, FeedSemaphore: make(chan struct{}, 1), renameSemaphore: make(chan struct{}, 1),
+		onUnreadableInheritedPack: m.options.OnUnreadableInheritedPack,
 	}
 }
 

@@ -40,7 +40,15 @@ func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.View {
 }
 
 func (r *Repository) openPreferring(state *repostate.State, preferred []*repostate.Pack) *odb.View {
-	return r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{Packs: preferred, Uploads: r.getBusyUploads(state)})
+	objects := r.objects.OpenPreferringView(state, r.newRefreshFunc(state), packlist.Preference{Packs: preferred, Uploads: r.getBusyUploads(state)})
+	if inherited, name, report := state.HeadHistory.InheritedCache, r.Name, r.onUnreadableInheritedPack; len(inherited) > 0 && report != nil {
+		objects.OnUnreadablePreferredPack = func(key string) {
+			if repostate.NewKeySet(inherited)[key] {
+				report(name, key)
+			}
+		}
+	}
+	return objects
 }
 
 // getBusyUploads returns the index of recent uploads, or nil for a quiet repository. Its few packs are
@@ -53,12 +61,14 @@ func (r *Repository) getBusyUploads(state *repostate.State) *uploadindex.View {
 }
 
 // HasTreeCache reports whether OpenHeadObjects differs from OpenObjects for state.
-func HasTreeCache(state *repostate.State) bool { return len(state.ListUsableLayerPacks()) > 0 }
+func HasTreeCache(state *repostate.State) bool {
+	return len(state.HeadHistory.InheritedCache) > 0 || len(state.ListUsableLayerPacks()) > 0
+}
 
 // listHeadPacks returns the packs that hold the default branch's tree: its last uploads, and its tree cache or else the optimized pack.
 func (r *Repository) listHeadPacks(state *repostate.State) []*repostate.Pack {
-	if layers := state.ListUsableLayerPacks(); len(layers) > 0 {
-		return append(state.ListHeadUploads(), layers...)
+	if packs := state.ListTreeCachePacks(); packs != nil {
+		return packs
 	}
 	if base := r.findBase(state); base != nil {
 		return append([]*repostate.Pack{base}, slices.DeleteFunc(state.ListHeadUploads(), func(upload *repostate.Pack) bool {

@@ -46,9 +46,10 @@ type Repository struct {
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase      atomic.Pointer[basePack]
 	inheritedHeads inheritedHeadsCache
-	// finishRename is Options.FinishRename.
-	finishRename    func(context.Context, Rename) error
-	renameSemaphore chan struct{}
+	// onUnreadableInheritedPack and finishRename are those of Options.
+	onUnreadableInheritedPack func(reponame.Name, string)
+	finishRename              func(context.Context, Rename) error
+	renameSemaphore           chan struct{}
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.

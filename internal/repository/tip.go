@@ -30,7 +30,7 @@ type TipLoader struct {
 // FindTipBlocks returns what the hint of kind should hold for state, or nil if there should be none.
 func (l *TipLoader) FindTipBlocks(state *repostate.State, kind keys.HintKind) []*odb.TipBlocks {
 	packs := listHintedPacks(state, kind)
-	if HasTreeCache(state) && sumPackSizes(state.HeadHistory.Layers[0].Packs) > maxHintedBaseBytes {
+	if len(state.ListUsableLayerPacks()) > 0 && sumPackSizes(state.HeadHistory.Layers[0].Packs) > maxHintedBaseBytes {
 		// A push needs a round for its entries anyway, in which it also reads the small packs.
 		return l.objects.OpenTipBlocks(slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return pack.Size <= readahead.MaxSmallLayerBytes }), 0)
 	}

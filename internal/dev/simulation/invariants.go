@@ -128,7 +128,7 @@ func (m *model) listRejectionCodes(current *version, updates []repostate.RefUpda
 // restored repository to have refs that it had before.
 func (m *model) checkCreate(log *logModel, create *repostate.Create) {
 	refs := refMap{}
-	for _, ref := range create.Refs {
+	for _, ref := range create.ListRefs() {
 		refs[ref.Name] = ref.ID
 	}
 	hasSameRefs := func(other *version) bool {

@@ -30,6 +30,8 @@ type model struct {
 	isStored map[string]bool
 	// isRoutingPart holds the keys under packs/ that the routing index has written, which are no git packs.
 	isRoutingPart map[string]bool
+	// refFiles holds the content of each ref file that was ever stored.
+	refFiles map[string][]byte
 	// packs and uploads hold everything that was ever stored.
 	packs   map[string]packContent
 	uploads map[repostate.UploadID]keys.Upload
@@ -67,7 +69,8 @@ type logModel struct {
 func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *model {
 	m := &model{
 		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
-		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, isRoutingPart: map[string]bool{}, packs: map[string]packContent{},
+		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, isRoutingPart: map[string]bool{}, refFiles: map[string][]byte{},
+		packs:   map[string]packContent{},
 		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
 		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{}, lateWrites: map[string]lateWrite{},
 		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{}, isRenamed: map[operationKey]bool{},
@@ -110,6 +113,9 @@ func (m *model) observeNewObject(key string, data []byte) {
 	}
 	if _, isPack := keys.ParsePackKey(key); isPack && (len(data) == 0 || m.isRoutingPart[key]) {
 		return // An upload marker or a part of a routing run. It holds no object, so a state that relied on it would fail the other checks.
+	} else if isPack && !bytes.HasPrefix(data, []byte("PACK")) {
+		m.refFiles[key] = data
+		return
 	}
 	if strings.HasSuffix(key, ".pack") {
 		content, err := m.objects.parsePack(data, objectSet{}, func(entry packEntry) (string, *gitObject) { return m.followPointer(key, entry) })
@@ -135,7 +141,7 @@ func (m *model) observeDeletion(key string) {
 	}
 	delete(m.isStored, key)
 	for _, name := range repositoryNames {
-		if m.logs[name].getLatest().usesKey(key) {
+		if states := m.logs[name].states; m.logs[name].getLatest().usesKey(key) || repostate.NewKeySet(states[len(states)-1].DescribeRefFiles())[key] {
 			m.reportViolation(checkLiveDataStored, "%s was deleted while it is live in %s", key, name)
 		}
 	}
@@ -172,6 +178,12 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 		m.reportViolation(checkSlotsImmutable, "slot %d of %s follows slot %d; decoding error: %v", slot, log.name, len(log.states)-1, err)
 		return
 	}
+	_ = record.LoadRefFiles(func(key string) ([]byte, error) { // It returns no error.
+		if m.incrementCount("ref file"); !m.isStored[key] {
+			m.reportViolation(checkLiveDataStored, "slot %d of %s creates a fork without its ref file %s", slot, log.name, key)
+		}
+		return m.refFiles[key], nil
+	})
 	if m.incrementCount("slot"); record.IntervalMilliseconds > 0 {
 		m.incrementCount("slot: paced")
 	}

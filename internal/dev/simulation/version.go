@@ -114,7 +114,7 @@ func (m *model) applyCreate(log *logModel, create *repostate.Create) *version {
 		sequence: log.getLatest().sequence + 1, status: repostate.Active,
 		refs: refMap{}, protected: create.Settings.Protected, packs: map[string]bool{},
 	}
-	for _, ref := range create.Refs {
+	for _, ref := range create.ListRefs() {
 		m.setRef(next, ref.Name, ref.ID)
 	}
 	next.addLFSObjects(create.LFSObjects)

@@ -20,6 +20,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
@@ -185,6 +186,7 @@ func replayLog(t testing.TB, store objstore.Store, name reponame.Name) *repostat
 	for _, data := range readSlots(t, store, name) {
 		record, err := repostate.DecodeRecord(data, state.Slot+1)
 		require.NoError(t, err)
+		require.NoError(t, record.LoadRefFiles(logstore.NewRefFileReader(t.Context(), store)))
 		state = state.Apply(record)
 	}
 	return state

@@ -193,6 +193,18 @@ func TestSnapshotsThatOverlapEveryOperationRestoreWhole(t *testing.T) {
 	requireRestorableSnapshots(t, (*fixture).applyRandomOperation)
 }
 
+func TestSnapshotsThatOverlapForksWithRefFilesRestoreWhole(t *testing.T) {
+	requireRestorableSnapshots(t, func(f *fixture, ctx context.Context, random *lockedRandom) {
+		if random.drawInt(4) > 0 {
+			f.applyRandomOperation(ctx, random)
+			return
+		}
+		forker := maintenancetest.StartRefFileInstance(f.t, f.source)
+		defer forker.Stop()
+		_, _ = forker.Node.Admin.Fork(ctx, "tester", randomNames[random.drawInt(len(randomNames))], randomNames[random.drawInt(len(randomNames))])
+	})
+}
+
 func requireRestorableSnapshots(t *testing.T, applyOperation func(*fixture, context.Context, *lockedRandom)) {
 	seedCount, _ := strconv.Atoi(os.Getenv("BACKUP_SEEDS"))
 	for seed := range max(seedCount, defaultSeedCount) {

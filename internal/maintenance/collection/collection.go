@@ -35,7 +35,7 @@ func (c *Collector) newCollection(repo *repository.Repository, links repository.
 	run := &job.Run{Environment: c.Environment, Repository: repo, Policy: policy, Observer: observer, Report: job.Report{Repository: repo.Name}}
 	settlement := c.compactor.NewSettlement(run)
 	created := &collection{Run: run, collector: c, links: links, matcher: protection.NewMatcher(c.Store), pruner: settlement.Pruner, settlement: settlement}
-	created.pins, created.consistency = pinReleaser{created}, consistencyChecker{created}
+	created.pins, created.consistency = pinReleaser{collection: created}, consistencyChecker{created}
 	created.garbage, created.scheduler = garbageRemover{collection: created}, dueScheduler{collection: created}
 	return created
 }

@@ -16,7 +16,11 @@ import (
 )
 
 // pinReleaser removes the pins that no fork and no deleted repository needs.
-type pinReleaser struct{ *collection }
+type pinReleaser struct {
+	*collection
+	// skipsOldPins limits an exhaustive run to the pins that a sweep would check.
+	skipsOldPins bool
+}
 
 // releaseExpiredDeletions removes the pins that keep deleted repositories restorable.
 func (c *pinReleaser) releaseExpiredDeletions(ctx context.Context, state *repostate.State) error {
@@ -54,12 +58,13 @@ func (c *pinReleaser) releaseOrphanPins(ctx context.Context, state *repostate.St
 			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
+	checksEveryPin := c.Policy.Exhaustive && !c.skipsOldPins
 	// A pin is slightly younger than its upload, hence half the grace period.
 	isDue := func(pin repostate.Pin) bool {
-		return (pin.Slot > lowestExpiredBase || c.Policy.Exhaustive) && job.HasElapsed(c.Policy.Grace/2, pin.Time.ToTime(), c.Clock.ReadTime())
+		return (pin.Slot > lowestExpiredBase || checksEveryPin) && job.HasElapsed(c.Policy.Grace/2, pin.Time.ToTime(), c.Clock.ReadTime())
 	}
 	pins := slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
-		mayBeOfRecentRename := pin.Slot <= state.DeletedSlot && !pin.IsLFSOnly && (pin.Slot > lowestBase || c.Policy.Exhaustive)
+		mayBeOfRecentRename := pin.Slot <= state.DeletedSlot && !pin.IsLFSOnly && (pin.Slot > lowestBase || checksEveryPin)
 		return pin.Holder == "" || !isDue(pin) && !mayBeOfRecentRename
 	})
 	holders, err := c.syncHolders(ctx, pins)

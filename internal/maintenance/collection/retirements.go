@@ -53,6 +53,11 @@ func (c *collection) recordUnpinnedPacks(ctx context.Context, owner lineage.Sync
 			data = fmt.Appendln(data, keys.GetIdentity(retained.Pack.Key))
 		}
 	}
+	for _, file := range owner.State.RefFiles {
+		if !file.IsLive() && slices.ContainsFunc(pins, file.IsNeededBy) {
+			data = fmt.Appendln(data, keys.GetIdentity(file.Key))
+		}
+	}
 	if len(data) == 0 || c.Policy.Grace == 0 || c.Policy.DryRun {
 		return nil
 	}

@@ -69,7 +69,7 @@ func (c *pinReleaser) releaseSourcesAfterGrace(ctx context.Context, state *repos
 		if origin.Name != c.Repository.Name && origin.Log.NewCursor().State.Exists() {
 			isUploadSelected = func(_ context.Context, pack *repostate.Pack) bool { return isUnpinned[pack.Key] }
 		}
-		deleted, err := c.collector.CollectOnlyGarbage(ctx, origin, c.links, c.Policy.Grace, isUploadSelected, c.Observer)
+		deleted, err := c.collectSource(ctx, origin, isUploadSelected)
 		// The source's own collection reports if it needs recovery.
 		if c.Report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) && !errors.Is(err, errNeedsRepair) {
 			return err
@@ -119,13 +119,34 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 // no deleted repository, so the retention decides only when a sweep looks at repo next. isUploadSelected may be nil.
 func (c *Collector) CollectOnlyGarbage(
 	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, isUploadSelected UploadFilter, observer job.Observer,
-) (deleted job.Usage, err error) {
-	policy := job.Policy{Grace: grace, Retention: job.DefaultRetention, Exhaustive: true}
-	if policy, err = c.ResolveCommandPolicy(ctx, policy); err != nil {
-		return deleted, err
+) (job.Usage, error) {
+	run, err := c.newGarbageCollection(ctx, repo, links, grace, isUploadSelected, observer)
+	if err != nil {
+		return job.Usage{}, err
+	}
+	err = run.garbage.collectGarbage(ctx)
+	return run.Report.Deleted, err
+}
+
+// collectSource is CollectOnlyGarbage for a source whose pin the run has released. It does not read the other forks of origin.
+func (c *pinReleaser) collectSource(ctx context.Context, origin *repository.Repository, isUploadSelected UploadFilter) (job.Usage, error) {
+	run, err := c.collector.newGarbageCollection(ctx, origin, c.links, c.Policy.Grace, isUploadSelected, c.Observer)
+	if err != nil {
+		return job.Usage{}, err
+	}
+	run.pins.skipsOldPins = true
+	err = run.garbage.collectGarbage(ctx)
+	return run.Report.Deleted, err
+}
+
+func (c *Collector) newGarbageCollection(
+	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, isUploadSelected UploadFilter, observer job.Observer,
+) (*collection, error) {
+	policy, err := c.ResolveCommandPolicy(ctx, job.Policy{Grace: grace, Retention: job.DefaultRetention, Exhaustive: true})
+	if err != nil {
+		return nil, err
 	}
 	run := c.newCollection(repo, links, policy, observer)
 	run.garbage.isUploadSelected = isUploadSelected
-	err = run.garbage.collectGarbage(ctx)
-	return run.Report.Deleted, err
+	return run, nil
 }

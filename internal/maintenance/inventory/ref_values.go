@@ -69,7 +69,7 @@ func visitOperations(ctx context.Context, segment lineage.LogSegment, incarnatio
 // listOperationValues returns the values that refs have before or after operation, as far as it states them.
 func listOperationValues(operation *repostate.Operation) (values []object.ID) {
 	if create := operation.Create; create != nil {
-		for _, ref := range create.Refs {
+		for _, ref := range create.ListRefs() {
 			values = append(values, ref.ID)
 		}
 	}

@@ -34,8 +34,13 @@ func (e *Environment) PutDueMarker(ctx context.Context, repo *repository.Reposit
 // PutGuardMarker precedes a write outside uploads/. A collection that runs before that
 // write cannot see it, so only the writer deletes the marker before it is due.
 func (e *Environment) PutGuardMarker(ctx context.Context, repo *repository.Repository) (key string, err error) {
-	key = keys.GetDueKey(e.Clock.ReadTime().Add(DefaultGrace), repo.Name, repo.Log.Runtime.DrawNonce()) + guardSuffix
+	key = NewGuardKey(repo, e.Clock.ReadTime())
 	return key, e.Store.Put(ctx, key, objstore.NewBody(nil))
+}
+
+// NewGuardKey returns the key of a marker of PutGuardMarker that is written at now.
+func NewGuardKey(repo *repository.Repository, now time.Time) string {
+	return keys.GetDueKey(now.Add(DefaultGrace), repo.Name, repo.Log.Runtime.DrawNonce()) + guardSuffix
 }
 
 // PutPurgeMarker covers the writes that are in flight during a purge. It has no nonce, so the purges of

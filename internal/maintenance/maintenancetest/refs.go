@@ -2,7 +2,14 @@ package maintenancetest
 
 import (
 	"fmt"
+	"slices"
+	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -22,4 +29,16 @@ func (i *Instance) CreateRefs(name reponame.Name, commit Commit, refNames ...str
 		push.Updates = append(push.Updates, repostate.RefUpdate{Name: refName, New: commit.ID})
 	}
 	i.Submit(name, repostate.Operation{Actor: "tester", Push: push})
+}
+
+// StartRefFileInstance is StartInstance for an instance that gives every fork with a ref a ref file.
+func StartRefFileInstance(t testing.TB, store objstore.Store) *Instance {
+	return StartInstanceWithOptions(t, store, node.Options{Logs: repolog.Options{MinRefFileCount: 1}})
+}
+
+// ListRefs returns all refs of the current state of a repository.
+func (i *Instance) ListRefs(name reponame.Name) []repostate.Ref {
+	refs, err := i.Open(name).Log.Refs.LoadAllRefs(i.t.Context(), i.Sync(name))
+	require.NoError(i.t, err)
+	return slices.Collect(refs.All())
 }

@@ -53,7 +53,7 @@ func (g *garbagePlanner) planGarbage(ctx context.Context) error {
 func (g *garbagePlanner) loadOwners(ctx context.Context) error {
 	for _, d := range g.drafts.listUndamagedDrafts() {
 		if d.lastValidSlot < d.head.state.Slot || len(d.substitutedKeys) > 0 {
-			d.releasePacks(d.head.state.ListLiveAndPinnedPacks())
+			d.releasePacks(append(d.head.state.ListLiveAndPinnedPacks(), d.head.state.DescribeRefFiles()...))
 		}
 		if err := g.drafts.scanner.reader.inventory.loadAttachments(ctx, d.listing, d.releasedOwners...); err != nil {
 			return err

@@ -164,6 +164,15 @@ func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *re
 			return nil, err
 		}
 	}
+	for _, file := range state.RefFiles {
+		if file.IsLive() && state.Refs.IsLost() {
+			missingKeys = append(missingKeys, file.Key)
+		} else if file.IsLive() {
+			if err := addIfMissing(file.Key, file.Size); err != nil {
+				return nil, err
+			}
+		}
+	}
 	for lfsObject := range state.LFSObjects.All() {
 		if err := addIfMissing(lfsObject.LFSPrefix+lfsObject.OID, lfsObject.Size); err != nil {
 			return nil, err

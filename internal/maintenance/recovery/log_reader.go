@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -67,14 +68,34 @@ func (r *logReader) replayLog(ctx context.Context, listed *listing, lastSlot uin
 			if slot++; !follows {
 				continue
 			}
-			if h.applyRecord(listed.name, record); visit != nil {
-				if err := visit(h); err != nil {
-					return nil, err
-				}
+			if err := r.replayRecord(ctx, listed, h, record, visit); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return h, nil
+}
+
+func (r *logReader) replayRecord(ctx context.Context, listed *listing, h *history, record *repostate.SlotRecord, visit func(*history) error) error {
+	if err := r.loadRefFiles(ctx, listed, record); err != nil {
+		return err
+	}
+	if h.applyRecord(listed.name, record); visit == nil {
+		return nil
+	}
+	return visit(h)
+}
+
+// loadRefFiles takes an unreadable file as lost.
+func (r *logReader) loadRefFiles(ctx context.Context, listed *listing, record *repostate.SlotRecord) error {
+	read := logstore.NewRefFileReader(ctx, r.logs.Open(listed.name).Store.Bucket)
+	return record.LoadRefFiles(func(key string) ([]byte, error) {
+		content, err := read(key)
+		if isUnreadable(err) {
+			return nil, nil
+		}
+		return content, err
+	})
 }
 
 // readRecords yields the records from firstSlot on, at least one and at most through lastSlot. It reads no superseded slot.
@@ -139,6 +160,9 @@ func (r *logReader) loadPinnedState(ctx context.Context, source *listing, pin re
 	record, err := r.readIntactRecord(ctx, source, pin.Slot)
 	if record == nil {
 		return nil, cmp.Or(err, fmt.Errorf("slot %d has vanished: %w", pin.Slot, ErrBucketInUse))
+	}
+	if err := r.loadRefFiles(ctx, source, record); err != nil {
+		return nil, err
 	}
 	return before.state.ApplyThrough(record, pin.ID), nil
 }

@@ -72,6 +72,13 @@ func (p *pinPlanner) releaseIncompletePins(ctx context.Context, d *draft) error 
 			missing = append(missing, retained)
 		}
 	}
+	for _, file := range d.state.RefFiles {
+		if isStored, err := p.reader.inventory.hasContent(ctx, d.listing, file.Key, file.Size); err != nil {
+			return err
+		} else if !isStored {
+			missing = append(missing, repostate.RetainedPack{Pack: &repostate.Pack{AddedAt: file.AddedAt}, RemovedAt: file.RemovedAt})
+		}
+	}
 	var deletionIDs, forkIDs []uint64
 	for _, pin := range d.state.Pins {
 		if deleted := d.deletedStates[pin.ID]; deleted != nil {
@@ -96,5 +103,6 @@ func (d *draft) appendUnpin(pinIDs []uint64, keepsLFSPrefixes bool) error {
 	for _, retained := range d.state.Retained {
 		d.releasePacks([]*repostate.Pack{retained.Pack})
 	}
+	d.releasePacks(d.state.DescribeRefFiles())
 	return d.appendOperation(repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}})
 }

@@ -46,6 +46,10 @@ func TestFirstRecoveryWithTheFlagKeepsEverythingThatARandomCopyCanRestore(t *tes
 	})
 }
 
+func TestRecoveryKeepsEverythingThatARandomCopyWithRefFilesCanRestore(t *testing.T) {
+	recoverRandomCopies(t, listSeeds(30), append(slices.Repeat([]string{"fork with a ref file"}, 4), lifecycleActions...), (*recoveredCopy).reportThenDiscard)
+}
+
 // listSeeds returns seedCount seeds, or three times as many with TEST_LONG.
 func listSeeds(seedCount uint64) (seeds []uint64) {
 	if os.Getenv("TEST_LONG") != "" {

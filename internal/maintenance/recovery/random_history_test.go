@@ -102,7 +102,7 @@ func (h *randomHistory) runRandomStep(step int) {
 	action := h.actions[h.random.IntN(len(h.actions))]
 	if name == "" {
 		action = "create"
-	} else if isRestorable := h.byName[freeName] != nil; freeName == "" && slices.Contains([]string{"rename", "fork", "create"}, action) || action == "restore" && !isRestorable {
+	} else if isRestorable := h.byName[freeName] != nil; freeName == "" && slices.Contains([]string{"rename", "fork", "fork with a ref file", "create"}, action) || action == "restore" && !isRestorable {
 		action = "push"
 	}
 	h.t.Logf("%s: %s (name %q, free name %q)", label, action, name, freeName)
@@ -118,6 +118,12 @@ func (h *randomHistory) runRandomStep(step int) {
 	case "fork":
 		_, err := h.Node.Admin.Fork(ctx, "tester", name, freeName)
 		require.NoError(h.t, err)
+		h.addRepository(freeName)
+	case "fork with a ref file":
+		forker := maintenancetest.StartRefFileInstance(h.t, h.store)
+		_, err := forker.Node.Admin.Fork(ctx, "tester", name, freeName)
+		require.NoError(h.t, err)
+		forker.Stop()
 		h.addRepository(freeName)
 	case "create":
 		_, err := h.Node.Admin.Create(ctx, "tester", freeName, repoadmin.CreateOptions{})
@@ -185,6 +191,11 @@ func (f *fixture) loadState(name reponame.Name) *repostate.State {
 
 func newRecordedVersion(name reponame.Name, state *repostate.State) recordedVersion {
 	version := recordedVersion{name: name, slot: state.Slot, fileKeys: slices.Collect(maps.Keys(repostate.NewKeySet(state.Packs)))}
+	for _, file := range state.RefFiles {
+		if file.IsLive() {
+			version.fileKeys = append(version.fileKeys, file.Key)
+		}
+	}
 	for ref := range state.MustViewRefs().All() {
 		version.contents = append(version.contents, ref.Name)
 	}

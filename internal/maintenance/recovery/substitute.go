@@ -26,7 +26,7 @@ type substituter struct {
 // substitutePacks replaces the missing live packs of d with such packs, if that makes every ref fetchable.
 func (s *substituter) substitutePacks(ctx context.Context, d *draft) (isComplete bool, _ error) {
 	missingKeys, err := s.reader.inventory.listMissingKeys(ctx, d.listing, d.state)
-	if err != nil || len(missingKeys) == 0 || slices.ContainsFunc(missingKeys, func(key string) bool { return strings.HasPrefix(key, keys.LFSRoot) }) {
+	if err != nil || len(missingKeys) == 0 || d.state.Refs.IsLost() || slices.ContainsFunc(missingKeys, func(key string) bool { return strings.HasPrefix(key, keys.LFSRoot) }) {
 		return false, err
 	}
 	candidateSets, err := s.listCandidateSets(ctx, d)

@@ -47,6 +47,9 @@ func (p *Plan) Execute(ctx context.Context) error {
 }
 
 func (p *Plan) repairLog(ctx context.Context, logs *repolog.Client) error {
+	if p.state != nil && p.state.Refs.IsLost() {
+		return fmt.Errorf("the initial refs of the fork %s are %w too; replace it from a backup", p.name, repostate.ErrDamaged)
+	}
 	substitutes, err := p.fillGaps(ctx)
 	if err != nil {
 		return err

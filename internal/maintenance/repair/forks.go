@@ -73,6 +73,9 @@ func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, sta
 	inherited := slices.DeleteFunc(state.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
 	holder := fork{name: name, pinID: held.PinID, inheritedKeys: repostate.NewKeySet(inherited)}
 	for record, err := range logs.Open(name).History.ReadRecords(ctx, state.FirstSlot, state.FirstSlot) {
+		if err == nil {
+			err = logs.Open(name).History.LoadRefFiles(ctx, record)
+		}
 		if err != nil {
 			return holder, err
 		}
@@ -80,8 +83,11 @@ func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, sta
 			create := decision.Operation.Create
 			if decision.Verdict.IsAccepted() && create != nil && create.Source != nil && create.Source.Name == held.Name && create.Source.PinID == held.PinID {
 				holder.holderSlot, holder.copiedPacks, holder.isSelected = decision.Operation.ValidatedAt, create.Packs, create.SelectsRef
-				holder.copiedRefs = make(map[string]object.ID, len(create.Refs))
-				for _, ref := range create.Refs {
+				if create.RefFile.IsLost() {
+					continue
+				}
+				holder.copiedRefs = map[string]object.ID{}
+				for _, ref := range create.ListRefs() {
 					holder.copiedRefs[ref.Name] = ref.ID
 				}
 			}

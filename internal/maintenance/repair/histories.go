@@ -52,7 +52,7 @@ func (t *tail) buildRefHistories() []*refHistory {
 
 func countCreatedRefs(operation *repostate.Operation) (count int) {
 	if operation.Create != nil {
-		return len(operation.Create.Refs)
+		return len(operation.Create.ListRefs())
 	}
 	for _, update := range listUpdates(operation) {
 		if update.Old.IsZero() {
@@ -75,7 +75,7 @@ func (histories refHistories) addChanges(c *candidate, isAfterUnknownSlots bool)
 		}
 	}
 	if c.Operation.Create != nil {
-		for _, ref := range c.Operation.Create.Refs {
+		for _, ref := range c.Operation.Create.ListRefs() {
 			addChange(ref.Name, refChange{newID: ref.ID})
 		}
 	}

@@ -193,6 +193,9 @@ func (i *inventory) visitRecords(ctx context.Context, visit func(slot uint64, re
 	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
 		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.
 			for record, err := range i.log.History.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
+				if err == nil {
+					err = i.log.History.LoadRefFiles(ctx, record)
+				}
 				err = visit(slot, record, err)
 				if slot++; err != nil {
 					return err

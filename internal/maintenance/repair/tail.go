@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -65,11 +66,27 @@ func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, n
 	if err := t.readCandidates(ctx, log); err != nil {
 		return nil, err
 	}
+	if err := t.loadRefFiles(logstore.NewRefFileReader(ctx, store)); err != nil {
+		return nil, err
+	}
 	t.findGaps()
 	if err := t.readForks(ctx, logs, name); err != nil {
 		return nil, err
 	}
 	return t, t.findAbsentPacks(ctx, store)
+}
+
+// loadRefFiles loads those of the copied slots and the candidates.
+func (t *tail) loadRefFiles(read repostate.RefFileReader) (err error) {
+	for _, slot := range t.missingSlots {
+		if record := t.records[slot]; record != nil && err == nil {
+			err = record.LoadRefFiles(read)
+		}
+	}
+	for index := 0; err == nil && index < len(t.candidates); index++ {
+		err = t.candidates[index].Operation.GetRefFile().Load(read)
+	}
+	return err
 }
 
 func (t *tail) readRecords(ctx context.Context) error {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/layers"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -120,17 +119,23 @@ func findLayer(state *repostate.State, packKey string) int {
 
 // refreshTreeCache brings the tree cache up to date with the cached state, whose uploads lead a sweep to what a crash orphans.
 func (r *Refresher) refreshTreeCache(ctx context.Context, repo *repository.Repository, unreadableKey string) (err error) {
-	refresh := cacheRefresh{Environment: r.Environment, repo: repo, state: repo.Log.NewCursor().State, unreadableKey: unreadableKey}
+	refresh := r.newRefresh(repo, unreadableKey)
 	if unreadableKey != "" { // Another instance may have replaced the layer.
 		if refresh.state, err = repo.Log.ReadState(ctx, repolog.Fresh); err != nil || findLayer(refresh.state, unreadableKey) < 0 {
 			return err
 		}
 	}
+	return refresh.updateLayers(ctx)
+}
+
+// newRefresh returns a background refresh of the cached state of repo.
+func (r *Refresher) newRefresh(repo *repository.Repository, unreadableKey string) *cacheRefresh {
+	refresh := &cacheRefresh{Environment: r.Environment, repo: repo, state: repo.Log.NewCursor().State, unreadableKey: unreadableKey}
 	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
 		_, err := job.SubmitUpload(ctx, repo, operation, nil)
 		return err
 	}
-	return refresh.updateLayers(ctx)
+	return refresh
 }
 
 // MaintainTreeCache also replaces lost layers, and removes a tree cache that a quiet repository should not store.
@@ -149,7 +154,7 @@ func MaintainTreeCache(ctx context.Context, run *job.Run, isQuiet bool) error {
 	return err
 }
 
-// needsTreeCache is false for a fork that has little of its own, since it must not store its source again.
+// needsTreeCache is false for a fork that has little of its own, since it must not store its source again. It reads the inherited cache.
 func needsTreeCache(state *repostate.State) bool {
 	head, ownCount := state.GetHeadID(), job.SumObjectCounts(job.ListMergeablePacks(state))
 	if state.ForkedFrom == "" { // It inherits only from its former names.
@@ -211,10 +216,9 @@ func (r *cacheRefresh) countUsableLayers(ctx context.Context) (int, error) {
 	}
 	for index := 0; r.checksPacks && index < len(stack); index++ {
 		for _, pack := range stack[index].Packs {
-			last, err := r.Store.Get(ctx, pack.Key, objstore.Range{Offset: pack.Size - 1, Length: 1})
-			if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			if isStored, err := r.isPackStored(ctx, pack); err != nil {
 				return 0, err
-			} else if len(last) == 0 {
+			} else if !isStored {
 				stack = stack[:index]
 			}
 		}

@@ -118,6 +118,9 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		} else if err != nil {
 			return false, err
 		}
+		if err := c.log.History.LoadRefFiles(ctx, record); err != nil {
+			return false, err
+		}
 		if !lastReset.ErasesSlot(record.Slot) && c.state.CountContradictions(record) > 0 {
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
@@ -153,7 +156,7 @@ func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint, followsLost
 		advice = "do not delete it: it may be the only record of a lost slot's changes"
 	}
 	for _, stored := range checkpoints {
-		if stored.Metadata.Slot == c.state.Slot && !stored.MatchesState(c.state) {
+		if stored.Metadata.Slot == c.state.Slot && !c.state.Refs.IsLost() && !stored.MatchesState(c.state) {
 			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; %s", stored.Metadata.Slot, advice)
 		}
 	}

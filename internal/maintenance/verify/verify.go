@@ -4,6 +4,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -145,7 +146,7 @@ func (c *checker) checkContent(ctx context.Context) error {
 	if c.Quick {
 		return c.checkPacksAreListed(ctx)
 	}
-	return c.checkObjects(ctx)
+	return cmp.Or(c.checkRefFiles(ctx), c.checkObjects(ctx))
 }
 
 // findReleasedDependencies removes from earlier, a result of listDependencies, what the current state needs, and returns it.
@@ -162,7 +163,7 @@ func (c *checker) findReleasedDependencies(earlier map[string]bool) map[string]b
 
 // listDependencies returns the keys of the packs and Git LFS objects, and the names of the sources, that the state needs.
 func (c *checker) listDependencies() map[string]bool {
-	dependencies := repostate.NewKeySet(c.state.ListLiveAndPinnedPacks())
+	dependencies := repostate.NewKeySet(append(c.state.ListLiveAndPinnedPacks(), c.state.DescribeRefFiles()...))
 	for _, source := range c.state.Sources {
 		if c.state.NeedsSource(source) {
 			dependencies[string(source.Name)] = true

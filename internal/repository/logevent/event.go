@@ -122,7 +122,7 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 	}
 	if create := operation.Create; create != nil {
 		format := create.Settings.Format
-		for _, ref := range create.Refs {
+		for _, ref := range create.ListRefs() {
 			updates = append(updates, RefUpdate{Ref: ref.Name, Old: format.FormatID(object.ID{}), New: format.FormatID(ref.ID)})
 		}
 	}

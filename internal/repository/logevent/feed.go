@@ -102,6 +102,9 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
 	updateCount, textBytes := 0, 0
 	for record, err := range log.History.ReadCachedRecords(ctx, firstSlot, lastSlot) {
+		if err == nil {
+			err = log.History.LoadRefFiles(ctx, record)
+		}
 		if err != nil {
 			return Page{}, err
 		}

@@ -101,7 +101,7 @@ func (c *Checkpoints) ReadLatestCheckpoint(ctx context.Context) (*repostate.Chec
 // AttachRefs reads the table of checkpoint into it, if that is detached.
 func (c *Checkpoints) AttachRefs(ctx context.Context, checkpoint *repostate.Checkpoint) error {
 	if !checkpoint.Refs.IsDetached() {
-		return nil
+		return c.attachRefFile(ctx, checkpoint.RefFile)
 	}
 	table, err := c.store.ReadDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, checkpoint.Metadata.Slot), objstore.Range{})
 	if err != nil {

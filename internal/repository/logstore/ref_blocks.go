@@ -53,7 +53,7 @@ func (c *Checkpoints) ReadStoredRefs(ctx context.Context, state *repostate.State
 	return nil
 }
 
-// LoadBlocks loads blocks of one table, which are in offset order.
+// LoadBlocks loads blocks, which are in offset order, of one table and of the ref files that replace it.
 func (c *Checkpoints) LoadBlocks(ctx context.Context, blocks []*repostate.RefBlock) error {
 	defer trace.StartWait(ctx, trace.PhaseRead)()
 	group, ctx := errgroup.WithContext(ctx)
@@ -76,7 +76,9 @@ func (c *Checkpoints) loadAdjacentBlocks(ctx context.Context, blocks []*repostat
 	for _, read := range c.joinBlockReads(blocks) {
 		select {
 		case <-read.done:
-			if read.err != nil {
+			if read.err != nil && blocks[0].FileKey != "" {
+				return c.describeRefFileError(blocks[0].FileKey, read.err)
+			} else if read.err != nil {
 				return c.handleTableError(ctx, blocks[0].TableSlot, read.err)
 			}
 		case <-ctx.Done():
@@ -111,7 +113,12 @@ func (c *Checkpoints) readBlocks(ctx context.Context, blocks []*repostate.RefBlo
 	defer close(read.done)
 	byteRange := objstore.Range{Offset: blocks[0].Offset, Length: blocks[len(blocks)-1].GetEnd() - blocks[0].Offset}
 	var data []byte
-	if data, read.err = c.store.TryReadDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, blocks[0].TableSlot), byteRange); read.err == nil {
+	if key := blocks[0].FileKey; key != "" {
+		data, read.err = c.store.Bucket.Get(ctx, key, byteRange)
+	} else {
+		data, read.err = c.store.TryReadDerivedObject(ctx, keys.GetRefTableKey(c.store.Name, blocks[0].TableSlot), byteRange)
+	}
+	if read.err == nil {
 		read.err = repostate.LoadBlocks(blocks, data, byteRange.Offset)
 	}
 	c.mutex.Lock()
@@ -145,7 +152,8 @@ func (c *Checkpoints) discardCheckpointsWithoutTable(ctx context.Context, listin
 
 func countAdjacentBlocks(blocks []*repostate.RefBlock) int {
 	count := 1
-	for count < len(blocks) && blocks[count].Offset-blocks[count-1].GetEnd() <= maxBlockGap && blocks[count].GetEnd()-blocks[0].Offset <= maxBlockReadSize {
+	for count < len(blocks) && blocks[count].FileKey == blocks[0].FileKey &&
+		blocks[count].Offset-blocks[count-1].GetEnd() <= maxBlockGap && blocks[count].GetEnd()-blocks[0].Offset <= maxBlockReadSize {
 		count++
 	}
 	return count

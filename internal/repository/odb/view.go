@@ -24,6 +24,9 @@ type RefreshFunc = func(context.Context) (*repostate.State, error)
 // It is safe for concurrent use. It pins the data that it read last, so it
 // should live no longer than one request.
 type View struct {
+	// OnUnreadablePreferredPack, unless nil, receives the key of the lost or damaged pack that ends the preference. Set it before the first read.
+	OnUnreadablePreferredPack func(key string)
+
 	cache   *Cache
 	refresh RefreshFunc
 	current atomic.Pointer[packreader.Reader]
@@ -44,18 +47,20 @@ type Source struct {
 	Packs   *packlist.List
 	cache   *Cache
 	refresh RefreshFunc
+	// onUnreadablePreferredPack is that of the View.
+	onUnreadablePreferredPack func(key string)
 }
 
 // OpenView does no I/O.
 func (s Source) OpenView() *View {
-	view := &View{cache: s.cache, refresh: s.refresh}
+	view := &View{cache: s.cache, refresh: s.refresh, OnUnreadablePreferredPack: s.onUnreadablePreferredPack}
 	view.current.Store(s.cache.newReader(s.Packs))
 	return view
 }
 
 // NewSource returns a Source of packs, which s has read.
 func (s *View) NewSource(packs *packlist.List) Source {
-	return Source{Packs: packs, cache: s.cache, refresh: s.refresh}
+	return Source{Packs: packs, cache: s.cache, refresh: s.refresh, onUnreadablePreferredPack: s.OnUnreadablePreferredPack}
 }
 
 // GetReader returns the reader of the current packs. Use it inside Retry, which replaces it.
@@ -115,6 +120,9 @@ func (s *View) findOtherPacks(ctx context.Context, used *packlist.List, cause er
 		isLayer := slices.ContainsFunc(used.ListPreferred(), func(listed *repostate.Pack) bool { return listed.Key == key && listed.IsLayer() })
 		if report := s.cache.options.OnUnreadableLayer; report != nil && isLayer {
 			report(key)
+		}
+		if s.OnUnreadablePreferredPack != nil {
+			s.OnUnreadablePreferredPack(key)
 		}
 		return used.Reopen(used.Format, used.Live, used.GetRuns(), nil), nil
 	}

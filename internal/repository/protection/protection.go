@@ -19,7 +19,7 @@ type File struct {
 	Key string
 	// Size is the minimum length of the stored object.
 	Size int64
-	// Pack is the live or pinned pack with which the file is protected, pinned and inherited.
+	// Pack is the live or pinned pack with which the file is protected, pinned and inherited. A ref file has its own description.
 	Pack *repostate.Pack
 }
 
@@ -43,7 +43,7 @@ func ListFiles(ctx context.Context, reader Reader, state *repostate.State) ([]Fi
 
 // ListNamedFiles returns the files whose keys are in state. It omits the attachments.
 func ListNamedFiles(state *repostate.State) (files []File) {
-	for _, pack := range state.ListLiveAndPinnedPacks() {
+	for _, pack := range append(state.ListLiveAndPinnedPacks(), state.DescribeRefFiles()...) {
 		files = append(files, File{Key: pack.Key, Size: pack.Size, Pack: pack})
 	}
 	return files

@@ -34,6 +34,8 @@ const (
 	// defaultMaxInlineRefCount refs are about 650 KB. More are detached from their checkpoint,
 	// and cost a reader a round trip but only the blocks that it needs. See journal/many-refs.md.
 	defaultMaxInlineRefCount = 16384
+	// defaultMinRefFileCount refs are about 50 KB. A ref file costs a cold reader another round trip.
+	defaultMinRefFileCount = 1024
 	// A sole writer stores no tail. So after minIdleLatestSlotCount slots it renews the latest checkpoint, once it is idle for idleLatestDelay.
 	minIdleLatestSlotCount = 2 * logstore.CheckpointInterval
 	idleLatestDelay        = 2 * time.Second
@@ -194,7 +196,12 @@ func (c *checkpointer) isLatestDue(state *repostate.State) bool {
 }
 
 func (c *checkpointer) needsDetachedRefs(state *repostate.State) bool {
-	return state.Refs.Len() > c.maxInlineRefCount
+	return state.Refs.Len() > c.maxInlineRefCount && !isCloseToRefFile(state)
+}
+
+// isCloseToRefFile reports whether the checkpoints of state hold only the differences from its ref file, and so no further copy of the refs.
+func isCloseToRefFile(state *repostate.State) bool {
+	return state.Refs.HasRefFile() && state.Refs.CountChanges() <= maxDeltaRefCount
 }
 
 // storeCheckpoint stores state as a delta against baseSlot if that is small. A full checkpoint also becomes the latest.
@@ -218,11 +225,15 @@ func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.Sta
 
 // buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
 func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.State, baseSlot uint64) (checkpoint *repostate.Checkpoint, err error) {
-	if state.CountEntries() < minDeltaEntryCount {
+	if state.CountEntries() < minDeltaEntryCount || state.Refs.HasRefFile() && baseSlot < state.CreatedSlot {
 		baseSlot = 0
 	}
 	_, err = c.refs.ReadRefsAtSlot(ctx, state, func(refs repostate.RefView) {
-		checkpoint = refs.NewCheckpoint(baseSlot)
+		if isCloseToRefFile(state) && !refs.CanProduceDelta(baseSlot) {
+			checkpoint = refs.NewFileCheckpoint()
+		} else {
+			checkpoint = refs.NewCheckpoint(baseSlot)
+		}
 		checkpoint.Metadata = refs.CollapseCohorts().Metadata
 	})
 	if err != nil || checkpoint.BaseSlot == 0 || isSmallDelta(state, checkpoint.GetDeltaSize()) {

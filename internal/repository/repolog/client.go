@@ -32,7 +32,9 @@ type Options struct {
 	IsShortLived bool
 	// MaxInlineRefCount is the most refs that a checkpoint holds itself. Zero selects defaultMaxInlineRefCount.
 	MaxInlineRefCount int
-	Logger            *slog.Logger
+	// MinRefFileCount is the fewest refs that a fork stores in a ref file. Zero selects defaultMinRefFileCount.
+	MinRefFileCount int
+	Logger          *slog.Logger
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two
 	// clients of one bucket may share a seed. Nil selects a random one.
 	RandomSeed *[32]byte
@@ -65,6 +67,7 @@ type Client struct {
 // NewClient returns a client for the logs in store.
 func NewClient(store objstore.Store, options Options) *Client {
 	options.MaxInlineRefCount = cmp.Or(options.MaxInlineRefCount, defaultMaxInlineRefCount)
+	options.MinRefFileCount = cmp.Or(options.MinRefFileCount, defaultMinRefFileCount)
 	options.Strategy = cmp.Or(options.Strategy, logwriter.Cooperative)
 	options.Tuning = cmp.Or(options.Tuning, commitpolicy.NewDefaultTuning())
 	options.Logger = cmp.Or(options.Logger, slog.Default())

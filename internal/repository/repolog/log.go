@@ -129,6 +129,11 @@ func (l *Log) SettleAfterReset(ctx context.Context, record *repostate.SlotRecord
 	return l.Settle(ctx)
 }
 
+// NeedsRefFile reports whether a fork with refCount refs stores them in a repostate.RefFile.
+func (l *Log) NeedsRefFile(refCount int) bool {
+	return refCount >= l.client.options.MinRefFileCount
+}
+
 // StoreRefTable writes a checkpoint of state if its refs are detached, without which every reader would load them
 // all. A process that may exit calls it after it has created many refs. A failure is logged, and costs only time.
 func (l *Log) StoreRefTable(ctx context.Context, state *repostate.State) {

@@ -27,6 +27,9 @@ type Checkpoint struct {
 	Checks       []*Check          `cbor:"160,keyasint,omitempty"`
 	RequestIndex []*IndexedRequest `cbor:"161,keyasint,omitempty"`
 	RequestKeys  []*IndexedRequest `cbor:"180,keyasint,omitempty"`
+	// RefFile may be set in a full checkpoint. Refs and DeletedRefNames then hold only the differences from it.
+	RefFile         *RefFile `cbor:"215,keyasint,omitempty"`
+	DeletedRefNames []string `cbor:"216,keyasint,omitempty"`
 	// Version1Refs is how format version 1 stores Refs. Decoding converts it.
 	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
 	// isVersion1 means that RefCount and Head are not set.
@@ -38,9 +41,25 @@ type Checkpoint struct {
 // NewCheckpoint returns s as a difference from baseSlot, or as a full
 // checkpoint if baseSlot is 0 or s does not know all ref deletions after it.
 func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
-	if baseSlot < s.evicted.horizon {
+	if !s.CanProduceDelta(baseSlot) {
 		baseSlot = 0
 	}
+	checkpoint := s.newCheckpointWithoutRefs(baseSlot)
+	if baseSlot == 0 {
+		checkpoint.Refs = newRefTable(s.Slot, s.Refs.iterateRange(NewPrefixRange("")), s.Refs.Len())
+	} else {
+		changed := s.Refs.listChangedAfter(baseSlot)
+		checkpoint.Refs, checkpoint.Deletions = newRefTable(s.Slot, slices.Values(changed), len(changed)), s.evicted.listDeletionsAfter(baseSlot)
+	}
+	return checkpoint
+}
+
+// CanProduceDelta reports whether NewCheckpoint returns a delta for baseSlot.
+func (s *State) CanProduceDelta(baseSlot uint64) bool {
+	return baseSlot != 0 && baseSlot >= s.evicted.horizon
+}
+
+func (s *State) newCheckpointWithoutRefs(baseSlot uint64) *Checkpoint {
 	checkpoint := &Checkpoint{
 		Metadata:   s.Metadata,
 		BaseSlot:   baseSlot,
@@ -52,12 +71,6 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 		RequestKeys: listChangedEntries(s.RequestKeys, baseSlot),
 
 		hasEarlierVersion: s.hasEarlierVersion,
-	}
-	if baseSlot == 0 {
-		checkpoint.Refs = newRefTable(s.Slot, s.Refs.iterateRange(NewPrefixRange("")), s.Refs.Len())
-	} else {
-		changed := s.Refs.listChangedAfter(baseSlot)
-		checkpoint.Refs, checkpoint.Deletions = newRefTable(s.Slot, slices.Values(changed), len(changed)), s.evicted.listDeletionsAfter(baseSlot)
 	}
 	if checkpoint.hasRemovedLFSObjects() {
 		checkpoint.RemovedLFSObjects = s.RemovedLFSObjects
@@ -106,7 +119,10 @@ func (c *Checkpoint) AttachRefs(table []byte) error {
 // MatchesState reports whether c is a checkpoint of state, which must be loaded whole.
 // Of a detached table it compares the checksums.
 func (c *Checkpoint) MatchesState(state *State) bool {
-	expected := state.CollapseCohorts().NewCheckpoint(c.BaseSlot)
+	if state = state.CollapseCohorts(); c.RefFile != nil {
+		return state.Refs.HasRefFile() && bytes.Equal(c.Encode(), state.NewFileCheckpoint().Encode())
+	}
+	expected := state.NewCheckpoint(c.BaseSlot)
 	if c.Refs.IsDetached() {
 		expected.DetachRefs()
 		if !bytes.Equal(c.Refs.Excerpt, expected.Refs.Excerpt) { // The versions before 4 do not rank release branches.
@@ -158,9 +174,12 @@ func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 	if next.RemovedLFSObjects = s.RemovedLFSObjects; checkpoint.hasRemovedLFSObjects() {
 		next.RemovedLFSObjects = checkpoint.RemovedLFSObjects
 	}
-	if checkpoint.BaseSlot == 0 {
-		next.Refs, next.evicted.horizon = newRefMap(&checkpoint.Refs), next.TombstoneHorizon
-	} else {
+	switch next.evicted.horizon = next.TombstoneHorizon; {
+	case checkpoint.RefFile != nil:
+		next.applyFileCheckpoint(checkpoint)
+	case checkpoint.BaseSlot == 0:
+		next.Refs = newRefMap(&checkpoint.Refs)
+	default:
 		next.applyRefDelta(s, checkpoint)
 	}
 	if next.Refs.GetTableSlot() != 0 {

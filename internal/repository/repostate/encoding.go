@@ -155,6 +155,7 @@ func (c *Checkpoint) openRefs() error {
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
+		(c.RefFile == nil || c.BaseSlot == 0 && !c.Refs.IsDetached() && c.Metadata.CreatedSlot > 0) && c.RefFile.openTable() &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
 		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) &&
 		!slices.Contains(c.RequestKeys, nil) && slices.IsSorted(c.RemovedLFSObjects)
@@ -169,7 +170,7 @@ func (o *Operation) isWellFormed() bool {
 	if o == nil || o.Create != nil && (slices.Contains(o.Create.Packs, nil) || !o.Create.OlderHeads.isWellFormed(o.Create.Settings.Format)) {
 		return false
 	}
-	if o.Create != nil && !areQueuesWellFormed(o.Create.Queues) {
+	if o.Create != nil && (!areQueuesWellFormed(o.Create.Queues) || !o.Create.RefFile.openTable() || slices.Contains(o.Create.InheritedCache, nil)) {
 		return false
 	}
 	if o.Reset != nil && (o.Reset.State == nil || o.Reset.State.BaseSlot != 0 || !o.Reset.State.isWellFormed()) {

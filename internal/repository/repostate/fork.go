@@ -15,7 +15,9 @@ func (v RefView) NewFork(sourceName reponame.Name, patterns []string) *Create {
 		Format: v.Format, FormatIsUndecided: v.FormatIsUndecided, MissingLFSObjects: v.MissingLFSObjects,
 		Head: v.Head, HeadIsExplicit: v.HeadIsExplicit, ForkedFrom: sourceName, OriginSlot: v.Slot,
 	}
-	if create.RefPatterns = patterns; !create.SelectsRef(v.Head) {
+	if create.RefPatterns = patterns; create.SelectsRef(v.Head) {
+		create.InheritedCache = v.newInheritedCache()
+	} else {
 		create.Settings.HeadIsExplicit = false
 		if index := slices.IndexFunc(create.Refs, func(ref Ref) bool { return strings.HasPrefix(ref.Name, branchPrefix) }); index >= 0 {
 			create.Settings.Head = create.Refs[index].Name

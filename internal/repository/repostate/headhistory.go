@@ -28,6 +28,8 @@ type HeadHistory struct {
 	Layers []Layer `cbor:"5,keyasint,omitempty"`
 	// OlderHeads samples the values that FormerIDs has had no room for. A rewind keeps them only with one of FormerIDs.
 	OlderHeads OlderHeads `cbor:"6,keyasint,omitzero"`
+	// InheritedCache holds what remains of Create.InheritedCache. It is empty once there are Layers.
+	InheritedCache []*Pack `cbor:"215,keyasint,omitempty"`
 }
 
 // ListFormerHeads returns former values of the default branch, oldest first. All are ancestors of the current one.
@@ -58,6 +60,9 @@ func (s *State) ListHeadUploads() (uploads []*Pack) {
 // recordHeadChange follows the effect of operation, before which the default branch had the value oldID.
 func (s draftState) recordHeadChange(operation *Operation, oldID object.ID) {
 	history := &s.HeadHistory
+	if operation.endsInheritedCache() {
+		history.InheritedCache = nil
+	}
 	switch {
 	case s.isLegacy():
 	case operation.Delete != nil, operation.Reset != nil:
@@ -121,5 +126,5 @@ func appendBounded[T any](elements []T, maxLength int, added ...T) []T {
 // isWellFormed reports whether a decoded history can be used in a repository of format.
 func (h *HeadHistory) isWellFormed(format object.Format) bool {
 	return (len(h.FormerIDs) == 0 || len(h.FormerIDs)%format.Size() == 0) && h.OlderHeads.isWellFormed(format) &&
-		!slices.Contains(h.Uploads, nil) && !slices.Contains(h.ListLayerPacks(), nil)
+		!slices.Contains(h.Uploads, nil) && !slices.Contains(h.InheritedCache, nil) && !slices.Contains(h.ListLayerPacks(), nil)
 }

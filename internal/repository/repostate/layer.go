@@ -56,6 +56,8 @@ type ReplaceLayers struct {
 	AfterSlot   uint64 `cbor:"1,keyasint,omitempty"`
 	ThroughSlot uint64 `cbor:"2,keyasint,omitempty"`
 	Layer       *Layer `cbor:"3,keyasint,omitempty"`
+	// LostInheritedKeys names packs to remove from HeadHistory.InheritedCache.
+	LostInheritedKeys KeyList `cbor:"215,keyasint,omitempty"`
 }
 
 // findRange returns the indexes of the replaced layers, and whether the adjacent layers fit the replacement.
@@ -97,6 +99,7 @@ func (r *ReplaceLayers) evaluateOperation(state *State, operation *Operation) Ve
 
 func (r *ReplaceLayers) apply(state draftState, operation *Operation) {
 	history := &state.HeadHistory
+	history.dropInheritedPacks(r.LostInheritedKeys)
 	first, end, _ := r.findRange(history.Layers)
 	layers := slices.Concat(history.Layers[:first])
 	if r.Layer != nil {

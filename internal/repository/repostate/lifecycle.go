@@ -29,6 +29,10 @@ type Create struct {
 	OlderHeads OlderHeads `cbor:"9,keyasint,omitzero"`
 	// RemovedLFSObjects is that of the renamed or restored repository.
 	RemovedLFSObjects []uint64 `cbor:"10,keyasint,omitempty"`
+	// RefFile replaces Refs in a fork with many.
+	RefFile *RefFile `cbor:"215,keyasint,omitempty"`
+	// InheritedCache holds the State.ListTreeCachePacks of the source of a fork.
+	InheritedCache []*Pack `cbor:"217,keyasint,omitempty"`
 	// RefPatterns, unless empty, has selected the refs of a fork.
 	RefPatterns []string `cbor:"216,keyasint,omitempty"`
 	// Queues and Checks are those of a renamed repository.
@@ -51,7 +55,7 @@ func (v RefView) newCopyWithRefs(sourceName reponame.Name, refs []Ref) *Create {
 		HasDiscards: v.Status == Frozen && (v.LastDiscardSlot > v.PrunedThroughSlot || v.HasCondemnedPacks()),
 	}
 	if v.Status == Frozen {
-		create.RemovedLFSObjects = v.RemovedLFSObjects
+		create.RemovedLFSObjects, create.InheritedCache = v.RemovedLFSObjects, v.HeadHistory.InheritedCache
 	}
 	return create
 }
@@ -68,6 +72,9 @@ func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
 			return reject(Revalidate, "pack base %d is below floor %d", pack.Base, state.Floor)
 		}
 	}
+	if c.RefFile != nil && c.RefFile.Base < state.Floor {
+		return reject(Revalidate, "ref file base %d is below floor %d", c.RefFile.Base, state.Floor)
+	}
 	return getFirstRejection(checkSettings(c.Settings.Head, c.Settings.Protected), state.checkValidation(operation))
 }
 
@@ -77,10 +84,13 @@ func (c *Create) apply(state draftState, _ *Operation) {
 		state.FirstSlot = state.Slot
 	}
 	state.activate(c.Settings)
-	state.HeadHistory.OlderHeads = c.OlderHeads
+	state.HeadHistory.OlderHeads, state.HeadHistory.InheritedCache = c.OlderHeads, c.InheritedCache
 	for _, ref := range c.Refs {
 		ref.Slot, ref.RequestIDs, ref.PackSequence = state.Slot, "", 0
 		state.Refs.add(state.Slot, ref)
+	}
+	if c.RefFile != nil {
+		state.createFromRefFile(c.RefFile)
 	}
 	state.addLFSObjects(c.LFSObjects)
 	state.adoptQueues(c)
@@ -95,6 +105,7 @@ func (c *Create) apply(state draftState, _ *Operation) {
 		for _, pack := range state.GetDeletedPacks(c.RestoredPinID) {
 			state.addPack(pack, pack.AddedAt)
 		}
+		state.moveRefFileUses(c.RestoredPinID, notRemoved)
 		state.removePin(c.RestoredPinID)
 	}
 	if c.RestoredPinID != 0 || c.HasDiscards {
@@ -136,7 +147,8 @@ func (d *Delete) apply(state draftState, _ *Operation) {
 	matchesAll := func(*Pack) bool { return true }
 	state.Packs = state.removePacks(state.Packs, matchesAll)
 	state.LFSPrefixes = state.removePacks(state.LFSPrefixes, matchesAll)
-	state.Settings, state.Refs = Settings{}, RefMap{}
+	state.moveRefFileUses(notRemoved, state.Sequence)
+	state.Settings, state.Refs = Settings{}, RefMap{misses: state.Refs.misses}
 	state.Queues, state.Checks, state.RequestIndex = nil, Map[Check]{}, Map[IndexedRequest]{}
 	state.LFSObjects, state.CondemnedLFSObjects, state.RemovedLFSObjects = Map[LFSObject]{}, nil, nil
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot

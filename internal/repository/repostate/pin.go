@@ -97,6 +97,7 @@ func (s draftState) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(
 
 func (s draftState) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
+	s.dropUnusedRefFiles()
 }
 
 // AddPin pins the live packs and LFS prefixes for a fork. The pin's ID is the

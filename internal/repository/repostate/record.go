@@ -143,7 +143,7 @@ type Proposal struct {
 // CountContradictions decides the operations of record again, which no reader does. It counts
 // those that were decided twice or too late, or whose verdict does not follow from s.
 func (s *State) CountContradictions(record *SlotRecord) int {
-	if record.EarlierVersion == 1 || record.GetReset() != nil || s.IsIncomplete { // The current rules did not decide these on s.
+	if record.EarlierVersion == 1 || record.GetReset() != nil || s.IsIncomplete || s.Refs.IsLost() { // The current rules did not decide these on s.
 		return 0
 	}
 	count := s.countChangedVerdicts(record)

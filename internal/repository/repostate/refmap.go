@@ -19,7 +19,9 @@ type RefMap struct {
 	// partitions has one element for each block, or at most one, with no block, if there is no table.
 	partitions []refPartition
 	// table is nil if the state derives from no checkpoint.
-	table  *RefTable
+	table *RefTable
+	// file is set if table is a copy of its Table.
+	file   *RefFile
 	length int
 	// slot is the slot whose state owns the partitions slice and may modify it.
 	slot uint64
@@ -42,7 +44,7 @@ type missRecorder struct {
 	isClosed bool
 }
 
-var noRefs = &packedRefs{}
+var noRefs, lostRefs = &packedRefs{}, &packedRefs{}
 
 func newRefMap(table *RefTable) RefMap {
 	refs := RefMap{partitions: make([]refPartition, len(table.Blocks)), table: new(*table), length: table.Len()}
@@ -89,6 +91,9 @@ func (m *RefMap) requireStoredRefs(partition *refPartition) *packedRefs {
 		return stored
 	}
 	if m.misses == nil || m.misses.isClosed {
+		if m.IsLost() {
+			return lostRefs
+		}
 		panic(fmt.Sprintf("the refs from %q are not loaded, and are read outside State.ReadRefs", partition.block.FirstName))
 	}
 	m.misses.blocks[partition.block] = true
@@ -112,16 +117,27 @@ func (m *RefMap) get(name string) (Ref, bool) {
 	} else if isChanged && !change.isPartial {
 		return change, true
 	}
-	stored := m.requireStoredRefs(partition)
-	switch index, isStored := stored.searchName(name); {
+	switch stored, isStored := m.getStoredRef(partition, name); {
 	case !isStored:
 		return change, isChanged
 	case isChanged:
-		change.inheritRequestIDs(stored.getRequestIDs(index), false)
+		change.inheritRequestIDs(stored.RequestIDs, false)
 		return change, true
 	default:
-		return stored.getRef(index), true
+		return stored, true
 	}
+}
+
+// getStoredRef returns the ref name in the block of partition, or the zero Ref and false.
+func (m *RefMap) getStoredRef(partition *refPartition, name string) (Ref, bool) {
+	stored := m.requireStoredRefs(partition)
+	index, isStored := stored.searchName(name)
+	if !isStored {
+		return Ref{}, false
+	}
+	ref := stored.getRef(index)
+	ref.Slot = max(ref.Slot, m.getFileSlot())
+	return ref, true
 }
 
 // supplyRef makes get need no block for the name of current, whose ID is zero if it is absent. It takes from current only what m lacks.

@@ -14,6 +14,8 @@ type RefRun struct {
 	changes []*Ref
 	// unloadedCount is the number of refs that the run lacks for certain, because their block is not loaded.
 	unloadedCount int
+	// fileSlot is the result of RefMap.getFileSlot.
+	fileSlot uint64
 }
 
 // GetMaxLen returns an upper bound of the ref count.
@@ -47,7 +49,8 @@ func (r RefRun) All() iter.Seq[Ref] {
 
 func (r RefRun) yieldStoredRefs(firstIndex, endIndex int, yield func(Ref) bool) (isComplete bool) {
 	for index := firstIndex; index < endIndex; index++ {
-		if !yield(r.stored.getRef(index)) {
+		ref := r.stored.getRef(index)
+		if ref.Slot = max(ref.Slot, r.fileSlot); !yield(ref) {
 			return false
 		}
 	}
@@ -76,7 +79,7 @@ func (m *RefMap) iterateRuns(names NameRange) iter.Seq[RefRun] {
 func (m *RefMap) yieldPartitionRuns(partition *refPartition, names NameRange, isWholeBlock bool, yield func(RefRun) bool) (isComplete bool) {
 	stored, chunks := m.requireStoredRefs(partition), partition.changes.chunks
 	if block := partition.block; block != nil && (len(chunks) == 0 || stored == noRefs) {
-		run := RefRun{Version: &block.version, Names: names, stored: stored}
+		run := RefRun{Version: &block.version, Names: names, stored: stored, fileSlot: m.getFileSlot()}
 		if stored == noRefs && isWholeBlock {
 			run.unloadedCount = int(block.RefCount)
 		}
@@ -89,7 +92,7 @@ func (m *RefMap) yieldPartitionRuns(partition *refPartition, names NameRange, is
 		}
 		firstIndex, _ := chunk.search(part.First)
 		endIndex, _ := chunk.search(part.End)
-		if !yield(RefRun{Version: &chunk.version, Names: part, stored: stored, changes: chunk.entries[firstIndex:endIndex]}) {
+		if !yield(RefRun{Version: &chunk.version, Names: part, stored: stored, fileSlot: m.getFileSlot(), changes: chunk.entries[firstIndex:endIndex]}) {
 			return false
 		}
 		names.First = part.End

@@ -41,9 +41,16 @@ type RefBlock struct {
 	// TableSlot is the slot of the block's checkpoint, and Offset its position in RefTable.Data.
 	TableSlot uint64 `cbor:"-"`
 	Offset    int64  `cbor:"-"`
+	// FileKey is set in a block of a RefFile, instead of TableSlot.
+	FileKey string `cbor:"-"`
 
 	refs    atomic.Pointer[packedRefs]
 	version RunVersion
+}
+
+// copyIndex returns b without its content.
+func (b *RefBlock) copyIndex() *RefBlock {
+	return &RefBlock{FirstName: b.FirstName, RefCount: b.RefCount, Size: b.Size, Checksum: b.Checksum, TableSlot: b.TableSlot, Offset: b.Offset, FileKey: b.FileKey}
 }
 
 // GetEnd returns the offset after the block.
@@ -129,7 +136,7 @@ func (t *RefTable) Len() (refCount int) {
 	return refCount
 }
 
-// iterateRefs yields the refs of a table that is not detached.
+// iterateRefs yields the refs of a table whose blocks are loaded.
 func (t *RefTable) iterateRefs() iter.Seq[Ref] {
 	refs := newRefMap(t)
 	return refs.iterateRange(NewPrefixRange(""))

@@ -118,6 +118,7 @@ func (r *Reset) apply(state draftState, _ *Operation) {
 	next.LastReset = r.GetSummary()
 	next.dissolveCohorts(func(*Cohort) bool { return true }) // The slot of a Seal may be superseded.
 	next.replaceWithCopies(r.PackCopies)
+	next.dropLiveRefFile()
 	if r.IsErasure {
 		next.applyErasure()
 	}

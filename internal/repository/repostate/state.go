@@ -95,6 +95,8 @@ type Metadata struct {
 	Retained []RetainedPack `cbor:"12,keyasint,omitempty"`
 	Pins     []Pin          `cbor:"13,keyasint,omitempty"`
 	Sources  []Source       `cbor:"14,keyasint,omitempty"`
+	// RefFiles holds the protected ref files of the forks that have held the name.
+	RefFiles []RefFileUse `cbor:"215,keyasint,omitempty"`
 
 	// Floor is the lowest Pack.Base with which a pack may still become live.
 	Floor uint64 `cbor:"15,keyasint,omitempty"`

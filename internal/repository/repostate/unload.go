@@ -20,10 +20,7 @@ func (s *State) CopyWithUnloadedBlocks() *State {
 	copied.Refs.table, copied.Refs.partitions = &table, slices.Clone(s.Refs.partitions)
 	for index, block := range table.Blocks {
 		if block.refs.Load() != nil {
-			block = &RefBlock{
-				FirstName: block.FirstName, RefCount: block.RefCount, Size: block.Size, Checksum: block.Checksum,
-				TableSlot: block.TableSlot, Offset: block.Offset,
-			}
+			block = block.copyIndex()
 			table.Blocks[index], copied.Refs.partitions[index].block = block, block
 		}
 	}
@@ -31,6 +28,10 @@ func (s *State) CopyWithUnloadedBlocks() *State {
 	if missing := copied.ReadRefs(func(refs RefView) { refs.GetHeadID() }); len(missing) > 0 {
 		index := s.Refs.searchPartition(s.Head)
 		table.Blocks[index], copied.Refs.partitions[index] = s.Refs.table.Blocks[index], s.Refs.partitions[index]
+	}
+	if s.Refs.file != nil {
+		copied.Refs.file = new(*s.Refs.file)
+		copied.Refs.file.Table.Blocks = table.Blocks
 	}
 	return &copied
 }

@@ -39,7 +39,8 @@ func runRandomStep(t *testing.T, server *maintenancetest.Instance, random *rand.
 	switch state := server.Sync(name); random.IntN(10) {
 	case 0, 1, 2:
 		branch := fmt.Sprint(actor, "-", random.IntN(2))
-		old, _ := state.MustViewRefs().Get("refs/heads/" + branch)
+		old, err := server.Open(name).Log.Refs.GetRef(t.Context(), state, "refs/heads/"+branch)
+		require.NoError(t, err)
 		_, _ = server.TryPush(t.Context(), name, branch, maintenancetest.Commit{ID: old.ID}, maintenancetest.NewCommit(fmt.Sprint(random.Uint64())))
 	case 3, 4:
 		_, _ = admin.Fork(t.Context(), map[bool]string{true: personalText, false: actor}[slices.Contains(tenantNames, target)], name, target)
@@ -65,18 +66,23 @@ func TestRandomTenantIsRemovedWholeAndOtherNamespacesStayIntact(t *testing.T) {
 	if os.Getenv("TEST_LONG") != "" {
 		seedCount = 100
 	}
-	for seed := range seedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for index := range seedCount + seedCount/2 {
+		seed, hasRefFiles := index%seedCount, index >= seedCount
+		t.Run(fmt.Sprint("seed ", seed, " ref files ", hasRefFiles), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				store, random := objstore.NewMemory(), rand.New(rand.NewPCG(seed, 0))
-				server := maintenancetest.StartInstance(t, store)
+				startInstance := maintenancetest.StartInstance
+				if hasRefFiles {
+					startInstance = maintenancetest.StartRefFileInstance
+				}
+				server := startInstance(t, store)
 				for range 40 {
 					runRandomStep(t, server, random)
 				}
 				expectedRefs := map[reponame.Name][]repostate.Ref{}
 				for _, name := range otherNames {
-					expectedRefs[name] = slices.Collect(server.Sync(name).MustViewRefs().All())
+					expectedRefs[name] = server.ListRefs(name)
 				}
 
 				purger := newPurger(maintenancetest.StartInstance(t, store))
@@ -91,7 +97,7 @@ func TestRandomTenantIsRemovedWholeAndOtherNamespacesStayIntact(t *testing.T) {
 				for name, expected := range expectedRefs {
 					if state := server.Sync(name); state.Slot > 0 {
 						maintenancetest.RequireIntact(t, store, name)
-						assert.Equal(t, expected, slices.Collect(state.MustViewRefs().All()))
+						assert.Equal(t, expected, server.ListRefs(name))
 					}
 				}
 			})

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/maintenance/job"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
@@ -86,12 +88,24 @@ func (s *Service) ForkWithOptions(ctx context.Context, actor string, source, tar
 	}
 	state, err := pair.createCopy(ctx, copyPlan{
 		freeSlot: pair.target.observedSlot, refCount: refCount, commitPin: pair.source.commitFirstStep,
-		buildCreation: func(ctx context.Context, pinned *repostate.State) (create *repostate.Create, err error) {
-			_, err = pair.source.Log.Refs.ReadRefsAtSlot(ctx, pinned, func(refs repostate.RefView) { create = refs.NewFork(source, options.RefPatterns) })
-			return create, err
+		buildCreation: func(ctx context.Context, pinned *repostate.State) (*repostate.Create, error) {
+			return s.buildFork(ctx, &pair, pinned, options.RefPatterns)
 		},
 	})
 	return s.describeWrite(ctx, actor, target, state, err)
+}
+
+// buildFork returns the Create of a fork of pinned. If it stores a ref file, a due marker leads a sweep to that after a crash.
+func (s *Service) buildFork(ctx context.Context, pair *repositoryPair, pinned *repostate.State, patterns []string) (create *repostate.Create, _ error) {
+	_, err := pair.source.Log.Refs.ReadRefsAtSlot(ctx, pinned, func(refs repostate.RefView) { create = refs.NewFork(pair.source.Name, patterns) })
+	if err != nil || !pair.target.Log.NeedsRefFile(len(create.Refs)) {
+		return create, err
+	}
+	content := create.DetachRefs(pair.target.Name, pair.target.Log.NewCursor().State.Slot)
+	if err := s.store.Put(ctx, job.NewGuardKey(pair.target.Repository, s.clock.ReadTime()), objstore.NewBody(nil)); err != nil {
+		return nil, err
+	}
+	return create, s.store.Put(ctx, create.RefFile.Key, objstore.NewBody(content))
 }
 
 // copyPlan holds what differs between a fork and a rename.

@@ -16,10 +16,8 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-func listRefNames(t *testing.T, i instance, name reponame.Name) (names []string) {
-	refs, err := i.Open(name).Log.Refs.LoadAllRefs(t.Context(), i.Sync(name))
-	require.NoError(t, err)
-	for ref := range refs.All() {
+func listRefNames(i instance, name reponame.Name) (names []string) {
+	for _, ref := range i.ListRefs(name) {
 		names = append(names, ref.Name)
 	}
 	return names
@@ -44,7 +42,7 @@ func TestForkCopiesTheRefsThatMatchItsPatterns(t *testing.T) {
 			options := repoadmin.ForkOptions{RefPatterns: test.patterns, MaxRefCount: 2}
 			description, err := other.admin.ForkWithOptions(t.Context(), actor, sourceName, name, options)
 			require.NoError(t, err)
-			assert.Equal(t, test.expectedNames, listRefNames(t, other, name))
+			assert.Equal(t, test.expectedNames, listRefNames(other, name))
 			assert.Equal(t, test.expectedHead, description.DefaultBranch)
 			maintenancetest.RequireIntact(t, store, name)
 		}

@@ -32,7 +32,7 @@ type payload struct {
 	Repository reponame.Name        `json:"repository"`
 	Slot       uint64               `json:"slot"`
 	Events     []logevent.FeedEvent `json:"events"`
-	// Truncated means that Events is empty because it would exceed maxBodySize.
+	// Truncated means that Events is empty because it would exceed maxBodySize, or need a ref file.
 	Truncated bool `json:"truncated,omitempty"`
 }
 
@@ -48,7 +48,7 @@ func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
 		updateCount += len(event.Updates)
 	}
 	var body []byte
-	if updateCount*minUpdateSize <= maxBodySize {
+	if updateCount*minUpdateSize <= maxBodySize && len(record.ListRefFiles()) == 0 {
 		body, _ = json.Marshal(content) // Every field has an encoding.
 	}
 	if body == nil || len(body) > maxBodySize {

@@ -81,7 +81,7 @@ func (l *Locator) LoadAncestor(ctx context.Context, name reponame.Name) (*Ancest
 	if repo.Manifest, err = directory.ReadManifest(ctx, entry); err != nil {
 		return nil, err
 	}
-	if repo.State, err = repo.Manifest.Log.LoadState(ctx, directory); transfer.IsLost(err) {
+	if repo.State, err = repo.Manifest.LoadState(ctx, directory); transfer.IsLost(err) {
 		repo.State = new(repostate.State)
 	} else if err != nil {
 		return nil, err

@@ -116,8 +116,8 @@ func (d Directory) ReadBundle(ctx context.Context, bundle Bundle) (slots [][]byt
 }
 
 // LoadState returns the state after the last slot, with all its refs loaded.
-func (l *Log) LoadState(ctx context.Context, directory Directory) (*repostate.State, error) {
-	state := new(repostate.State)
+func (m *Manifest) LoadState(ctx context.Context, directory Directory) (*repostate.State, error) {
+	l, state := &m.Log, new(repostate.State)
 	if !l.Checkpoint.IsZero() {
 		data, err := directory.ReadBlob(ctx, l.Checkpoint)
 		if err != nil {
@@ -129,7 +129,19 @@ func (l *Log) LoadState(ctx context.Context, directory Directory) (*repostate.St
 		}
 		state = state.ApplyCheckpoint(checkpoint)
 	}
-	return ReplaySlots(state, l.readSlotsOfBundles(ctx, directory, l.Bundles[l.CheckpointBundleCount:]))
+	return ReplaySlots(state, l.readSlotsOfBundles(ctx, directory, l.Bundles[l.CheckpointBundleCount:]), m.NewRefFileReader(ctx, directory))
+}
+
+// NewRefFileReader returns the reader of the ref files among m.Files. Those of expired repositories are absent.
+func (m *Manifest) NewRefFileReader(ctx context.Context, directory Directory) repostate.RefFileReader {
+	return func(key string) ([]byte, error) {
+		for _, file := range m.Files {
+			if file.Key == key && !file.Blob.IsZero() {
+				return directory.ReadBlob(ctx, file.Blob)
+			}
+		}
+		return nil, nil
+	}
 }
 
 // LoadRepository returns the manifest of entry, and the state after its last slot.
@@ -138,6 +150,6 @@ func (d Directory) LoadRepository(ctx context.Context, entry Entry) (*Manifest, 
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := manifest.Log.LoadState(ctx, d)
+	state, err := manifest.LoadState(ctx, d)
 	return manifest, state, err
 }

@@ -23,7 +23,7 @@ type Replay struct {
 func NewReplay(state *repostate.State) Replay { return Replay{State: state, Slot: state.Slot} }
 
 // AddSlot takes the stored form of the next slot, and returns its record. That is empty if data is damaged.
-func (r *Replay) AddSlot(data []byte) (*repostate.SlotRecord, error) {
+func (r *Replay) AddSlot(data []byte, readRefFile repostate.RefFileReader) (*repostate.SlotRecord, error) {
 	r.Slot++
 	record, err := repostate.DecodeRecord(data, r.Slot)
 	switch {
@@ -32,6 +32,9 @@ func (r *Replay) AddSlot(data []byte) (*repostate.SlotRecord, error) {
 	case err != nil:
 		return nil, fmt.Errorf("slot %d: %w", r.Slot, err)
 	case record.GetReset() != nil || r.Damage == nil && record.FollowsState(r.State):
+		if err := record.LoadRefFiles(readRefFile); err != nil {
+			return nil, err
+		}
 		r.State, r.Damage = r.State.Apply(record), nil
 		return record, nil
 	default:
@@ -41,16 +44,24 @@ func (r *Replay) AddSlot(data []byte) (*repostate.SlotRecord, error) {
 	return record, nil
 }
 
+// CheckState returns an error unless State is the whole state after the last slot.
+func (r *Replay) CheckState() error {
+	if r.Damage == nil && r.State.Refs.IsLost() {
+		return fmt.Errorf("the ref file of the fork in slot %d is absent or %w", r.State.CreatedSlot, repostate.ErrDamaged)
+	}
+	return r.Damage
+}
+
 // ReplaySlots returns the state after slots, which follow state.
-func ReplaySlots(state *repostate.State, slots iter.Seq2[[]byte, error]) (*repostate.State, error) {
+func ReplaySlots(state *repostate.State, slots iter.Seq2[[]byte, error], readRefFile repostate.RefFileReader) (*repostate.State, error) {
 	replay := NewReplay(state)
 	for data, err := range slots {
 		if err == nil {
-			_, err = replay.AddSlot(data)
+			_, err = replay.AddSlot(data, readRefFile)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return replay.State, replay.Damage
+	return replay.State, replay.CheckState()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -205,7 +206,7 @@ func (c *copier) copySlots(ctx context.Context) error {
 		for data, err := range transfer.ReadInOrder(ctx, slotCount, slotReadAhead, readSlot) {
 			switch isAbsent := errors.Is(err, objstore.ErrNotFound); {
 			case isAbsent && c.replay.Slot >= c.head.knownSlot:
-				return c.replay.Damage
+				return c.replay.CheckState()
 			case isAbsent:
 				err = fmt.Errorf("%w: slot %d is missing, although the log has reached slot %d", repostate.ErrDamaged, c.replay.Slot+1, c.head.knownSlot)
 			case err == nil:
@@ -231,7 +232,7 @@ func (c *copier) readSlotOrPlaceholder(ctx context.Context, slot uint64) ([]byte
 
 func (c *copier) appendSlot(ctx context.Context, data []byte) error {
 	previous := c.replay.State
-	record, err := c.replay.AddSlot(data)
+	record, err := c.replay.AddSlot(data, logstore.NewRefFileReader(ctx, c.source))
 	if err != nil {
 		return err
 	}

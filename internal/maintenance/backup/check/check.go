@@ -140,7 +140,7 @@ func CheckContent(
 		return lostKeys, err
 	}
 	if !repo.Manifest.Log.Checkpoint.IsZero() {
-		replayed, err := archive.ReplaySlots(new(repostate.State), repo.Manifest.Log.ReadSlots(ctx, repo.Directory))
+		replayed, err := archive.ReplaySlots(new(repostate.State), repo.Manifest.Log.ReadSlots(ctx, repo.Directory), repo.Manifest.NewRefFileReader(ctx, repo.Directory))
 		if err != nil {
 			return nil, err
 		}

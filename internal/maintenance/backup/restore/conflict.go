@@ -54,7 +54,7 @@ func (w *worker) findConflictingManifest(ctx context.Context, entry archive.Entr
 	if err != nil || len(slots) > 0 && bytes.Equal(slots[0], stored) {
 		return nil, err
 	}
-	if _, err = manifest.Log.LoadState(ctx, directory); err == nil {
+	if _, err = manifest.LoadState(ctx, directory); err == nil {
 		return manifest, nil
 	} else if transfer.IsLost(err) && !errors.Is(err, objstore.ErrCorrupt) {
 		return nil, nil // A log whose state is lost gets no slots of the snapshot, and its fences start at slot 1.

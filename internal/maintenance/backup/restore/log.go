@@ -43,7 +43,7 @@ func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) (lostKeys 
 	if repo.Manifest, err = repo.Directory.ReadManifest(ctx, entry); err != nil {
 		return nil, err
 	}
-	if repo.State, stateLoss = repo.Manifest.Log.LoadState(ctx, repo.Directory); stateLoss != nil && !transfer.IsLost(stateLoss) {
+	if repo.State, stateLoss = repo.Manifest.LoadState(ctx, repo.Directory); stateLoss != nil && !transfer.IsLost(stateLoss) {
 		return nil, stateLoss
 	}
 	if stateLoss == nil && isLegacyLog(repo.State) {
