@@ -15,6 +15,11 @@ const (
 	RefreshInterval = 8
 	// sizeRatio is the smallest ratio between the size of a layer and the total size of those above it.
 	sizeRatio = 4
+	// recentSizeRatio replaces it for a layer of at least minRetainedBytes until that is minRetainedAge old,
+	// because every instance reads its replacement again. See journal/reads-per-instance.md.
+	recentSizeRatio  = 1.25
+	minRetainedBytes = 4 << 20
+	minRetainedAge   = 15 * time.Minute
 	// minChangeBytes is the size that the changes of one refresh count as, at least.
 	minChangeBytes = 64 << 10
 )
@@ -44,7 +49,7 @@ func NewPlan(state *repostate.State, usableCount int, now time.Time) Plan {
 	plan.EstimatedBytes = max(SumSizes(history.Uploads), minChangeBytes)
 	for index, layer := range slices.Backward(history.Layers) {
 		size := SumSizes(layer.Packs)
-		if index < usableCount && (layer.IsClaim() || layer.Commit == plan.Layer.Commit || size >= sizeRatio*plan.EstimatedBytes) {
+		if index < usableCount && (layer.IsClaim() || layer.Commit == plan.Layer.Commit || float64(size) >= getSizeRatio(layer, now)*float64(plan.EstimatedBytes)) {
 			plan.Lower = layer
 			break
 		}
@@ -55,6 +60,14 @@ func NewPlan(state *repostate.State, usableCount int, now time.Time) Plan {
 		plan.Merged = slices.DeleteFunc(slices.Clone(history.Layers), func(layer repostate.Layer) bool { return layer.Slot <= plan.Lower.Slot })
 	}
 	return plan
+}
+
+// getSizeRatio returns the ratio between the size of layer and that of the layers above it, below which a refresh replaces it.
+func getSizeRatio(layer repostate.Layer, now time.Time) float64 {
+	if SumSizes(layer.Packs) >= minRetainedBytes && now.Sub(layer.AddedAt.ToTime()).Abs() < minRetainedAge {
+		return recentSizeRatio
+	}
+	return sizeRatio
 }
 
 // keepHeadsAfter returns the members of formerHeads, which precede upper, that follow lower.

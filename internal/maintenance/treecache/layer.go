@@ -78,7 +78,7 @@ func (r *cacheRefresh) buildPacks(ctx context.Context, plan *layers.Plan) (packs
 		MaxBytes:        min(r.getMaxBytes(), admission.GetMaxAmount(ctx, admission.Disk)/4*3),
 		MaxPackBytes:    min(maxLayerPackBytes, admission.GetMaxAmount(ctx, admission.Disk)/4),
 		MaxHistoryBytes: min(job.SumSizes(r.state.Packs)/layerHistoryShare, r.getMaxBytes()/layerHistoryShare, maxLayerHistoryBytes),
-		OmitsLargeBlobs: !plan.IsBase() && objects.GetReader().Packs.HasWarmIndex(),
+		OmitsLargeBlobs: objects.GetReader().Packs.HasWarmIndex(),
 	}
 	if plan.IsBase() {
 		options.DeltaSource = r.repo.OpenObjects(r.state)
