@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -120,6 +121,14 @@ func (b *uploadBuilder) listDominantIDs() []object.ID {
 	return object.SortIDs(listEntryIDs(large))
 }
 
+// hasNewDominantFiles reports whether no recent push like this one had any of listDominantIDs, according to the index of uploads.
+// That index covers more pushes than the newest merged packs do, and needs no read.
+func (b *uploadBuilder) hasNewDominantFiles() bool {
+	uploads, ids := b.repo.Log.RecentPushes.GetUploads(b.basis.state), b.listDominantIDs()
+	return uploads.IsWarm() && len(ids) > 0 && len(b.received.Entries) <= storedpack.MaxFilteredObjects &&
+		!slices.ContainsFunc(ids, func(id object.ID) bool { return uploads.FindMatches(storedpack.GetKey(&id)).Count > 0 })
+}
+
 // addDeltaBases returns entries and their direct and indirect delta bases, each once, and each after its base.
 func (p *spooledPack) addDeltaBases(entries []pack.Entry) (closed []pack.Entry) {
 	isAdded := make(map[int64]bool, len(entries))
@@ -158,6 +167,9 @@ func (b *uploadBuilder) selectSearchedPacks() (selected []*repostate.Pack) {
 	uploadCount, maxUploadCount, isBounded := 0, maxSearchedUploadCount, !b.exceedsPushSizeLimit()
 	if !b.hasResentTree() && !b.buildsOnOlderHead() {
 		maxUploadCount = int(min(max(b.receivedSize/bytesPerSearchedUpload, minSearchedUploadCount), maxSearchedUploadCount))
+		if b.hasNewDominantFiles() {
+			maxUploadCount = 0
+		}
 	}
 	for _, candidate := range slices.Backward(b.basis.state.Packs) {
 		if candidate.Condemned {
