@@ -65,9 +65,10 @@ func (f *fetch) planOnView(ctx context.Context, objects *odb.View, walker *revwa
 		return nil, err
 	}
 	return packgen.PlanPack(ctx, selection.Objects, packgen.Options{
-		OffsetDeltas:  f.request.usesOffsetDeltas,
-		ClientObjects: selection.ClientObjects,
-		DeltaHints:    selection.DeltaHints,
+		OffsetDeltas:     f.request.usesOffsetDeltas,
+		ClientObjects:    selection.ClientObjects,
+		DeltaHints:       selection.DeltaHints,
+		UsesCachedCopies: true,
 	})
 }
 

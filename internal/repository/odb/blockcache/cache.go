@@ -92,6 +92,7 @@ type Cache struct {
 	diskBytes        int64
 	directory        string
 	chunks           *memcache.Cache[chunkKey, *chunk]
+	copies           *memcache.Cache[string, Copy]
 	transient        transientQueue
 	disk             *diskCache
 	queue            *loadQueue
@@ -117,6 +118,7 @@ func New(store objstore.Store, options Options) *Cache {
 		IdleTimeout: options.IdleTimeout,
 		OnEviction:  cache.disk.writeChunk,
 	})
+	cache.copies = memcache.New(memcache.Options[string, Copy]{MaxBytes: maxCopyTableBytes, IdleTimeout: copyIdleTimeout})
 	return cache
 }
 
@@ -145,11 +147,12 @@ func (c *Cache) Discard(key string, size int64) {
 func (c *Cache) Close() {
 	c.close()
 	c.chunks.Close()
+	c.copies.Close()
 	c.disk.close()
 }
 
 // getChunk returns the cached chunk, or a new one without blocks. isFirstUse refers to reader.
-func (c *Cache) getChunk(key chunkKey, blockCount int, reader *Reader, isFirstUse bool) *chunk {
+func (c *Cache) getChunk(key chunkKey, size int64, reader *Reader, isFirstUse bool) *chunk {
 	isTransientUse := reader.exceedsCache()
 	if cached, isFound := c.chunks.Get(key); isFound {
 		c.memoryHits.Add(1)
@@ -162,7 +165,7 @@ func (c *Cache) getChunk(key chunkKey, blockCount int, reader *Reader, isFirstUs
 		return cached
 	}
 	c.memoryMisses.Add(1)
-	created := newChunk(key, blockCount)
+	created := newChunk(key, size)
 	created.isTransient.Store(isTransientUse)
 	created.isDiskEligible.Store(isTransientUse && reader.fitsDiskCache())
 	return c.chunks.SetIfAbsent(key, created, created.byteCount.Load())

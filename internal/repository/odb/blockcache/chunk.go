@@ -25,7 +25,9 @@ type chunkKey struct {
 
 // chunk holds the loaded blocks of one aligned range of a store object.
 type chunk struct {
-	key       chunkKey
+	key chunkKey
+	// size is the length of all blocks together.
+	size      int64
 	blocks    []atomic.Pointer[[]byte]
 	byteCount atomic.Int64
 	isSeeded  atomic.Bool
@@ -91,9 +93,10 @@ func (m blockMask) iterateRuns() iter.Seq2[int, int] {
 	}
 }
 
-func newChunk(key chunkKey, blockCount int) *chunk {
-	created := &chunk{key: key, blocks: make([]atomic.Pointer[[]byte], blockCount), loads: make([]*load, blockCount)}
-	created.byteCount.Store(int64(blockCount) * blockOverhead)
+func newChunk(key chunkKey, size int64) *chunk {
+	blockCount := divideRoundingUp(size, BlockSize)
+	created := &chunk{key: key, size: size, blocks: make([]atomic.Pointer[[]byte], blockCount), loads: make([]*load, blockCount)}
+	created.byteCount.Store(blockCount * blockOverhead)
 	return created
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,13 @@ func newDiskCache(options Options) *diskCache {
 // hashKey may collide, which the block checksums turn into a miss.
 func (d *diskCache) hashKey(key chunkKey) uint64 { return maphash.Comparable(d.hashSeed, key) }
 
+// getMask returns the stored blocks of a chunk.
+func (d *diskCache) getMask(key chunkKey) blockMask {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.entries[d.hashKey(key)].mask
+}
+
 // readBlocks returns the length bytes of the blocks [first, end) of a chunk, or nil.
 func (d *diskCache) readBlocks(key chunkKey, first, end int, length int64) []byte {
 	d.mutex.RLock()
@@ -122,26 +130,40 @@ func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
 	}
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	d.mutex.RLock()
-	mask, storedMask := evicted.getLoadedMask(), d.entries[d.hashKey(key)].mask
-	d.mutex.RUnlock()
+	mask, storedMask := evicted.getLoadedMask(), d.getMask(key)
 	if storedMask&mask == mask {
 		return
 	}
-	err := d.appendBlocks(evicted, mask)
+	err := d.appendBlocks(key, d.mergeBlocks(evicted, storedMask&^mask))
 	if err != nil && !d.hasFailed {
 		slog.Warn("the disk cache is not writable; evicted blocks will be read from the store again", "error", err)
 	}
 	d.hasFailed = err != nil
 }
 
-func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
+// mergeBlocks returns, by index, the blocks of evicted and those in storedMask, whose entry the new one will replace.
+func (d *diskCache) mergeBlocks(evicted *chunk, storedMask blockMask) [][]byte {
+	blocks := make([][]byte, len(evicted.blocks))
+	for index := range blocks {
+		blocks[index] = evicted.getBlock(index)
+	}
+	for first, end := range (storedMask & newBlockMask(0, len(blocks))).iterateRuns() {
+		data := d.readBlocks(evicted.key, first, end, min(int64(end)*BlockSize, evicted.size)-int64(first)*BlockSize)
+		for block := range slices.Chunk(data, BlockSize) {
+			blocks[first], first = block, first+1
+		}
+	}
+	return blocks
+}
+
+// appendBlocks stores the members of indexedBlocks that are not nil.
+func (d *diskCache) appendBlocks(key chunkKey, indexedBlocks [][]byte) error {
 	var blocks [][]byte
 	var length int64
-	for index := range source.blocks {
-		if mask&(1<<index) != 0 {
-			blocks = append(blocks, source.getBlock(index))
-			length += int64(len(source.getBlock(index)))
+	var mask blockMask
+	for index, block := range indexedBlocks {
+		if block != nil {
+			blocks, length, mask = append(blocks, block), length+int64(len(block)), mask|1<<index
 		}
 	}
 	d.mutex.Lock()
@@ -152,7 +174,7 @@ func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
 	if err := d.openFile(); d.file == nil {
 		return err
 	}
-	entry := diskEntry{keyHash: d.hashKey(source.key), mask: mask, start: d.allocate(length)}
+	entry := diskEntry{keyHash: d.hashKey(key), mask: mask, start: d.allocate(length)}
 	file, offset := d.file, entry.start%d.capacity
 	d.mutex.Unlock()
 	_, err := (*net.Buffers)(&blocks).WriteTo(io.NewOffsetWriter(file, offset))

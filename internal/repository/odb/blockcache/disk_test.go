@@ -31,7 +31,7 @@ func TestStalledDiskCostsOnlyRequests(t *testing.T) {
 		disk.mutex.Lock()
 		disk.file = stalledFile{disk.file, resumed}
 		disk.mutex.Unlock()
-		evicted := newChunk(chunkKey{storeKey: "other"}, 1)
+		evicted := newChunk(chunkKey{storeKey: "other"}, int64(len("block")))
 		evicted.setBlock(0, []byte("block"))
 		go disk.writeChunk(evicted.key, evicted)
 		synctest.Wait()
@@ -49,11 +49,26 @@ func TestLaterWritesDoNotKeepExpiredDataOnDisk(t *testing.T) {
 		f.requireRead(0, 3*BlockSize)
 		for index := range int64(6) {
 			time.Sleep(5 * time.Minute)
-			evicted := newChunk(chunkKey{"other", index}, 1)
+			evicted := newChunk(chunkKey{"other", index}, int64(len("block")))
 			evicted.setBlock(0, []byte("block"))
 			f.cache.disk.writeChunk(evicted.key, evicted)
 		}
 
 		require.Less(t, f.cache.GetStats().DiskBytes, int64(BlockSize))
+	})
+}
+
+func TestEvictionKeepsTheEarlierBlocksOfItsChunkOnDisk(t *testing.T) {
+	const size = 20*BlockSize + 100
+	runWithFile(t, size, Options{MemoryBytes: 1 << 20, DiskBytes: 4 << 20, DiskDirectory: t.TempDir()}, func(t *testing.T, f *fixture) {
+		offsets := []int64{0, 10 * BlockSize, size - 50}
+		for _, offset := range offsets {
+			f.requireRead(offset, 50)
+			time.Sleep(3 * time.Minute)
+		}
+
+		for _, offset := range offsets {
+			require.Zero(t, f.requireRead(offset, 50), "offset %d", offset)
+		}
 	})
 }

@@ -45,7 +45,7 @@ func (f *File) getChunk(index int64) *chunk {
 		return pinned
 	}
 	size := min(f.size-index*ChunkSize, ChunkSize)
-	cached := f.reader.cache.getChunk(chunkKey{f.key, index}, int(divideRoundingUp(size, BlockSize)), f.reader, slot.usedAt.Load() == 0)
+	cached := f.reader.cache.getChunk(chunkKey{f.key, index}, size, f.reader, slot.usedAt.Load() == 0)
 	f.reader.addPin(slot, cached)
 	return cached
 }

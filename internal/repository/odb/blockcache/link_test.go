@@ -29,7 +29,7 @@ func TestClonesYieldOnlyDuringPushesOnACongestedLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			queue, finished := newLoadQueue(), make(chan struct{})
 			queue.link.GetRoundTrip = func() time.Duration { return roundTrip }
-			newLoad := func() *load { return newChunk(chunkKey{}, blocksPerChunk).addLoadLocked(0, blocksPerChunk) }
+			newLoad := func() *load { return newChunk(chunkKey{}, ChunkSize).addLoadLocked(0, blocksPerChunk) }
 			assert.NoError(t, queue.runLoad(newLoad(), func() error {
 				time.Sleep(test.firstReadTime)
 				return nil
@@ -85,7 +85,7 @@ func TestStalledLoadsOfOneCloneDelayOtherClonesOnlyBriefly(t *testing.T) {
 			defer cancel()
 			cloneContext := admission.WithBulk(ctx, admission.Bulk{StartedAt: time.Now(), HasBurst: func() bool { return true }, IsSmall: true})
 			runLoad := func(read func(*load)) {
-				claimed := newChunk(chunkKey{}, blocksPerChunk).addLoadLocked(0, blocksPerChunk)
+				claimed := newChunk(chunkKey{}, ChunkSize).addLoadLocked(0, blocksPerChunk)
 				queue.assignPacedSlot(cloneContext, claimed, nil)
 				claimed.addWaiter(cloneContext)
 				assert.NoError(t, queue.runLoad(claimed, func() error {

@@ -58,7 +58,7 @@ func (c *Cache) dropTransientChunk(key chunkKey) {
 	if !isFound || !dropped.isTransient.Load() || dropped.getLoadedMask() == 0 {
 		return
 	}
-	empty := newChunk(key, len(dropped.blocks))
+	empty := newChunk(key, dropped.size)
 	empty.isTransient.Store(true)
 	c.chunks.Set(key, empty, empty.byteCount.Load())
 	if dropped.isDiskEligible.Load() {

@@ -35,7 +35,15 @@ func (p *packPlanner) locateBases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ids, err := p.reader.ListIDs(ctx, bases)
+	var ids []object.ID
+	err = p.reader.VisitRows(ctx, bases, func(at packlist.Location, row *storedpack.Row) error {
+		if p.hasUnrelatedOriginal(row) {
+			p.addKnownObject(at, row)
+		} else {
+			ids = append(ids, row.GetID())
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -48,6 +56,18 @@ func (p *packPlanner) locateBases(ctx context.Context) error {
 		p.addKnownObject(at, row)
 		return nil
 	})
+}
+
+// hasUnrelatedOriginal reports whether the first upload that holds the delta base with row has no object of the
+// client or of the pack. The copy in row then stands for that original, whose lookup would cost a read of the upload.
+func (p *packPlanner) hasUnrelatedOriginal(row *storedpack.Row) bool {
+	packs := p.source.Packs
+	if !packs.HasIndex() || !p.clientObjects.IsEmpty() {
+		return false
+	}
+	matches := packs.ListFilterMatches(storedpack.GetKey(new(row.GetID())))
+	return len(matches) > 0 && packs.IsIndexedUpload(matches[0]) &&
+		!p.members.IntersectsWithInterval(uint64(packs.GetStart(matches[0])), uint64(packs.GetStart(matches[0]+1)))
 }
 
 // addKnownObject returns the ID of the object, whose lowest location is at.

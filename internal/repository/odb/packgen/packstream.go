@@ -47,8 +47,10 @@ func (p *Plan) WriteWithPauses(ctx context.Context, output io.Writer, pauser Pau
 // planRemainder plans unwritten on the packs that replaced the one that cause
 // names. The objects written before can serve as delta bases, by ID.
 func (w *packWriter) planRemainder(ctx context.Context, cause error, written, unwritten []object.ID) (*Plan, error) {
-	if err := w.view.ReplaceReader(ctx, w.reader, cause); err != nil {
-		return nil, err
+	if !w.plan.isCachedCopyError(cause) {
+		if err := w.view.ReplaceReader(ctx, w.reader, cause); err != nil {
+			return nil, err
+		}
 	}
 	return odb.RetryWithResult(ctx, w.view, func(*packreader.Reader) (*Plan, error) {
 		bases, remainder := reach.NewSet(w.view), reach.NewSet(w.view)

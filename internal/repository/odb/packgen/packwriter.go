@@ -138,6 +138,9 @@ func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
 	if err != nil {
 		return blockcache.Span{}, err
 	}
+	if cached, isFound := w.plan.cachedCopies[step.first]; isFound && step.length > 0 {
+		return w.reader.OpenCopy(cached), nil
+	}
 	if pointer := w.plan.pointers[step.first]; pointer != nil && step.length > 0 {
 		return w.reader.OpenPointer(stored, pointer), nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
@@ -21,6 +22,8 @@ type Options struct {
 	// ClientObjects may be delta bases without being sent. Nil makes the pack self-contained.
 	ClientObjects *reach.Set
 	DeltaHints    DeltaHints
+	// UsesCachedCopies lets a large blob come from the cached blocks of a pack that has been replaced. The pack then proves nothing about the store.
+	UsesCachedCopies bool
 }
 
 // DeltaHints names similar objects. If an object would be sent whole or as a
@@ -52,6 +55,8 @@ type Plan struct {
 	blockDeltaBases []packlist.Location
 	// pointers locates the entries of the objects whose rows are pointers. A step with such an object has no other.
 	pointers map[packlist.Location]*attachment.Pointer
+	// cachedCopies replaces the stored entries of some large blobs, in the same way.
+	cachedCopies map[packlist.Location]blockcache.Copy
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
@@ -125,6 +130,9 @@ func (p *Plan) GetMemorySize() int64 {
 	stepBytes := cap(p.steps)*int(unsafe.Sizeof(packStep{})) + cap(p.encodings)*int(unsafe.Sizeof(encodingPlan{}))
 	for _, pointer := range p.pointers {
 		stepBytes += 2*int(unsafe.Sizeof(*pointer)) + 2*len(pointer.Key)
+	}
+	for _, cached := range p.cachedCopies {
+		stepBytes += 2*int(unsafe.Sizeof(cached)) + len(cached.Key)
 	}
 	return p.rows.retainedBytes + p.getRecordedBytesLimit() + int64(stepBytes+cap(p.baseIDs)*packreader.IDBytes+p.source.Packs.GetMemorySize())
 }

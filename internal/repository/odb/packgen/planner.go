@@ -52,7 +52,8 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 		reader: reader, access: reader.Blocks.NewAccess(ctx), hints: options.DeltaHints,
 		descendants: map[packlist.Location]object.ID{}, versionsByPath: versionTable{}, versionsByName: versionTable{}, knownObjects: map[object.ID]knownObject{},
 		members: selection.Members, clientObjects: selection.Others, depths: depthTable{}, maxEncodedSize: getMaxEncodedSize(ctx),
-		Plan: &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas},
+		usesCachedCopies: options.UsesCachedCopies,
+		Plan:             &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas, cachedCopies: map[packlist.Location]blockcache.Copy{}},
 	}
 	// The first pack is mostly copied in long runs, and the others entry by entry.
 	planner.steps = make([]packStep, 0, min(reader.Packs.RemoveFirstPack(selection.Members).GetCardinality(), maxInitialSteps))
@@ -84,6 +85,8 @@ type packPlanner struct {
 	clientObjects *roaring.Bitmap
 	hints         DeltaHints
 	depths        depthTable
+	// usesCachedCopies is Options.UsesCachedCopies.
+	usesCachedCopies bool
 	// maxEncodedSize is the largest object for which a delta is computed, and the largest base.
 	maxEncodedSize int64
 	// knownObjects holds the objects that may become delta bases.
@@ -144,6 +147,9 @@ func (p *packPlanner) addObject(at packlist.Location, row *storedpack.Row) error
 	} else if row.IsPointer() {
 		return fmt.Errorf("%w: the row of %s is a pointer, but its pack has no attachments", odb.ErrDamaged, row.GetID())
 	}
+	if err := p.selectCachedCopy(at, row); err != nil {
+		return err
+	}
 	p.byteCount += row.Length
 	if len(p.hints.Paths) > 0 {
 		p.findSimilarVersion(at, row)
@@ -175,7 +181,7 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 		return false
 	}
 	run := &p.steps[len(p.steps)-1]
-	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset || row.IsPointer() || p.pointers[run.first] != nil {
+	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset || p.hasOwnStep(step.first) || p.hasOwnStep(run.first) {
 		return false
 	}
 	if len(p.hints.Paths) > 0 && !p.getOfferedBase(row).IsZero() {
@@ -232,7 +238,7 @@ func (p *packPlanner) findOutputPosition(at packlist.Location, row *storedpack.R
 		return outputPosition{step: index}
 	}
 	index, _ := slices.BinarySearchFunc(p.steps[len(p.forwardSteps):], at+1, func(step packStep, at packlist.Location) int { return cmp.Compare(step.first, at) })
-	if index += len(p.forwardSteps); row.IsPointer() {
+	if index += len(p.forwardSteps); p.hasOwnStep(at) {
 		return outputPosition{step: int32(index - 1)}
 	}
 	return outputPosition{step: int32(index - 1), offset: row.Offset - p.steps[index-1].offset}

@@ -41,12 +41,23 @@ func (x *Index) FindEntryAt(access *blockcache.Access, at packlist.Location) (bl
 
 // OpenPointer returns the entry that pointer, an entry of owner, locates. It does no I/O.
 func (x *Index) OpenPointer(owner *storedpack.Pack, pointer *attachment.Pointer) blockcache.Span {
-	key := attachmentFileKey{owner.File.GetKey(), pointer.Key}
+	return x.openAttachment(owner.File.GetKey(), pointer)
+}
+
+func (x *Index) openAttachment(ownerKey string, pointer *attachment.Pointer) blockcache.Span {
+	key := attachmentFileKey{ownerKey, pointer.Key}
 	file, isOpen := x.attachmentFiles.Load(key)
 	if !isOpen {
 		file, _ = x.attachmentFiles.LoadOrStore(key, pointer.OpenFile(x.Blocks, key.ownerKey))
 	}
 	return file.(*blockcache.File).GetSpan(pointer.Offset, pointer.Length)
+}
+
+// OpenCopy returns the entry that stored locates. Its errors name its own pack, in which nothing is read ahead. It does no I/O.
+func (x *Index) OpenCopy(stored blockcache.Copy) blockcache.Span {
+	return x.openAttachment(stored.Key, &attachment.Pointer{
+		Attachment: attachment.Attachment{Key: stored.Key}, Checksums: stored.Checksums, Offset: stored.Offset, Length: stored.Length,
+	})
 }
 
 func readPointer(access *blockcache.Access, owner *storedpack.Pack, entry blockcache.Span) (attachment.Pointer, error) {

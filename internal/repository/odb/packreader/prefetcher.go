@@ -58,7 +58,7 @@ func (p *Prefetcher) listPreferredSpans(expected readahead.Scope) (spans []block
 			spans = append(spans, readahead.ListPreferredSpans(stored, expected)...)
 		}
 	}
-	return append(spans, readahead.ListLayerSpans(layers, expected)...)
+	return append(spans, readahead.ListLayerSpans(layers, expected, p.index.Packs.HasWarmIndex())...)
 }
 
 // listMainPackSpans also makes lookups start with the prefix if that holds the tree of head.

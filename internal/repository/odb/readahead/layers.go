@@ -17,6 +17,8 @@ const (
 	maxLayerIndexBytes = 16 << 20
 	// maxFormerObjectBytes covers about 500 updates of the default branch.
 	maxFormerObjectBytes = 16 << 20
+	// maxBusyFormerObjectBytes replaces it beside a warm index of uploads. The layers then change between two merges on one instance.
+	maxBusyFormerObjectBytes = 1 << 20
 	// maxLayerTreeBytes covers the trees of a million files.
 	maxLayerTreeBytes = 96 << 20
 )
@@ -42,9 +44,12 @@ func (p LayerPack) getIndexSpan() blockcache.Span {
 
 // ListLayerSpans returns what to load on the first use of the tree cache. A push knows all the IDs that it needs, so
 // the lookup tables let it read them in one round trip. Other requests find them one directory level at a time.
-func ListLayerSpans(packs []LayerPack, expected Scope) (spans []blockcache.Span) {
+func ListLayerSpans(packs []LayerPack, expected Scope, hasWarmIndex bool) (spans []blockcache.Span) {
 	var tables, trees, contents []blockcache.Span
 	remainingBytes := int64(maxFormerObjectBytes)
+	if hasWarmIndex {
+		remainingBytes = maxBusyFormerObjectBytes
+	}
 	for _, layer := range packs {
 		if expected == ScopeFormerTrees { // The newest of those objects come first.
 			former := layer.GetPackSpan().Slice(0, min(layer.BlobOffset, remainingBytes))
