@@ -33,6 +33,7 @@ func TestWarmIndexReplacesTheSearchOfMergedPacksForALargeFile(t *testing.T) {
 		state, err := follower.repo.Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 		unfilteredKey := state.Packs[2].Key
+		follower.repo.DiscardCachedPacks(state.Packs)
 		follower.resetRecorder()
 
 		follower.updateRef("refs/tags/large", zeroID, large.id, large)
