@@ -53,7 +53,7 @@ func addNegationResolver(command *kong.Context) error {
 		if err := flag.Parse(scanner, reflect.ValueOf(&isNegated).Elem()); err != nil {
 			return nil, fmt.Errorf("%s: %w", variable, err)
 		}
-		if _, isAlsoSet := os.LookupEnv(flag.Envs[0]); isAlsoSet && flag.Target.Bool() == isNegated {
+		if _, isAlsoSet := os.LookupEnv(flag.Envs[0]); isAlsoSet && reflect.Indirect(flag.Target).Bool() == isNegated {
 			return nil, fmt.Errorf("%s contradicts %s", variable, flag.Envs[0])
 		}
 		return !isNegated, nil

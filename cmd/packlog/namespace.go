@@ -15,7 +15,10 @@ import (
 )
 
 type namespaceCommand struct {
-	Purge     namespacePurgeCommand     `cmd:"" help:"Delete every repository of a namespace, and remove their objects from the bucket."`
+	Show      namespaceShowCommand      `cmd:"" help:"Print the settings of a namespace."`
+	Set       namespaceSetCommand       `cmd:"" help:"Change the settings of a namespace."`
+	Usage     namespaceUsageCommand     `cmd:"" help:"Print the bytes that the repositories of a namespace use."`
+	Purge     namespacePurgeCommand     `cmd:"" help:"Delete every repository of a namespace, remove their objects from the bucket, and reset its settings."`
 	EraseLogs namespaceEraseLogsCommand `cmd:"" help:"Remove the actors, ref names, push options and commit IDs from the logs of a purged namespace."`
 }
 
@@ -46,6 +49,9 @@ func (c *namespacePurgeCommand) Run(ctx context.Context, output *console) error 
 	return c.runOnNames(ctx, output, func(ctx context.Context, purger offboard.Purger, names []reponame.Name) (namespaceResult, error) {
 		purger.AwaitsDelayedUploads = c.Wait
 		remainders, err := purger.PurgeNames(ctx, names)
+		if err == nil {
+			err = purger.ResetSettings(ctx, remainders)
+		}
 		result := namespaceResult{Remainders: remainders, IsFinal: new(c.Wait && len(remainders) == 0), successText: fmt.Sprintf("Purged %d names.\n", len(names))}
 		if !c.Wait {
 			result.successText += provisionalPurgeNotice
@@ -97,14 +103,15 @@ func (c *namespaceFlags) runOnNames(
 	}
 	defer bucket.Close()
 	purger := offboard.Purger{
-		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Namespace: namespace, Actor: c.Actor,
+		Store: bucket.Store, Admin: bucket.Admin, Maintainer: bucket.Maintainer, Settings: bucket.Namespaces, Namespace: namespace, Actor: c.Actor,
 		Concurrency: c.Concurrency, OnProgress: func(name reponame.Name, message string) { c.printProgress(output, name, message) },
 	}
 	names, err := purger.ListNames(ctx)
+	settings, settingsErr := bucket.Namespaces.LoadSettings(ctx, namespace) // ResetSettings reports that error, after the purge.
 	switch {
 	case err != nil:
 		return err
-	case len(names) == 0:
+	case len(names) == 0 && settingsErr == nil && settings.UpdatedAt.IsZero():
 		return withExitCode(exitcode.NotFound, fmt.Errorf("namespace %s has never had a repository", purger.Namespace))
 	case !c.Yes:
 		return withExitCode(exitcode.Usage, fmt.Errorf("this command on the %d names of %s cannot be undone, and needs --yes", len(names), purger.Namespace))

@@ -55,7 +55,7 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 	}
 	for _, step := range []func(*kong.Context) error{
 		(*kong.Context).Reset, addConfigResolver, addNegationResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,
-		checkListFlags, applyTokenPrecedence, applyPrunePrecedence, ignoreServerLimits, splitPatternVariables, checkSelectorFlags,
+		checkListFlags, applyTokenPrecedence, applyPrunePrecedence, ignoreServerLimits, ignoreServerSettings, splitPatternVariables, checkSelectorFlags,
 	} {
 		if err := step(parsed); err != nil {
 			return nil, err

@@ -145,6 +145,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, remo
 			Merger:         running.Merger,
 			Queues:         running.Queues,
 			Remotes:        remotes,
+			Namespaces:     api.NamespaceOptions{Directory: running.Namespaces, Meter: running.Meter, AllowedHosts: c.AllowedRemoteHost, Clock: running.Clock},
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,

@@ -28,8 +28,9 @@ type credentials struct {
 }
 
 // loadRevocations also makes every credential expire by the store's clock.
-func (c *credentials) loadRevocations(ctx context.Context, running *instance) (err error) {
-	if c.revocations, err = auth.LoadRevocations(ctx, running.Store, running.Clock); err != nil {
+func (c *credentials) loadRevocations(ctx context.Context, running *instance) error {
+	c.revocations = running.Revocations
+	if err := c.revocations.LoadList(ctx); err != nil {
 		return err
 	}
 	c.authenticator.SetClock(c.revocations.ReadTime)

@@ -46,7 +46,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, end
 	memory, storeLimiter := c.applyMemoryLimit(), objstore.NewLimiter()
 	running := &instance{logger: logger, budget: c.newBudget(memory, storeLimiter), metrics: metrics.New(getVersion())}
 	options := c.buildNodeOptions(running, memory)
-	options.Webhooks = &webhook.Options{Endpoint: endpoint, OnAttempt: running.metrics.AddWebhooks()}
+	options.Webhooks = &webhook.Options{Endpoint: endpoint, TenantClient: webhook.NewTenantClient(c.AllowedRemoteHost), OnAttempt: running.metrics.AddWebhooks()}
 	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor, Limiter: storeLimiter}
 	err := c.addClonePackOptions(ctx, &options, &storeOptions)
 	if err != nil {
@@ -71,6 +71,7 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 		Logger:                 running.logger,
 		Compaction:             c.Compaction,
 		AllowsShortExpiry:      c.AllowShortPeriods,
+		EnforcesSettings:       true,
 		AdvertisementCacheSize: int64(c.AdvertisementCacheSize),
 		Objects:                odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory, SpoolDirectory: c.SpoolDirectory},
 		Logs: repolog.Options{

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/base64"
 	"errors"
 	"fmt"
 
@@ -14,14 +12,16 @@ import (
 )
 
 type webhookFlags struct {
-	WebhookURL        string `name:"webhook-url" placeholder:"URL" and:"webhook" help:"Post the events of every repository to this URL."`
-	WebhookSecretFile string `type:"path" placeholder:"FILE" and:"webhook" help:"Secrets that sign webhooks, one per line. 'packlog webhook secret' prints one."`
+	WebhookURL        string `name:"webhook-url" placeholder:"URL" help:"Post the events of every repository to this URL."`
+	WebhookSecretFile string `type:"path" placeholder:"FILE" help:"Secrets that sign webhooks, one per line. 'packlog webhook secret' prints one."`
 }
 
 // loadWebhookEndpoint returns nil if webhooks are off.
 func (f *webhookFlags) loadWebhookEndpoint() (*webhook.Endpoint, error) {
 	if f.WebhookURL == "" {
 		return nil, nil
+	} else if f.WebhookSecretFile == "" {
+		return nil, errors.New("--webhook-url and --webhook-secret-file must be used together")
 	}
 	secrets, err := textfile.Read(f.WebhookSecretFile)
 	if err != nil { // The path is omitted, since it may be the secret itself.
@@ -48,9 +48,7 @@ func (*webhookSecretCommand) Help() string {
 }
 
 func (c *webhookSecretCommand) Run(_ context.Context, output *console) error {
-	var key [32]byte
-	_, _ = rand.Read(key[:]) // It never fails.
-	secret := "whsec_" + base64.StdEncoding.EncodeToString(key[:])
+	secret := webhook.NewSecret()
 	return c.printResult(output, map[string]string{"secret": secret}, "%s\n", secret)
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/mergequeue"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/tenant"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -45,6 +46,8 @@ type Options struct {
 	AdvertisementCacheSize int64
 	// AllowsShortExpiry is that of repoadmin.Service.
 	AllowsShortExpiry bool
+	// EnforcesSettings applies the settings of namespaces to writes. A command, whose user has access to the bucket, is exempt.
+	EnforcesSettings bool
 
 	Objects      odb.CacheOptions
 	Logs         repolog.Options
@@ -73,6 +76,11 @@ type Node struct {
 	Admin          *repoadmin.Service
 	Merger         *merge.Service
 	Queues         *mergequeue.Service
+	Revocations    *auth.Revocations
+	Namespaces     *tenant.Directory
+	Meter          tenant.Meter
+	// gate is nil without Options.EnforcesSettings.
+	gate *tenant.Gate
 	// Webhooks is nil without Options.Webhooks.
 	Webhooks *webhook.Service
 	// clonePacks is nil without packfile URIs.
@@ -96,11 +104,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n.Objects = objects
 	n.CompactsInBackground.Store(options.Compaction)
-	if webhooks := options.Webhooks; webhooks != nil {
-		webhooks.Clock, webhooks.Logger = n.Clock, logger
-		n.Webhooks = webhook.NewService(store, *webhooks)
-		options.Maintenance.Deliverer = n.Webhooks
-	}
+	n.connectNamespaces(&options, logger)
 	n.Logs = n.newLogClient(options.Logs, logger)
 	objects.GetLink().GetRoundTrip = func() time.Duration { return n.Logs.GetLatency().Read }
 	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
@@ -114,9 +118,8 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
 	options.Ingest.Clock, options.Ingest.WriteRates = n.Clock, writelimit.NewRateLimiter(store, n.Clock, logger)
-	revocations := auth.NewRevocations(store, n.Clock)
 	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.RefLease) (bool, error) {
-		return n.Merger.MergeForHolder(ctx, repo, reservation, revocations.CheckMergeCredential)
+		return n.Merger.MergeForHolder(ctx, repo, reservation, n.Revocations.CheckMergeCredential)
 	}
 	options.Ingest.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
 		return n.Merger.FenceWithdrawnSources(ctx, repo, state, updates)
@@ -134,10 +137,27 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Merger = merge.NewService(store, n.Clock, n.Repositories.Open, n.Ingester)
 	n.Queues = mergequeue.NewService(mergequeue.Options{
 		Store: store, Clock: n.Clock, Logger: logger, Budget: options.Maintenance.Budget, OpenRepository: n.Repositories.Open,
-		Ingester: n.Ingester, Merger: n.Merger, CheckCredential: revocations.CheckMergeCredential, ErrRevoked: auth.ErrUnauthenticated,
+		Ingester: n.Ingester, Merger: n.Merger, CheckCredential: n.Revocations.CheckMergeCredential, ErrRevoked: auth.ErrUnauthenticated,
 		IsShortLived: options.Logs.IsShortLived, DrawJitter: options.DrawQueueJitter,
 	})
 	return n, nil
+}
+
+// connectNamespaces creates the services that read the settings of namespaces, and adds them to the options of the lower layers.
+func (n *Node) connectNamespaces(options *Options, logger *slog.Logger) {
+	openRepository := func(name reponame.Name) *repository.Repository { return n.Repositories.Open(name) }
+	n.Revocations = auth.NewRevocations(n.Store, n.Clock)
+	n.Namespaces = tenant.NewDirectory(n.Store, n.Revocations.GetCache(), n.Clock)
+	n.Meter = tenant.Meter{Store: n.Store, OpenRepository: openRepository}
+	if options.EnforcesSettings {
+		n.gate = tenant.NewGate(n.Namespaces, n.Meter, options.Maintenance.Budget, logger)
+		options.Repositories.Gate = n.gate
+	}
+	if webhooks := options.Webhooks; webhooks != nil {
+		webhooks.Clock, webhooks.Logger, webhooks.Settings, webhooks.OpenRepository = n.Clock, logger, n.Namespaces, openRepository
+		n.Webhooks = webhook.NewService(n.Store, *webhooks)
+		options.Maintenance.Deliverer = n.Webhooks
+	}
 }
 
 func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repolog.Client {
@@ -153,7 +173,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 		}
 		n.Queues.ObserveWonSlot(name, record, state)
 		if n.Webhooks != nil {
-			n.Webhooks.ObserveWonSlot(n.Repositories.Open, name, record)
+			n.Webhooks.ObserveWonSlot(name, record)
 		}
 		if onSlotWon != nil {
 			onSlotWon(name, record, state)
@@ -189,6 +209,9 @@ func (n *Node) Close() {
 		n.clonePacks.Close()
 	}
 	n.Queues.Close()
+	if n.gate != nil {
+		n.gate.Close()
+	}
 	n.Maintainer.Close()
 	n.Logs.Close()
 	if n.Webhooks != nil {

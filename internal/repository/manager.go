@@ -38,6 +38,8 @@ type Options struct {
 	FinishRename func(context.Context, Rename) error
 	// OnUnreadableInheritedPack, unless nil, receives each lost or damaged pack that a request finds in the inherited cache of a fork. It must not block.
 	OnUnreadableInheritedPack func(fork reponame.Name, packKey string)
+	// Gate, unless nil, may refuse the writes of clients.
+	Gate commit.Gate
 }
 
 // Manager gives concurrent requests for a repository the same Log, so that
@@ -117,8 +119,10 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 
 func (m *Manager) newRepository(name reponame.Name) *Repository {
 	log := m.logs.Open(name)
+	committer := commit.NewCommitter(log, m.logs.Open)
+	committer.SetGate(name, m.options.Gate)
 	return &Repository{
-		Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
+		Name: name, Log: log, Committer: committer,
 		Account:     StateAccount{name: name, log: log, evictExcessStates: m.evictExcessStates},
 		NameHistory: NameHistory{name: name, log: log},
 		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges, pushes: pushQueue{semaphore: make(chan struct{}, 1)}},

@@ -63,11 +63,11 @@ func (c *apiClient) withToken(token string) *apiClient {
 	return &other
 }
 
-// sendRequest takes "METHOD /path", where the path is "/revocations" or continues "/repositories".
+// sendRequest takes "METHOD /path", where the path is "/revocations", starts with "/namespaces/" or continues "/repositories".
 func (c *apiClient) sendRequest(request, body string, headers ...string) httpResponse {
 	c.t.Helper()
 	method, path, _ := strings.Cut(request, " ")
-	if path != "/revocations" {
+	if path != "/revocations" && !strings.HasPrefix(path, "/namespaces/") {
 		path = "/repositories" + path
 	}
 	target := c.baseURL + path

@@ -8,7 +8,7 @@ import (
 
 // deliverAfterFailure posts the events that the failed collection may not have reached. They need only the log.
 func (c *collection) deliverAfterFailure(ctx context.Context) {
-	if c.Policy.DryRun || c.Deliverer == nil || !c.Deliverer.HasEndpoint() {
+	if c.Policy.DryRun || c.Deliverer == nil || !c.Deliverer.SendsEvents(ctx, c.Repository.Name) {
 		return
 	}
 	c.LogFailure(ctx, "delivery failed", c.Repository.Name, panicguard.Wrap(func() error {

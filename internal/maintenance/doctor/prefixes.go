@@ -15,7 +15,7 @@ import (
 var checkedPrefixes = []string{
 	keys.DerivedRoot, keys.DueRoot, keys.RelatedLogsRoot, keys.HeadsRoot, keys.HintsRoot, keys.LFSRoot, keys.LinksRoot, keys.LocationRoot, keys.LogRoot, keys.LostRoot,
 	keys.PacksRoot, keys.PeriodsRoot, keys.PurgesRoot, keys.RatesRoot, keys.RestoreRoot, keys.RevocationsRoot, path.Dir(keys.WebhookSubscriptionKey) + "/",
-	keys.SweepsRoot, keys.UploadsRoot, keys.WebhooksRoot,
+	keys.SettingsRoot, keys.SweepsRoot, keys.UploadsRoot, keys.UsageRoot, keys.WebhooksRoot,
 }
 
 // checkPrefixes finds a policy that allows only some prefixes. It writes nothing, since running instances read those keys.

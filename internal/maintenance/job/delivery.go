@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // Deliverer sends the events of the logs to a receiver outside the bucket.
 type Deliverer interface {
-	// HasEndpoint reports whether this process sends events. Otherwise CatchUp only finds out whether any are undelivered.
-	HasEndpoint() bool
+	// SendsEvents reports whether this process sends the events of name. Otherwise CatchUp only finds out whether any are undelivered.
+	SendsEvents(ctx context.Context, name reponame.Name) bool
 	// CatchUp sends the undelivered events of repo through head, and reports whether none is left.
 	CatchUp(ctx context.Context, repo *repository.Repository, head uint64) (isComplete bool, _ error)
 }

@@ -66,6 +66,9 @@ func (e *executor) executePlan(ctx context.Context) error {
 	if err := e.deleteKeys(ctx, e.links.obsoleteKeys); err != nil {
 		return err
 	}
+	if err := e.deleteUsage(ctx); err != nil {
+		return err
+	}
 	return collection.ReplaceLocation(ctx, e.store, e.location)
 }
 

@@ -40,6 +40,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 		// No slot after the observed one and up to verifiedSlot conflicts with the operation.
 		verifiedSlot uint64
 	)
+	defer w.releaseGate()
 	for {
 		// 1. Validate. A crash here, or in steps 2 and 3, leaves nothing that can apply.
 		if !isValidated {
@@ -140,16 +141,19 @@ func (w *Write) CommitOperation(ctx context.Context, operation repostate.Operati
 	})
 }
 
-// checkRequest rejects what the log cannot: a slot that does not exist, and a name that the store does not list.
+// checkRequest rejects what the log cannot: a slot that does not exist, a name that the store does not list, and what the Gate refuses.
 func (w *Write) checkRequest(ctx context.Context, operation *repostate.Operation) (repostate.Verdict, error) {
 	if _, err := w.log.Reader.ReadRecentHead(ctx); err != nil { // The upload needs it too.
 		return repostate.Verdict{}, err
 	}
 	verdict, err := w.CheckStatedSlot(ctx)
 	if err == nil && verdict.IsAccepted() && (operation.Push != nil || operation.Create != nil) {
-		return w.log.CheckNameIsListed(ctx)
+		verdict, err = w.log.CheckNameIsListed(ctx)
 	}
-	return verdict, err
+	if err != nil || !verdict.IsAccepted() {
+		return verdict, err
+	}
+	return w.passGate(ctx, operation)
 }
 
 // verifyPreconditions accepts if nothing that operation depends on changed after afterSlot and up to state.

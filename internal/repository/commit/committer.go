@@ -16,6 +16,9 @@ import (
 // Committer holds what the writes of one process to one repository share. It is safe for concurrent use.
 type Committer struct {
 	log *repolog.Log
+	// gate is nil unless SetGate has set it and name.
+	gate Gate
+	name reponame.Name
 	// openLog opens the log of a former name.
 	openLog func(reponame.Name) *repolog.Log
 	// requests indexes the slots by the IDs of their accepted requests, as the log applies them.
@@ -67,12 +70,18 @@ type Write struct {
 	request   Request
 	// order is nil until a late write needs it.
 	order *slotOrder
+	// releaseAdmission is nil unless the Gate has seen the write.
+	releaseAdmission func(mayHaveApplied bool)
 }
 
-// StartWrite sends no store request. ctx must end with the request.
+// StartWrite waits for no store request. ctx must end with the request.
 func (c *Committer) StartWrite(ctx context.Context, request Request) *Write {
 	request.Precondition = c.BindPrecondition(ctx, request.Precondition)
-	return &Write{committer: c, log: c.log, request: request}
+	write := &Write{committer: c, log: c.log, request: request}
+	if write.isGated() {
+		c.gate.Prefetch(c.name)
+	}
+	return write
 }
 
 // ReadState returns a fresh state, whose slot is not before the first head of the request.

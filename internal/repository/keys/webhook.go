@@ -16,16 +16,39 @@ const (
 	WebhookClockKey = "subscriptions/webhook-clock"
 )
 
-// GetReceiptKey returns the key of the receipt for firstSlot through lastSlot.
-func GetReceiptKey(repository reponame.Name, firstSlot, lastSlot uint64) string {
-	return fmt.Sprintf("%s%010x-%010x", GetPrefix(WebhooksRoot, repository), firstSlot, lastSlot)
+// ReceiptStream separates the receipts of the two receivers of a repository's events.
+type ReceiptStream string
+
+// The values begin the last segment of a receipt's key.
+const (
+	FleetReceipts     ReceiptStream = ""
+	NamespaceReceipts ReceiptStream = "namespace-"
+)
+
+// GetPrefix returns a prefix of the receipts of repository in s.
+func (s ReceiptStream) GetPrefix(repository reponame.Name) string {
+	return GetPrefix(WebhooksRoot, repository) + string(s)
 }
 
-// ParseReceiptKey returns the slots of a result of GetReceiptKey.
+// GetKey returns the key of the receipt for firstSlot through lastSlot.
+func (s ReceiptStream) GetKey(repository reponame.Name, firstSlot, lastSlot uint64) string {
+	return fmt.Sprintf("%s%010x-%010x", s.GetPrefix(repository), firstSlot, lastSlot)
+}
+
+// GetReceiptKey is FleetReceipts.GetKey.
+func GetReceiptKey(repository reponame.Name, firstSlot, lastSlot uint64) string {
+	return FleetReceipts.GetKey(repository, firstSlot, lastSlot)
+}
+
+// ParseReceiptKey returns the slots of a receipt in either stream.
 func ParseReceiptKey(key string) (firstSlot, lastSlot uint64, ok bool) {
 	repository, name, _ := splitKey(key)
-	firstDigits, lastDigits, _ := strings.Cut(name, "-")
+	stream := FleetReceipts
+	if strings.HasPrefix(name, string(NamespaceReceipts)) {
+		stream = NamespaceReceipts
+	}
+	firstDigits, lastDigits, _ := strings.Cut(name[len(stream):], "-")
 	firstSlot, _ = parseNumber(firstDigits)
 	lastSlot, _ = parseNumber(lastDigits)
-	return firstSlot, lastSlot, firstSlot <= lastSlot && key == GetReceiptKey(reponame.Name(repository), firstSlot, lastSlot)
+	return firstSlot, lastSlot, firstSlot <= lastSlot && key == stream.GetKey(reponame.Name(repository), firstSlot, lastSlot)
 }

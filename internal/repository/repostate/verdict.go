@@ -33,7 +33,7 @@ const (
 	Unverified
 	// Duplicate means that a copy of the request has a verdict. ChangedSlot is the result of State.FindRequest.
 	Duplicate
-	// Restricted means that a limit of the requester's credential forbids the operation.
+	// Restricted means that a limit of the requester's credential, or a setting of the namespace, forbids the operation.
 	Restricted
 	verdictCodeCount
 )

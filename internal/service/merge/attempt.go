@@ -77,7 +77,7 @@ func (c *queuedCall) restoreSources(ctx context.Context, failure error) error {
 // recordFailure handles the error of a batch of the call's own request alone.
 func (c *queuedCall) recordFailure(err error) {
 	refusal := getRefusal(err)
-	if refusal.Code != repostate.Invalid && refusal.Code != repostate.NotFound || !c.own.Refusal.IsAccepted() {
+	if !slices.Contains([]repostate.VerdictCode{repostate.Invalid, repostate.NotFound, repostate.Restricted}, refusal.Code) || !c.own.Refusal.IsAccepted() {
 		c.failure = err
 		return
 	}

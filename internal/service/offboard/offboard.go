@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 // Purger purges one namespace. Every field but AwaitsDelayedUploads is required.
@@ -21,6 +22,7 @@ type Purger struct {
 	Store       objstore.Store
 	Admin       *repoadmin.Service
 	Maintainer  *maintenance.Maintainer
+	Settings    *tenant.Directory
 	Namespace   string
 	Actor       string
 	Concurrency int

@@ -45,6 +45,7 @@ type Options struct {
 	Merger        *merge.Service
 	Queues        *mergequeue.Service
 	Remotes       *remotesync.Service
+	Namespaces    NamespaceOptions
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
 	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().
@@ -142,7 +143,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 }
 
 func (h *Handler) refuseUnknownRoute(response http.ResponseWriter, request *http.Request) {
-	methods := slices.DeleteFunc([]string{http.MethodGet, http.MethodPost, http.MethodPatch, http.MethodDelete}, func(method string) bool {
+	methods := slices.DeleteFunc([]string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}, func(method string) bool {
 		_, pattern := h.mux.Handler(&http.Request{Method: method, URL: request.URL})
 		return pattern == fallbackPattern
 	})

@@ -782,6 +782,54 @@ paths:
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /namespaces/{namespace}:
+    parameters: [{ $ref: "#/components/parameters/namespace" }]
+    get:
+      operationId: getNamespace
+      summary: Show the settings of a namespace
+      description: Requires scope read on NAMESPACE/*. Only scope admin gets webhook_secret. A namespace that was never set has the defaults.
+      responses:
+        "200": { $ref: "#/components/responses/Namespace" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putNamespace
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      summary: Replace the settings of a namespace
+      description: |
+        Requires scope admin on every repository. An omitted field gets its default, except that webhook_secret is kept, or else generated.
+        Every instance applies the settings within 10 seconds. A write that they refuse gets status 403 and the code restricted.
+        A copy of one of the last 64 keyed requests changes nothing, and gets the current settings.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Namespace" }
+      responses:
+        "200": { $ref: "#/components/responses/Namespace" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /namespaces/{namespace}/usage:
+    parameters: [{ $ref: "#/components/parameters/namespace" }]
+    get:
+      operationId: getNamespaceUsage
+      summary: Measure the storage of a namespace
+      description: Requires scope read on NAMESPACE/*. It reads only the repositories that changed since the last measurement, and a repeated call continues an interrupted one.
+      responses:
+        "200":
+          description: The usage after every confirmed write.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [bytes, repositories]
+                properties:
+                  bytes: { type: integer, format: int64, description: "Live packs and Git LFS objects, each counted once however many forks in the namespace have it." }
+                  repositories: { type: integer }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
   /revocations:
     post:
       operationId: createRevocation
@@ -861,6 +909,9 @@ components:
               name: { $ref: "#/components/schemas/RepositoryName" }
 
   responses:
+    Namespace:
+      description: The settings.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Namespace" } } }
     Repository:
       description: The repository.
       content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
@@ -968,6 +1019,15 @@ components:
         renamed_from: { $ref: "#/components/schemas/RepositoryName" }
         rename_target: { $ref: "#/components/schemas/RepositoryName" }
 
+    Namespace:
+      type: object
+      additionalProperties: false
+      properties:
+        name: { type: string }
+        read_only: { type: boolean, default: false }
+        max_bytes: { type: integer, format: int64, minimum: 0, default: 0, description: "The quota, or 0 for none." }
+        webhook_url: { type: string, default: "", description: Receives the events of the namespace. Its host must be an --allowed-remote-host. }
+        webhook_secret: { type: string, description: "Signs those messages. During a rotation, two secrets are separated by a space." }
     Ref:
       type: object
       additionalProperties: false

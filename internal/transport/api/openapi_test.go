@@ -26,7 +26,7 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	var described, served []string
 	for path, item := range description.Paths.Map() {
 		for method, operation := range item.Operations() {
-			writesToLog := method != http.MethodGet && path != "/revocations" && path != repositoryPath+"/push"
+			writesToLog := method != http.MethodGet && path != "/revocations" && path != repositoryPath+"/push" && path != namespacePath
 			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
 			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
 			hasSlot := operation.Parameters.GetByInAndName(openapi3.ParameterInQuery, observedSlotParameter) != nil

@@ -23,6 +23,9 @@ type route struct {
 
 var routes = []route{
 	{http.MethodPost, "/revocations", auth.ScopeNone, createRevocation, ""},
+	{http.MethodGet, namespacePath, auth.ScopeNone, getNamespace, ""},
+	{http.MethodPut, namespacePath, auth.ScopeNone, putNamespace, ""},
+	{http.MethodGet, namespacePath + "/usage", auth.ScopeNone, getNamespaceUsage, ""},
 	{http.MethodGet, "/repositories", auth.ScopeNone, listRepositories, "prefix limit cursor"},
 	{http.MethodPost, "/repositories", auth.ScopeNone, createRepository, ""},
 	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository, ""},

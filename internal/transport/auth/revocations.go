@@ -31,9 +31,17 @@ func NewRevocations(store objstore.Store, clock *objstore.Clock) *Revocations {
 // LoadRevocations reads the current list from store.
 func LoadRevocations(ctx context.Context, store objstore.Store, clock *objstore.Clock) (*Revocations, error) {
 	revocations := NewRevocations(store, clock)
-	_, err := revocations.cache.LoadRecentList(ctx)
-	return revocations, err
+	return revocations, revocations.LoadList(ctx)
 }
+
+// LoadList reads the list unless a recent one is cached.
+func (r *Revocations) LoadList(ctx context.Context) error {
+	_, err := r.cache.LoadRecentList(ctx)
+	return err
+}
+
+// GetCache returns the cached list, which also distributes the settings of namespaces.
+func (r *Revocations) GetCache() *revocation.Cache { return r.cache }
 
 // ReadTime returns the time by which credentials expire. If that differs from the system's, it also
 // starts any read that is due: a refused credential causes no other request that could correct a wrong sample.

@@ -84,6 +84,9 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 		answer := &result.Objects[index]
 		answer.pointer = requested
 		needsTransfer, err := h.checkObject(state, batch.Operation, requested, request.Grant.Limits)
+		if err == nil && needsTransfer && batch.Operation == OperationUpload {
+			err = checkNamespace(request, requested.Size)
+		}
 		if err != nil {
 			answer.Error = &objectError{}
 			answer.Error.Code, answer.Error.Message = httperror.Describe(err)

@@ -121,7 +121,7 @@ func (h *Handler) storeAndRegister(request Request, write *commit.Write, state *
 		state = cmp.Or(minState, state)
 		operation = newRegistration(request, state, oid, content.Size())
 		operation.SetObservedSlot(write.GetObservedSlot())
-		if err := checkVerdict(state.EvaluateOperation(&operation)); err != nil {
+		if err := cmp.Or(checkVerdict(state.EvaluateOperation(&operation)), checkNamespace(request, content.Size())); err != nil {
 			return commit.Upload{}, err
 		}
 		return commit.Upload{Operation: operation}, h.putObject(request, state.Slot, operation.AddLFSObjects.Objects[0].GetStoreKey(), content)
@@ -165,6 +165,8 @@ func createRepositoryIfAbsent(request Request, write *commit.Write, state *repos
 func checkVerdict(verdict repostate.Verdict) error {
 	if verdict.IsAccepted() {
 		return nil
+	} else if verdict.Code == repostate.Restricted {
+		return httperror.Errorf(http.StatusForbidden, "%s", verdict.Message)
 	}
 	return httperror.Errorf(http.StatusConflict, "%s", verdict.Message)
 }

@@ -13,13 +13,9 @@ import (
 )
 
 const (
-	// catchUpConcurrency bounds the slots that all calls of CatchUp read and post at once.
-	catchUpConcurrency = 64
-	maxBatchSize       = 2048
+	maxBatchSize = 2048
 	// maxCatchUpTime ends a call before the next sweep begins the same work.
 	maxCatchUpTime = 10 * time.Minute
-	// maxCatchUpBytes bounds the memory of all calls, except for one slot that needs more by itself.
-	maxCatchUpBytes = 32 << 20
 	// memoryPerSlotByte covers a decoded slot, its events and its message.
 	memoryPerSlotByte = 16
 	// sampleSize is the number of earlier messages that must fail too before a call takes the receiver for unavailable.
@@ -38,48 +34,49 @@ const (
 	slotBeforeSubscription
 )
 
-// CatchUp posts the slots of repo through head that have no receipt, and reports whether none is left.
-func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head uint64) (isComplete bool, _ error) {
-	subscribedAt, err := s.loadSubscription(ctx)
+// catchUp reports whether every slot of repo through head has a receipt, after it has stored those that need no message or, if postsMessages, delivered the others.
+func (r *receiver) catchUp(ctx context.Context, repo *repository.Repository, head uint64, postsMessages bool) (isComplete bool, _ error) {
+	subscribedAt, err := r.loadSubscription(ctx)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	delivered, err := loadReceipts(ctx, s.store, repo)
+	delivered, err := loadReceipts(ctx, r.store, repo, r.stream)
 	if err != nil {
 		return false, err
 	}
-	run := catchUp{Service: s, repo: repo, head: head, subscribedAt: subscribedAt, delivered: delivered, isSampled: map[uint64]bool{}}
+	run := catchUpRun{receiver: r, postsMessages: postsMessages, repo: repo, head: head, subscribedAt: subscribedAt, delivered: delivered, isSampled: map[uint64]bool{}}
 	deadline := time.Now().Add(maxCatchUpTime)
 	for batch := range delivered.listMissingBatches(head, maxBatchSize) {
 		if !run.deliverBatch(ctx, batch) || time.Now().After(deadline) {
 			break
 		}
-		if err := delivered.storeRanges(ctx, s.store); err != nil {
+		if err := delivered.storeRanges(ctx, r.store); err != nil {
 			return false, err
 		}
 	}
-	err = delivered.storeRanges(ctx, s.store)
+	err = delivered.storeRanges(ctx, r.store)
 	for range delivered.listMissingBatches(head, 1) {
 		return false, err
 	}
 	return true, err
 }
 
-// catchUp is one call of CatchUp.
-type catchUp struct {
-	*Service
-	repo         *repository.Repository
-	head         uint64
-	subscribedAt time.Time
-	delivered    *receipts
-	isSampled    map[uint64]bool
+// catchUpRun is one call of catchUp.
+type catchUpRun struct {
+	*receiver
+	postsMessages bool
+	repo          *repository.Repository
+	head          uint64
+	subscribedAt  time.Time
+	delivered     *receipts
+	isSampled     map[uint64]bool
 }
 
 // deliverBatch reports whether earlier slots are worth an attempt. Messages that always fail block no other: if all of
 // slots fail as for an unavailable receiver, a random sample of the earlier ones shows whether it is.
-func (c catchUp) deliverBatch(ctx context.Context, slots []uint64) (shouldContinue bool) {
+func (c catchUpRun) deliverBatch(ctx context.Context, slots []uint64) (shouldContinue bool) {
 	endSlot := slots[len(slots)-1]
 	counts, err := c.deliverSlots(ctx, slices.DeleteFunc(slots, func(slot uint64) bool { return c.isSampled[slot] }))
 	switch {
@@ -87,7 +84,7 @@ func (c catchUp) deliverBatch(ctx context.Context, slots []uint64) (shouldContin
 		return false
 	case counts[slotUndelivered] == 0 || counts[slotDelivered] > 0:
 		return true
-	case !c.HasEndpoint() || c.timeouts.isBackingOff():
+	case !c.postsMessages || c.timeouts.isBackingOff():
 		return false
 	}
 	sample := c.delivered.sampleMissingSlots(endSlot, sampleSize)
@@ -99,13 +96,13 @@ func (c catchUp) deliverBatch(ctx context.Context, slots []uint64) (shouldContin
 }
 
 // deliverSlots takes slots newest first, and counts their outcomes. It counts slotBeforeSubscription only if no earlier slot needs a delivery.
-func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutcome]int, error) {
+func (c catchUpRun) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutcome]int, error) {
 	infos, err := listSlots(ctx, c.store, c.repo.Name, slots)
 	if err != nil {
 		return nil, err
 	}
 	outcomes, err := parallel.Map(ctx, c.catchUpPool, slots, func(ctx context.Context, slot uint64) (slotOutcome, error) {
-		byteCount := min(memoryPerSlotByte*infos[slot].Size, maxCatchUpBytes)
+		byteCount := min(memoryPerSlotByte*infos[slot].Size, c.limits.catchUpBytes)
 		if err := c.catchUpMemory.Acquire(ctx, byteCount); err != nil {
 			return slotUndelivered, err
 		}
@@ -128,7 +125,7 @@ func (c catchUp) deliverSlots(ctx context.Context, slots []uint64) (map[slotOutc
 
 // precedesSubscription holds only if it does by both of the writer's clocks, since the store's may have been behind.
 // A LatestTime in the future comes from a fast system clock, unless the subscription is in the future too.
-func (c catchUp) precedesSubscription(record *repostate.SlotRecord) bool {
+func (c catchUpRun) precedesSubscription(record *repostate.SlotRecord) bool {
 	now := c.options.Clock.ReadTime()
 	if now.Before(c.subscribedAt) {
 		now = c.options.Clock.ReadLatestTime()
@@ -136,7 +133,7 @@ func (c catchUp) precedesSubscription(record *repostate.SlotRecord) bool {
 	return record.GetLatestTime(now.Add(2 * objstore.MaxClockSkew)).Before(c.subscribedAt)
 }
 
-func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
+func (c catchUpRun) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	record, err := c.repo.Log.History.ReadRecord(ctx, slot)
 	if err == nil {
 		err = c.repo.Log.Verdicts.AwaitFinalSlot(ctx, slot, record.Stamp)
@@ -152,7 +149,7 @@ func (c catchUp) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	switch {
 	case posted == nil:
 		return slotWithoutEvents
-	case !c.HasEndpoint():
+	case !c.postsMessages:
 		return slotUndelivered
 	case c.timeouts.isBackingOff():
 		c.startProbe(slot, posted)

@@ -45,7 +45,7 @@ func TestWaitForAConnectionDoesNotCountTowardTheTimeout(t *testing.T) {
 		defer service.Close()
 		var requests sync.WaitGroup
 		for range 3 * maxConnectionCount {
-			requests.Go(func() { assert.NoError(t, service.postMessage(t.Context(), &message{writtenAt: time.Now()})) })
+			requests.Go(func() { assert.NoError(t, service.fleet.postMessage(t.Context(), &message{writtenAt: time.Now()})) })
 		}
 		requests.Wait()
 	})
@@ -81,12 +81,12 @@ func TestRetryAfterATimeoutTakesNoOtherIdleConnection(t *testing.T) {
 		defer service.Close()
 		var requests sync.WaitGroup
 		for range connectionCount {
-			requests.Go(func() { assert.NoError(t, service.postMessage(t.Context(), &message{})) })
+			requests.Go(func() { assert.NoError(t, service.fleet.postMessage(t.Context(), &message{})) })
 		}
 		requests.Wait()
 		dialer.droppedCount.Store(connectionCount)
 		startedAt := time.Now()
-		assert.True(t, service.postWithRetries(&message{}))
+		assert.True(t, service.fleet.postWithRetries(&message{}))
 		assert.Less(t, time.Since(startedAt), requestTimeout+time.Second)
 	})
 }

@@ -21,20 +21,21 @@ type slotRange struct{ first, last uint64 }
 // object, so any number of instances add to the set without a conflict. The range from slot 1 is the delivery cursor.
 type receipts struct {
 	name   reponame.Name
+	stream keys.ReceiptStream
 	ranges []slotRange
 	// storedKeys holds, sorted, the keys that are known to exist.
 	storedKeys []string
 }
 
 // loadReceipts omits the slots of a receipt that the store has lost. Later slots may have their numbers.
-func loadReceipts(ctx context.Context, store objstore.Store, repo *repository.Repository) (*receipts, error) {
-	loaded := &receipts{name: repo.Name}
+func loadReceipts(ctx context.Context, store objstore.Store, repo *repository.Repository, stream keys.ReceiptStream) (*receipts, error) {
+	loaded := &receipts{name: repo.Name, stream: stream}
 	var stored []storedReceipt
-	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.WebhooksRoot, repo.Name)}) {
+	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: stream.GetPrefix(repo.Name)}) {
 		if err != nil {
 			return nil, err
 		}
-		if first, last, ok := keys.ParseReceiptKey(info.Key); ok {
+		if first, last, ok := keys.ParseReceiptKey(info.Key); ok && info.Key == stream.GetKey(repo.Name, first, last) {
 			stored, loaded.storedKeys = append(stored, storedReceipt{slotRange{first, last}, info.ModifiedAt}), append(loaded.storedKeys, info.Key)
 		}
 	}
@@ -110,7 +111,7 @@ func (r *receipts) storeRanges(ctx context.Context, store objstore.Store) error 
 	r.joinRanges()
 	var currentKeys []string
 	for _, present := range r.ranges {
-		currentKeys = append(currentKeys, keys.GetReceiptKey(r.name, present.first, present.last))
+		currentKeys = append(currentKeys, r.stream.GetKey(r.name, present.first, present.last))
 	}
 	putReceipt := func(ctx context.Context, key string) error { return store.Put(ctx, key, objstore.NewBody(nil)) }
 	if err := parallel.ForEach(ctx, parallel.NewPool(16), subtractSorted(currentKeys, r.storedKeys), putReceipt); err != nil {

@@ -1,4 +1,4 @@
-// Package webhook posts the events of every slot to one receiver, unordered and at least once.
+// Package webhook posts the events of every slot to the receivers of the fleet and of the slot's namespace, unordered and at least once.
 //
 // The instance that writes a slot posts it at once, and then stores a receipt. Maintenance calls CatchUp for every
 // repository that was written, which posts the slots without a receipt, and repeats that until none is left.
@@ -8,8 +8,9 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
-	"os"
+	"net/http"
 	"sync"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 // closeTimeout bounds the time for which Close lets deliveries finish.
@@ -28,54 +30,66 @@ const closeTimeout = 2 * time.Second
 
 // Options configures a Service.
 type Options struct {
-	// Endpoint is nil in a process that only finds out whether events are undelivered.
-	Endpoint *Endpoint
+	// Endpoint is the fleet's receiver, and TenantClient posts to those of namespaces. Each is nil in a process that only finds out whether events are undelivered.
+	Endpoint     *Endpoint
+	TenantClient *http.Client
+	// Settings and OpenRepository are required.
+	Settings       *tenant.Directory
+	OpenRepository func(reponame.Name) *repository.Repository
 	// Clock follows the store's clock. Nil selects the system clock.
 	Clock  *objstore.Clock
 	Logger *slog.Logger
-	// OnAttempt, if set, receives the age of the slot and the result of each request.
+	// OnAttempt, if set, receives the age of the slot and the result of each request to Endpoint.
 	OnAttempt func(slotAge time.Duration, err error)
 }
 
 // Service delivers the webhooks of one process. It is safe for concurrent use.
 type Service struct {
-	store    objstore.Store
-	options  Options
-	timeouts *timeoutTracker
-	// connections has a permit for each connection of the Endpoint, whose timeout would include the wait for one.
-	connections   *semaphore.Weighted
-	catchUpMemory *semaphore.Weighted
-	failureLog    rate.Sometimes
-	catchUpPool   parallel.Pool
-	promptMemory  *semaphore.Weighted
-	// The prompt deliveries of the repositories with a recent timeout share timedOutConnections, and get no reservedMemory.
-	timedOutConnections, reservedMemory *semaphore.Weighted
+	store                        objstore.Store
+	options                      Options
+	fleet                        *receiver
+	failureLog, tenantFailureLog rate.Sometimes
+	// A namespace borrows from failingTenantMemory after a failed attempt, and otherwise from healthyTenantMemory.
+	healthyTenantMemory, failingTenantMemory *semaphore.Weighted
 
 	// Close cancels waitContext, which ends the delays of tasks, and later taskContext, which ends their requests.
 	waitContext, taskContext context.Context
 	cancelWaits, cancelTasks context.CancelFunc
 	tasks                    sync.WaitGroup
-	// mutex orders additions to tasks before Close, and guards unstored.
-	mutex    sync.Mutex
-	unstored map[reponame.Name]*receipts
+	// mutex orders additions to tasks before Close, and guards tenants, which holds the receivers that are in use.
+	mutex   sync.Mutex
+	tenants map[string]*receiver
 }
 
 // NewService starts no goroutine. The caller closes the result.
 func NewService(store objstore.Store, options Options) *Service {
 	options.Clock, options.Logger = cmp.Or(options.Clock, new(objstore.Clock)), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		store: store, options: options, failureLog: rate.Sometimes{Interval: time.Minute}, unstored: map[reponame.Name]*receipts{},
-		catchUpPool: parallel.NewPool(catchUpConcurrency), promptMemory: semaphore.NewWeighted(maxPromptBytes),
-		connections: semaphore.NewWeighted(maxConnectionCount), catchUpMemory: semaphore.NewWeighted(maxCatchUpBytes),
-		timeouts: newTimeoutTracker(), timedOutConnections: semaphore.NewWeighted(maxConnectionCount / 2), reservedMemory: semaphore.NewWeighted(reservedPromptBytes),
+		store: store, options: options, failureLog: rate.Sometimes{Interval: time.Minute}, tenantFailureLog: rate.Sometimes{Interval: time.Minute},
+		healthyTenantMemory: semaphore.NewWeighted(sharedTenantBytes), failingTenantMemory: semaphore.NewWeighted(sharedTenantBytes), tenants: map[string]*receiver{},
 	}
+	s.fleet = s.newReceiver("")
 	s.taskContext, s.cancelTasks = context.WithCancel(admission.WithPriority(trace.WithCause(context.Background(), trace.CauseWebhook), admission.Low))
 	s.waitContext, s.cancelWaits = context.WithCancel(s.taskContext)
 	return s
 }
 
-// HasEndpoint reports whether s posts messages.
-func (s *Service) HasEndpoint() bool { return s.options.Endpoint != nil }
+// SendsEvents reports whether s posts the events of name.
+func (s *Service) SendsEvents(ctx context.Context, name reponame.Name) bool {
+	if s.options.Endpoint != nil || s.options.TenantClient == nil {
+		return s.options.Endpoint != nil
+	}
+	settings, err := s.options.Settings.LoadSettings(ctx, name.GetNamespace())
+	return err != nil || settings.Webhook.URL != "" // CatchUp reports the error.
+}
+
+// CatchUp delivers the slots of repo through head that have no receipt, and reports whether none is left.
+// It waits only for the fleet's receiver, so a later call reports the deliveries to that of the namespace.
+func (s *Service) CatchUp(ctx context.Context, repo *repository.Repository, head uint64) (isComplete bool, _ error) {
+	isTenantComplete, tenantErr := s.checkTenantEvents(ctx, repo, head)
+	isComplete, err := s.fleet.catchUp(ctx, repo, head, s.options.Endpoint != nil)
+	return isComplete && isTenantComplete, errors.Join(err, tenantErr)
+}
 
 // Close gives the requests in flight closeTimeout to end, and stores their receipts.
 func (s *Service) Close() {
@@ -85,29 +99,4 @@ func (s *Service) Close() {
 	defer s.cancelTasks()
 	defer time.AfterFunc(closeTimeout, s.cancelTasks).Stop()
 	s.tasks.Wait()
-}
-
-func (s *Service) postMessage(ctx context.Context, posted *message) error {
-	if err := s.connections.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	err := s.options.Endpoint.postMessage(ctx, posted, s.options.Clock.ReadTime())
-	s.connections.Release(1)
-	switch {
-	case err == nil:
-		s.timeouts.recordSuccess(posted.repository)
-	case ctx.Err() != nil:
-		return err
-	case os.IsTimeout(err):
-		s.timeouts.recordTimeout(posted.repository)
-		// A gateway may have dropped every connection without a reset. Each retry would then wait for another of them.
-		s.options.Endpoint.client.CloseIdleConnections()
-	}
-	if err != nil {
-		s.failureLog.Do(func() { s.options.Logger.Warn("webhook delivery failed, and will be repeated", "error", err) })
-	}
-	if s.options.OnAttempt != nil {
-		s.options.OnAttempt(s.options.Clock.ReadTime().Sub(posted.writtenAt), err)
-	}
-	return err
 }

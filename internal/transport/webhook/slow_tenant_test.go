@@ -72,7 +72,7 @@ func TestBusyRepositoryWhoseMessagesTimeOutDelaysNoOther(t *testing.T) {
 		record, err := server.Open(project).Log.History.ReadRecord(t.Context(), 1)
 		require.NoError(t, err)
 		for range 3000 { // More than fit the memory, at 10 a second.
-			server.Node.Webhooks.ObserveWonSlot(server.Open, project, record)
+			server.Node.Webhooks.ObserveWonSlot(project, record)
 			time.Sleep(100 * time.Millisecond)
 		}
 		server.Push(answeredRepository, "main", maintenancetest.Commit{}, maintenancetest.NewCommit("main"))

@@ -22,13 +22,13 @@ const clockTolerance = objstore.MaxClockSkew + 5*time.Second
 
 // Subscribe makes every later event of the bucket need a delivery, unless s has no Endpoint. It keeps an earlier subscription.
 func (s *Service) Subscribe(ctx context.Context) error {
-	if !s.HasEndpoint() {
+	if s.options.Endpoint == nil {
 		return nil
 	}
-	if _, err := s.loadSubscription(ctx); !errors.Is(err, objstore.ErrNotFound) {
+	if _, err := s.loadFleetSubscription(ctx); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	start := cmp.Or(s.options.Clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance)
+	start := getSubscriptionStart(s.options.Clock)
 	skew := s.options.Clock.GetSkew()
 	err := s.store.Create(ctx, keys.WebhookSubscriptionKey, encodeTimes(start))
 	if errors.Is(err, objstore.ErrExists) {
@@ -39,14 +39,31 @@ func (s *Service) Subscribe(ctx context.Context) error {
 	return objstore.PutShared(ctx, s.store, keys.WebhookClockKey, objstore.NewBody(encodeTimes(start, start.Add(skew))))
 }
 
+// getSubscriptionStart returns a time that precedes the timestamp of every later slot.
+func getSubscriptionStart(clock *objstore.Clock) time.Time {
+	return cmp.Or(clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance)
+}
+
 // Unsubscribe abandons the events that are not yet delivered.
 func Unsubscribe(ctx context.Context, store objstore.Store) error {
 	return store.Delete(ctx, keys.WebhookClockKey, keys.WebhookSubscriptionKey)
 }
 
-// loadSubscription returns objstore.ErrNotFound if there is none. A start that is in the future by both clocks shows that the
+// loadSubscription returns the time from which r must get events, or objstore.ErrNotFound if it must get none.
+func (r *receiver) loadSubscription(ctx context.Context) (start time.Time, _ error) {
+	if r.namespace == "" {
+		return r.loadFleetSubscription(ctx)
+	}
+	settings, err := r.options.Settings.LoadSettings(ctx, r.namespace)
+	if err == nil && settings.Webhook.URL == "" {
+		err = objstore.ErrNotFound
+	}
+	return settings.Webhook.Since, err
+}
+
+// loadFleetSubscription returns objstore.ErrNotFound if there is none. A start that is in the future by both clocks shows that the
 // store's was ahead, so the subscriber's own time replaces it. See journal/bugs/slow-store-clock-skips-webhooks.md.
-func (s *Service) loadSubscription(ctx context.Context) (start time.Time, _ error) {
+func (s *Service) loadFleetSubscription(ctx context.Context) (start time.Time, _ error) {
 	if err := readTimes(ctx, s.store, keys.WebhookSubscriptionKey, &start); err != nil || !start.After(time.Now()) || !start.After(s.options.Clock.ReadTime()) {
 		return start, err
 	}

@@ -89,13 +89,21 @@ func (c *Cache) AddEntryOnce(ctx context.Context, requestID uint64, target Targe
 	if err != nil {
 		return entry, err
 	}
-	for range 2 { // The first refresh may have been sent before the write.
+	_ = c.awaitLaterRefresh(ctx) // If it fails, the entry still applies within MaxAge.
+	return entry, nil
+}
+
+// awaitLaterRefresh waits for a refresh that starts after the call.
+func (c *Cache) awaitLaterRefresh(ctx context.Context) (err error) {
+	for range 2 { // The first refresh may have been sent earlier.
 		select {
-		case <-c.startRefresh(): // If it fails, the entry still applies within MaxAge.
+		case result := <-c.startRefresh():
+			err = result.Err
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	return entry, nil
+	return err
 }
 
 func (c *Cache) storeEntry(ctx context.Context, requestID uint64, target Target, entry Entry) (Entry, error) {

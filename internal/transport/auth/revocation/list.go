@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 const (
@@ -69,6 +71,10 @@ type List struct {
 	Entries  entrySet `json:"targets"`
 	// Receipts holds the entry of each recent request with an idempotency key. Release 0.4.0 drops the field.
 	Receipts map[uint64]receipt `json:"receipts,omitempty"`
+
+	// SettingsIndex is set in a stored revision, and Settings, which is the content that it names, in an exported list.
+	SettingsIndex tenant.Index               `json:"settings_index,omitempty"`
+	Settings      tenant.SettingsByNamespace `json:"settings,omitempty"`
 
 	// lostEntries is from revisions that the store no longer has.
 	lostEntries entrySet

@@ -33,22 +33,23 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 // addEntryOnce is AddEntry, unless a request with requestID, which may be 0, has added an entry within receiptLifetime. It
 // returns the entry of the first. A copy stores a revision too, because the one that it has read may not be confirmed yet.
 func addEntryOnce(ctx context.Context, store objstore.Store, requestID uint64, target Target, entry Entry) (first Entry, _ error) {
-	err := storeRevision(ctx, store, formatVersion, func(next *List) {
+	err := storeRevision(ctx, store, formatVersion, func(next *List) error {
 		maps.DeleteFunc(next.Receipts, func(_ uint64, earlier receipt) bool { return earlier.hasExpiredBefore(entry) })
 		if stored, isCopy := next.Receipts[requestID]; isCopy {
 			first = stored.Entry
-			return
+			return nil
 		}
 		if first, next.Entries = entry, next.Entries.withEntry(target, entry); requestID != 0 {
 			next.Receipts[requestID] = newReceipt(entry)
 		}
+		return nil
 	})
 	return first, err
 }
 
 // storeRevision stores the result of update. A writer that loses the race for a revision builds on the winner's, so no entry is lost.
 // Its format version is minVersion, or that of the newest revision if that is later.
-func storeRevision(ctx context.Context, store objstore.Store, minVersion int, update func(next *List)) error {
+func storeRevision(ctx context.Context, store objstore.Store, minVersion int, update func(next *List) error) error {
 	for {
 		startedAt := time.Now()
 		newest, err := readList(ctx, store)
@@ -57,7 +58,10 @@ func storeRevision(ctx context.Context, store objstore.Store, minVersion int, up
 		}
 		next := List{Version: max(minVersion, newest.Version), Revision: newest.Revision + 1, Entries: newest.mergeCopies(), Receipts: map[uint64]receipt{}}
 		maps.Copy(next.Receipts, newest.Receipts)
-		update(&next)
+		next.SettingsIndex = newest.getSettingsIndex()
+		if err := update(&next); err != nil {
+			return err
+		}
 		data, err := encodeList(next)
 		if err != nil {
 			return err

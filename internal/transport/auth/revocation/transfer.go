@@ -6,19 +6,24 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
-// ExportList returns every entry that store holds, or nothing if it has none. Backups keep the result.
+// ExportList returns every entry that store holds and the settings of its namespaces, or nothing if it has none. Backups keep the result.
 func ExportList(ctx context.Context, store objstore.Store) ([]byte, error) {
 	list, err := readList(ctx, store)
-	entries := list.mergeCopies()
-	if err != nil || len(entries) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return encodeList(List{Version: cmp.Or(list.Version, formatVersion), Entries: entries})
+	settings, err := tenant.ExportSettings(ctx, store, list.getSettingsIndex())
+	entries := list.mergeCopies()
+	if err != nil || len(entries)+len(settings) == 0 {
+		return nil, err
+	}
+	return encodeList(List{Version: cmp.Or(list.Version, formatVersion), Entries: entries, Settings: settings})
 }
 
-// ImportList adds to store the entries in a result of ExportList that it neither covers nor has replaced.
+// ImportList adds to store the entries in a result of ExportList that it neither covers nor has replaced, and the later settings.
 // It does not raise the format version, so the release that wrote a bucket can serve its restore.
 func ImportList(ctx context.Context, store objstore.Store, exported []byte) error {
 	if len(exported) == 0 {
@@ -28,8 +33,17 @@ func ImportList(ctx context.Context, store objstore.Store, exported []byte) erro
 	if err != nil {
 		return fmt.Errorf("decode the exported revocation list: %w", err)
 	}
+	updateIndex := func(ctx context.Context, update func(tenant.Index) (tenant.Index, error)) error {
+		return updateSettingsIndex(ctx, store, update)
+	}
+	if err := tenant.ImportSettings(ctx, store, updateIndex, imported.Settings); err != nil {
+		return err
+	}
 	if stored, err := readList(ctx, store); err != nil || len(stored.Entries.selectUncovered(imported.Entries)) == 0 {
 		return err
 	}
-	return storeRevision(ctx, store, imported.Version, func(next *List) { next.Entries = next.Entries.mergeWith(imported.Entries) })
+	return storeRevision(ctx, store, imported.Version, func(next *List) error {
+		next.Entries = next.Entries.mergeWith(imported.Entries)
+		return nil
+	})
 }

@@ -1,0 +1,3 @@
+package tenant
+
+var GetShard = getShard
