@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -67,7 +68,10 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 		Objects:      odb.CacheOptions{IdleTimeout: idleTimeout},
 		Logs:         i.getLogOptions(random),
 		Repositories: repository.Options{IdleTimeout: idleTimeout + 1},
-		Maintenance:  maintenance.Options{ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount), Attachments: s.scenario.attachments},
+		Maintenance: maintenance.Options{
+			ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(s.scenario.segmentObjectCount), Attachments: s.scenario.attachments,
+			Cohorts: job.CohortPolicy{UnsealedPackCount: 1, PackCount: 3, ResealDelay: 4},
+		},
 		DrawQueueJitter: func(limit time.Duration) time.Duration {
 			return time.Duration(i.newRandom("takeover").Int64N(int64(limit)))
 		},

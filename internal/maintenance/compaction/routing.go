@@ -37,11 +37,14 @@ type routingJob struct {
 	state *repostate.State
 }
 
-// runRoutingJob covers the new packs of a backlog or else merges runs, if that is due and unclaimed. The two may run on different instances at once.
+// runRoutingJob covers the new packs of a backlog, seals old ones or merges runs, if that is due and unclaimed. The three may run on different instances at once.
 func (c *Compactor) runRoutingJob(ctx context.Context, repo *repository.Repository, state *repostate.State) (hasRun bool, err error) {
 	j := routingJob{Compactor: c, repo: repo, state: state}
 	if listUncoveredPacks(state, c.queues.MaxSize) != nil {
 		hasRun, err = c.getNamedClaim(repo.Name, "cover packs").runIfAcquired(ctx, j.coverPacks)
+	}
+	if !hasRun && err == nil && (listUncoveredCohorts(state) != nil || planCohort(state, c.Cohorts) != nil) {
+		hasRun, err = c.getNamedClaim(repo.Name, "seal packs").runIfAcquired(ctx, j.updateCohorts)
 	}
 	if !hasRun && err == nil && planRunMerge(state.RoutingRuns) != nil {
 		return c.getNamedClaim(repo.Name, "merge runs").runIfAcquired(ctx, j.mergeRuns)
@@ -140,11 +143,7 @@ func (j *routingJob) mergeRuns(ctx context.Context) error {
 	}
 	defer memory.Release()
 	for runs := planRunMerge(j.state.RoutingRuns); runs != nil && err == nil; runs = planRunMerge(j.state.RoutingRuns) {
-		var inputs []repostate.RunInput
-		var objectCount uint32
-		for _, run := range runs {
-			inputs, objectCount = append(inputs, repostate.RunInput{RunID: run.ID, Offset: objectCount}), objectCount+run.ObjectCount
-		}
+		inputs, objectCount := listRunInputs(runs)
 		blocks := j.repo.OpenObjects(j.state).NewBlockReader()
 		blocks.SetExpectedBytes(job.SumSizes(runs.ListParts()))
 		err = j.addRun(ctx, inputs, objectCount, routing.RunMerge{Reader: blocks, Inputs: runs})
@@ -153,6 +152,14 @@ func (j *routingJob) mergeRuns(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// listRunInputs returns the inputs and the size of the run that replaces runs.
+func listRunInputs(runs repostate.RoutingRuns) (inputs []repostate.RunInput, objectCount uint32) {
+	for _, run := range runs {
+		inputs, objectCount = append(inputs, repostate.RunInput{RunID: run.ID, Offset: objectCount}), objectCount+run.ObjectCount
+	}
+	return inputs, objectCount
 }
 
 // addRun stores the parts of a run and commits it. The uploads of the repository, or else the guard marker, lead a sweep to what a crash orphans.

@@ -126,7 +126,7 @@ func (c *recoveredCopy) recoverWithInterruption(options recovery.Options) (damag
 	require.Equal(c.t, expectedNames, listDamagedNames(finished))
 	for _, name := range c.listNames() {
 		if !slices.Contains(expectedNames, name) {
-			files, err := protection.ListFiles(c.t.Context(), c.store, c.Sync(name))
+			files, err := protection.ListFiles(c.t.Context(), c.store, c.SyncExpanded(name))
 			require.NoError(c.t, err)
 			maps.Copy(c.wasProtected, protection.NewKeySet(files))
 		}

@@ -111,7 +111,7 @@ func TestRecoveryKeepsEverythingBesideARoutingIndex(t *testing.T) {
 	recoverRandomCopies(t, listSeeds(15), slices.Concat(version4Actions, slices.Repeat([]string{"route"}, 6)), (*recoveredCopy).reportThenDiscard)
 }
 
-// routeBacklog pushes enough branches for a run, and covers them.
+// routeBacklog pushes enough branches for a run, and covers them. In every second step, it also seals them.
 func (h *randomHistory) routeBacklog(name reponame.Name, label string, step int) {
 	for index := range 8 {
 		h.pushRecordedBranch(name, fmt.Sprint(label, "-", index))
@@ -121,4 +121,8 @@ func (h *randomHistory) routeBacklog(name reponame.Name, label string, step int)
 	defer maintainer.Close()
 	require.NoError(h.t, maintainer.UpdateRoutingIndex(h.t.Context(), name))
 	require.NotEmpty(h.t, h.Sync(name).RoutingRuns)
+	if step%2 == 0 {
+		h.recordKeys(step)
+		h.SealPacks(name)
+	}
 }

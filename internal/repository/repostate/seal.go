@@ -22,7 +22,7 @@ type Seal struct {
 
 // Unseal dissolves the live or pinned cohort of Packs, if there is one. It is valid in every Status.
 type Unseal struct {
-	// Packs holds the members, so that a reader of a collapsed state needs no other slot.
+	// Packs holds the expanded members, so that a reader of a collapsed state needs no other slot.
 	Packs []*Pack `cbor:"1,keyasint"`
 }
 
@@ -113,21 +113,30 @@ func (*Unseal) evaluateOperation(*State, *Operation) Verdict { return Verdict{} 
 
 func (u *Unseal) apply(state draftState, _ *Operation) {
 	digest, members := computeCohortDigest(u.Packs), CohortMembers{}
+	// A restored cohort may also be pinned as it was before the deletion, with other values in its members.
+	matches := func(sealed *Pack) bool {
+		return sealed.Cohort.Digest == digest && sealed.RestoredAt == u.Packs[0].RestoredAt
+	}
 	for _, placeholder := range state.ListCollapsedCohorts() {
-		if placeholder.Cohort.Digest == digest {
+		if matches(placeholder) {
 			members[placeholder] = placeholder.UpdateMembers(u.Packs)
 		}
 	}
 	expanded := state.ExpandCohorts(members)
 	state.Packs, state.Retained, state.UnsealedSlot = expanded.Packs, expanded.Retained, state.Slot
-	state.dissolveCohorts(func(cohort *Cohort) bool { return cohort.Digest == digest })
+	state.releaseMembers(matches)
 }
 
-// dissolveCohorts turns the members of the expanded cohorts that match into ordinary packs.
+// dissolveCohorts is releaseMembers for whole cohorts.
 func (s draftState) dissolveCohorts(matches func(*Cohort) bool) {
+	s.releaseMembers(func(member *Pack) bool { return matches(member.Cohort) })
+}
+
+// releaseMembers turns the members that match into ordinary packs.
+func (s draftState) releaseMembers(matches func(member *Pack) bool) {
 	s.Packs, s.Retained = slices.Clone(s.Packs), slices.Clone(s.Retained)
 	dissolve := func(pack **Pack) {
-		if isMember(*pack) && matches((*pack).Cohort) {
+		if isMember(*pack) && matches(*pack) {
 			*pack = (*pack).withCohort(nil)
 		}
 	}
