@@ -27,8 +27,11 @@ func (s *View) LookupCommits(ctx context.Context, ids []object.ID) ([]Info, erro
 }
 
 // LocateOldCommits searches ids in the routing index alone. The later lookups of those that it finds then read no other index.
-func (s *View) LocateOldCommits(ctx context.Context, ids []object.ID) (isFound []bool, _ error) {
-	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]bool, error) { return reader.Locator.LocateOldCommits(ctx, ids) })
+// It does the same for likelyIDs, as far as the recent runs have them.
+func (s *View) LocateOldCommits(ctx context.Context, ids, likelyIDs []object.ID) (isFound []bool, _ error) {
+	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]bool, error) {
+		return reader.Locator.LocateOldCommits(ctx, ids, likelyIDs)
+	})
 }
 
 // ReadCommitsOfOnePack is ReadCommits for one commit, and for the ancestors that its pack holds.

@@ -71,7 +71,7 @@ func coverRandomPacks(f *odbtest.Fixture) {
 
 func checkOldCommits(f *odbtest.Fixture, view *odb.View) {
 	ids := append(slices.Clone(f.Commits), f.Format.HashObject(object.TypeCommit, nil))
-	isFound, err := view.LocateOldCommits(f.Context, ids)
+	isFound, err := view.LocateOldCommits(f.Context, ids, nil)
 	require.NoError(f.T, err)
 	require.False(f.T, isFound[len(f.Commits)])
 	view.GetReader().Locator.ExpectOldCommits()

@@ -19,15 +19,16 @@ const (
 // locateOldCommits searches the routing index first if wants may be a few old branches. That costs
 // a recent push that the upload index lacks a round trip, and saves an old one the table of every newer pack.
 func (f *fetch) locateOldCommits(ctx context.Context, wants []object.ID) error {
-	packs, ids := f.objects.GetReader().Packs, wants
+	packs := f.objects.GetReader().Packs
 	if !packs.HasCoveredPacks() || !packs.PrefersRecentPacks() || !f.repo.MayBeOldBranches(f.state, wants) {
 		return nil
 	}
+	var haves []object.ID
 	if len(f.request.firstHaves) <= maxRoutedHaveCount {
-		ids = slices.Concat(wants, f.request.firstHaves)
+		haves = f.request.firstHaves
 	}
-	isFound, err := f.objects.LocateOldCommits(ctx, ids)
-	f.hasOldWants = err == nil && !slices.Contains(isFound[:len(wants)], false)
+	isFound, err := f.objects.LocateOldCommits(ctx, wants, haves)
+	f.hasOldWants = err == nil && !slices.Contains(isFound, false)
 	return err
 }
 
@@ -65,11 +66,12 @@ func (s *source) expectOldCommits() {
 // findOldBase follows the only parents of id through covered packs, and returns the first have. It returns the zero ID if it finds none.
 func (f *fetch) findOldBase(ctx context.Context, id object.ID, isHave map[object.ID]bool) (object.ID, error) {
 	for commitCount, packCount := 0, 0; packCount < maxOldPackCount && commitCount < maxOldCommitCount; packCount++ {
-		isFound, err := f.objects.LocateOldCommits(ctx, []object.ID{id})
-		if err != nil || !isFound[0] && !isHave[id] {
+		if isHave[id] {
+			_, err := f.objects.LocateOldCommits(ctx, nil, []object.ID{id})
+			return id, err
+		}
+		if isFound, err := f.objects.LocateOldCommits(ctx, []object.ID{id}, nil); err != nil || !isFound[0] {
 			return object.ID{}, err
-		} else if isHave[id] {
-			return id, nil
 		}
 		chain, err := f.objects.ReadCommitsOfOnePack(ctx, id, maxOldCommitCount-commitCount)
 		if err != nil {

@@ -1,6 +1,8 @@
 package uploadpack_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,16 +15,24 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/routing"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // updateRoutingIndex covers the packs of more than minObjectCount objects, as if no merge took them.
 func (b *busyRepository) updateRoutingIndex(minObjectCount int) {
+	b.sealPacks(minObjectCount, job.CohortPolicy{})
+}
+
+// sealPacks is updateRoutingIndex with cohorts of policy.
+func (b *busyRepository) sealPacks(minObjectCount int, policy job.CohortPolicy) {
 	maintainer := maintenance.New(maintenance.Options{
-		Store: b.store, OpenRepository: b.writer.Repositories.Open, MemoryLimit: buildqueue.GetMemoryLimit(8 * int64(minObjectCount)),
+		Store: b.store, OpenRepository: b.writer.Repositories.Open, MemoryLimit: buildqueue.GetMemoryLimit(8 * int64(minObjectCount)), Cohorts: policy,
 	})
 	defer maintainer.Close()
 	require.NoError(b.t, maintainer.UpdateRoutingIndex(b.t.Context(), busyName))
@@ -72,6 +82,70 @@ func TestColdFetchOfAnOldBranchReadsNoOtherMergedPack(t *testing.T) {
 				assert.LessOrEqual(t, reads.RoundTrips, 5, "%s with %d unknown haves", name, len(haves))
 			}
 		}
+	})
+}
+
+// addRunOfOtherObjects adds an empty pack that claims objectCount objects, and a run with a file of its own.
+func (b *busyRepository) addRunOfOtherObjects(objectCount uint32) {
+	slot, entries := b.readState(b.writer).Slot, routing.NewEntryList(1)
+	result, err := b.writer.Repositories.Open(busyName).Log.Submit(b.t.Context(), repostate.Operation{
+		ValidatedAt: slot, Pack: &repostate.Pack{Size: 1, ObjectCount: objectCount}, Condemn: &repostate.Condemn{},
+	}, objstore.NewBody([]byte{byte(slot)}))
+	require.NoError(b.t, err)
+	entries.AddObject(1<<48-1, true)
+	var content bytes.Buffer
+	part, err := routing.WritePart(b.t.Context(), &content, entries, 0, 1)
+	require.NoError(b.t, err)
+	part.Base, part.Key = result.Slot, keys.GetPackKey(busyName, result.Slot, [sha256.Size]byte{})
+	require.NoError(b.t, b.store.Put(b.t.Context(), part.Key, objstore.NewBody(content.Bytes())))
+	b.submit(repostate.Operation{ReplaceRuns: &repostate.ReplaceRuns{
+		Inputs: []repostate.RunInput{{PackKey: result.Pack.Key}},
+		Run:    &repostate.RoutingRun{ID: result.Slot, ObjectCount: objectCount, Parts: []*repostate.Pack{part}},
+	}})
+}
+
+func TestColdFetchOfAnHourOldBranchReadsNoRunOfEarlierDays(t *testing.T) {
+	for _, runCount := range []int{3, 30} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBusyRepository(t, 1, packReadLatency)
+			for range runCount {
+				b.addRunOfOtherObjects(repostate.MaxRunObjectCount)
+			}
+			versions := b.pushOldBranch(8, storedpack.MaxFilteredObjects+1)
+			b.updateRoutingIndex(storedpack.MaxFilteredObjects)
+			require.NoError(t, b.writer.Repositories.Open(busyName).Log.Settle(t.Context()))
+
+			for _, haves := range [][]object.ID{nil, newUnknownHaves(256)} {
+				for _, base := range versions[:2] {
+					reads := measureFetch(t, fetchWithV2, b.startRecordedNode(), versions[6], base, haves...)
+
+					assert.LessOrEqual(t, reads.RoundTrips, 5)
+					assert.LessOrEqual(t, len(reads.Requests), 7)
+				}
+			}
+		})
+	}
+}
+
+func TestSealedBranchIsFetchedAndExtended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyRepository(t, manyPackCount, packReadLatency)
+		versions := b.pushOldBranch(manyPackCount, storedpack.MaxFilteredObjects+1)
+		b.sealPacks(storedpack.MaxFilteredObjects, job.CohortPolicy{UnsealedPackCount: 8, PackCount: 16})
+		require.NoError(t, b.writer.Repositories.Open(busyName).Log.Settle(t.Context()))
+		require.Greater(t, len(b.readState(b.writer).ListCollapsedCohorts()), 2)
+
+		for name, fetch := range map[string]fetchFunc{"v2": fetchWithV2, "stateless v0": fetchWithStatelessV0, "stateful v0": fetchWithStatefulV0} {
+			for _, haves := range [][]object.ID{nil, newUnknownHaves(255)} {
+				reads := measureFetch(t, fetch, b.startRecordedNode(), versions[6], versions[0], haves...)
+
+				assert.LessOrEqual(t, len(reads.Requests), 5, "%s with %d unknown haves", name, len(haves))
+			}
+		}
+		next, err := b.generated.NewAgent(1, "old").CreateCommit(versions[6])
+		require.NoError(t, err)
+		require.Equal(t, repostate.Verdict{}, b.tryPush(b.startRecordedNode().Node, next.GetRequest("refs/heads/old", versions[6].ID)).Verdict)
+		measureFetch(t, fetchWithV2, b.startRecordedNode(), next.Version, versions[1])
 	})
 }
 

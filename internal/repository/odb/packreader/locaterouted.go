@@ -46,13 +46,24 @@ func (l *Locator) searchCoveredTables(access *blockcache.Access, covered packlis
 	return resultErr
 }
 
+// recentObjectCount is the number of objects in the newest runs that a search reads first: a little over an hour of 1,000 pushes a second.
+const recentObjectCount = 1 << 27
+
 // locateCovered returns the lowest location of id in the packs that routing runs cover, and sets row to its row. If row is nil, it
-// compares only the prefix of id. The blocks of all runs load in one round.
-func (l *Locator) locateCovered(access *blockcache.Access, id *object.ID, row *storedpack.Row) (_ packlist.Location, resultErr error) {
+// compares only the prefix of id. The blocks of the recent runs load in one round, and those of all others in a second.
+func (l *Locator) locateCovered(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
+	return l.locateInRuns(access, id, row, false)
+}
+
+// locateInRuns is locateCovered, and omits the other runs if isRecentOnly.
+func (l *Locator) locateInRuns(access *blockcache.Access, id *object.ID, row *storedpack.Row, isRecentOnly bool) (_ packlist.Location, resultErr error) {
 	if !l.index.Packs.HasCoveredPacks() {
 		return packlist.NoLocation, nil
 	}
+	var searchedCount int64
 	for covered := range l.index.Packs.IterateCovered() {
+		isRecent := searchedCount < recentObjectCount
+		searchedCount += int64(covered.GetRun().ObjectCount)
 		at, err := l.locateInRun(access, covered, id, row)
 		switch isDeferred := errors.Is(err, blockcache.ErrDeferred); {
 		case resultErr == nil && (at != packlist.NoLocation || err != nil && !isDeferred):
@@ -60,7 +71,9 @@ func (l *Locator) locateCovered(access *blockcache.Access, id *object.ID, row *s
 		case at != packlist.NoLocation:
 			return packlist.NoLocation, resultErr
 		}
-		resultErr = cmp.Or(resultErr, err)
+		if resultErr = cmp.Or(resultErr, err); (resultErr != nil || isRecentOnly) && isRecent && searchedCount >= recentObjectCount {
+			break
+		}
 	}
 	return packlist.NoLocation, resultErr
 }
@@ -82,7 +95,9 @@ func (l *Locator) locateInRun(access *blockcache.Access, covered packlist.Covere
 }
 
 // LocateOldCommits records the locations that the routing index has for those of ids that are commits or tags. It skips the IDs that a filter matches.
-func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) (isFound []bool, _ error) {
+// It does the same for likelyIDs in the recent runs alone.
+func (l *Locator) LocateOldCommits(ctx context.Context, ids, likelyIDs []object.ID) (isFound []bool, _ error) {
+	requiredCount, ids := len(ids), slices.Concat(ids, likelyIDs)
 	commits, isFound := l.ForCommits(), make([]bool, len(ids))
 	var row storedpack.Row
 	var detached detachedPacks
@@ -90,7 +105,7 @@ func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) (isFoun
 		if len(l.index.Packs.ListFilterMatches(storedpack.GetKey(&ids[index]))) > 0 {
 			return nil
 		}
-		at, err := commits.locateCovered(access, &ids[index], nil)
+		at, err := commits.locateInRuns(access, &ids[index], nil, index >= requiredCount)
 		if at != packlist.NoLocation {
 			graphErr := l.requireSmallGraph(access, at)
 			if at, err = commits.locateCovered(access, &ids[index], &row); cmp.Or(err, graphErr) != nil {
@@ -102,7 +117,7 @@ func (l *Locator) LocateOldCommits(ctx context.Context, ids []object.ID) (isFoun
 		}
 		return detached.absorbError(err)
 	})
-	return isFound, cmp.Or(err, detached.getError())
+	return isFound[:requiredCount], cmp.Or(err, detached.getError())
 }
 
 // ExpectOldCommits makes later searches for commits read the routing index and then the segments, before the recent packs.
@@ -112,14 +127,18 @@ func (l *Locator) locateExpectedOldCommit(access *blockcache.Access, id *object.
 	if l.routingTable != routing.Commits || !l.expectsOldCommits.Load() {
 		return packlist.NoLocation, nil
 	}
-	if at, err := l.locateCovered(access, id, row); at != packlist.NoLocation || err != nil {
-		return at, err
-	}
 	segments := make([]int, l.index.Packs.CountOptimizedPacks())
 	for ordinal := range segments {
 		segments[ordinal] = ordinal
 	}
-	return l.locateAnyCopy(access, segments, id, row)
+	// Each segment costs about as many reads as each run, so the fewer of them come first.
+	if at, err := l.locateInRuns(access, id, row, len(segments) < len(l.index.Packs.GetRuns())); at != packlist.NoLocation || err != nil {
+		return at, err
+	}
+	if at, err := l.locateAnyCopy(access, segments, id, row); at != packlist.NoLocation || err != nil {
+		return at, err
+	}
+	return l.locateCovered(access, id, row)
 }
 
 // maxEarlyGraphBytes covers the commit graph of about 10,000 pushes.

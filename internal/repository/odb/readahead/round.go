@@ -69,6 +69,9 @@ func PlanRound(round *Round) []blockcache.Span {
 		if miss.Overlaps(stored.GetLookupSpan()) { // The interpolation search may end in an adjacent block.
 			neighbors = append(neighbors, miss.File.GetSpan(miss.Offset-blockcache.BlockSize, 3*blockcache.BlockSize))
 		}
+		if round.IsCovered != nil && round.IsCovered(stored.File.Tag) && miss.Overlaps(stored.GetPackSpan()) { // The other objects of its push follow an entry.
+			neighbors = append(neighbors, miss.File.GetSpan(miss.Offset, miss.Length+blockcache.BlockSize))
+		}
 		if section := getEnclosingSpan(round, stored, miss); !slices.Contains(sections, section) {
 			sections = append(sections, section)
 			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && round.IsQuiet {
