@@ -85,21 +85,8 @@ The walk does need those rows of the segment, since a commit's tree and parents 
 The index covers only a backlog, so it replaces none of [the four older paths](upload-index.md#what-was-deleted-and-what-stays): they serve live uploads and quiet repositories. The search by age still serves a fork, which inherits no run.
 
 - Segments are not covered. An absent ID costs a read of each, and the default branch adds at least 700 a day at the target.
-- Each state still has every pack, and each instance classifies them once per slot that it serves.
+- Each state still had every pack, until [cohorts](cohorts.md).
 - A merge of runs starts again after a crash or a `condemn`. The largest reads 25 GB.
 - A request that walks through `k` packs without locations starts again `k` times. One that needs over a billion of their objects fails.
 - `verify`, an exhaustive pruning and the repack after a rename read every pack, so they fail above two billion objects.
 - Collection may delete a replaced run at once. A request that still uses it then reads the tables of its packs.
-
-## Design of `seal`, which is not built
-
-The checkpoint holds about 200 bytes per live pack: 15-45 MB after 14 days at the target. A run already groups the packs, and gives each its position.
-
-1. A run of at least an hour's packs gets one more file, its *pack list*: the descriptors in the order of their offsets, in blocks, with the first offset and the first `AddedAt` of each block in the state.
-2. `seal` names the run and that file. It is accepted if all packs of the list are live, uncondemned and not inherited, and it removes them from `Packs`. The run then holds their count, bytes, lowest base and range of `AddedAt`.
-   From then on **the list is protected data:** `protection.ListFiles` reads it, and fails if it cannot. The routing parts stay a cache.
-3. A route into a sealed run reads one block of the list, and fails like one into a pack without locations. The new list of packs appends the descriptor.
-4. `unseal` carries the descriptors that a pruning, purge or repack has selected, and makes them live again with their old `AddedAt`. The run keeps a bitmap of its removed packs, and is dropped when that is full. Readers of the log need no file to apply either operation.
-5. A pin covers a sealed run by its range of `AddedAt`. A fork, rename, restore or reset copies the descriptor, so each must protect the list as it does a pack. `repair` and `recover` rebuild a lost list from the slots, or from the packs' own summaries.
-
-What makes it unsafe to hurry is that every loop over `State.Packs` then sees a subset. That field must first be renamed, so that the compiler finds each caller. Thirty runs and an hour of unsealed packs would take about 300 KB (computed).

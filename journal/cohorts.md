@@ -1,0 +1,60 @@
+# Taking old packs out of the checkpoint
+
+## Problem
+
+At 1,000 pushes a second, 14 days of retention leave 76,000 to 227,000 live packs, depending on where their merges end. Each was in every checkpoint and in the memory of every instance,
+and each slot cost an instance time for all of them. A lookup also read every [routing run](routing-index.md), of which there are then 30 or more.
+
+## Design
+
+`seal` groups up to 512 packs that are consecutive in one run into a *cohort*. [The manual](../docs/compaction.md#cohorts) has the rules.
+
+| Part | Choice | Instead of |
+|---|---|---|
+| The list of members | The `seal` operation in its slot, which is never deleted | A file of its own, as first designed. Collection, backups, both restores, `repair`, `recover`, purges and erasures would each have needed a rule for it. |
+| The entry in the state | A placeholder among the live packs, with the history and the route of the first member | A separate field. Pins, deletions, restores and merges of runs treat a placeholder as a pack. Code that forgets it fails to open it, where it would have silently missed 512 packs. |
+| Who sees what | Applying a `seal` only marks the members. The reader of a served log collapses them; maintenance and views expand them again. | Removing them in the state machine. Backups, `repair` and `recover` replay from the first slot, and so stay complete without a change. |
+| Inputs of an operation | The job submits `unseal` first. Nothing is sealed in the next 1,024 slots. | A bitmap of removed members. A partly pruned cohort is simply sealed again. |
+| An outdated `seal` | Is accepted without an effect | A rejection. A repair does not restore routing runs, and would then contradict the verdict. |
+| Forks and renames | Inherit the members | Inheriting placeholders, which would tie them to slots that a repair of the source may supersede |
+| Size | 512 packs, about 130 KB to read. The newest 768, which are 1-3 hours, stay unsealed. | |
+
+A view treats a placeholder as a pack without locations: a route into it restarts the operation on a list with its members.
+
+## Gains
+
+`BenchmarkSlotAfterDaysAtTheTarget` builds the state with the real planners, from packs and runs whose keys and summaries have their usual lengths. It has no refs and no segments.
+The time is that of applying one push and ordering the packs for a request: one run on a loaded machine.
+
+| Packs | Days | Checkpoint before; after, MB | Entries before; after | Time per slot before; after, ms | Allocated per slot before; after, KB |
+|---:|---:|---:|---:|---:|---:|
+| 5,500 a day | 1 | 1.4; 0.32 | 5,376; 777 | 0.48; 0.11 | 224; 38 |
+| | 14 | 20.7; **0.54** | 76,928; 1,300 | 4.6; 0.13 | 2,992; 97 |
+| 16,250 a day | 1 | 4.3; 0.32 | 16,128; 798 | 1.3; 0.09 | 721; 40 |
+| | 14 | 60.7; **0.59** | 227,456; 1,594 | 18.8; 0.25 | 9,598; 98 |
+
+A sealed checkpoint is the largest of its period, and its entries are those at the end. It still grows by 17-20 KB a day, mostly for the files of the runs.
+
+FETCHES
+
+## Checks
+
+[The model of collection](cohorts-model.py) gained seals and unseals. Its 858,519 states are safe. It loses data if collection does not expand the cohorts, if it takes them from a state before its fence,
+or if the log accepts a `condemn` with a sealed input: that pack stays, and nothing rescues what it refers to.
+
+`TestBothFormsOfCohortsEqualAStateWithoutSeals` applies random operations to a collapsed state, an expanded one and one that skips every seal. `TestSealedPacksSurviveRandomMaintenance` crosses cohorts with forks, renames, deletions,
+collection, purges, repairs, backups, both restores and `recover`, and passed 150 seeds. So did 750 seeds of the simulation, with 65 seals, and 12 layout schedules with stock git.
+
+## What failed
+
+- **An `unseal` first dissolved every cohort with its digest.** A restored cohort can also be pinned as it was before the deletion, and its members then got the wrong slot in a collapsed state. Only some of 120 crossed seeds showed it.
+- **Loading old packs lazily in the checkpoint,** like the blocks of the refs, was rejected on paper. Each of 150 loops over the live packs would have needed a context and an error.
+
+## What remains
+
+- **Segments are not sealed.** They follow the size of the default branch, not the retention period. The target adds about 700 a day, or 0.2 MB (computed), so its whole checkpoint passes 1 MB on the third day.
+  They would need runs of their own: a run lasts as long as its last live pack.
+- A fork, a rename and `restore --as` list every pack, and seal none of those.
+- Collection and pruning expand every cohort: 150-450 reads and 20-60 MB per run (computed). A backup, `repair` and `recover` apply each slot to all packs.
+- The loss of a slot with a `seal` makes its packs unreadable until `repair`. If an earlier slot is lost too, only a backup of one of them helps.
+- A lost run, a restore and a reset dissolve their cohorts. The checkpoint is large until the next load has covered and sealed them.
