@@ -73,6 +73,7 @@ func (f *fetch) findOldBase(ctx context.Context, id object.ID, isHave map[object
 		if isFound, err := f.objects.LocateOldCommits(ctx, []object.ID{id}, nil); err != nil || !isFound[0] {
 			return object.ID{}, err
 		}
+		f.objects.GetReader().Locator.ExpectAncestors(id)
 		chain, err := f.objects.ReadCommitsOfOnePack(ctx, id, maxOldCommitCount-commitCount)
 		if err != nil {
 			return object.ID{}, err

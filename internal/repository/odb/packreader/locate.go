@@ -44,6 +44,8 @@ type searchState struct {
 	routes routing.Reader
 	// expectsOldCommits is set by ExpectOldCommits.
 	expectsOldCommits atomic.Bool
+	// descendantOrdinal is set by ExpectAncestors.
+	descendantOrdinal atomic.Int64
 	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
 	commitLocations sync.Map
 	// nearestPacks maps an ordinal to its packlist.List.ListNearestPacks.

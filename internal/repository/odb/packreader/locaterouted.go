@@ -52,16 +52,39 @@ const recentObjectCount = 1 << 27
 // locateCovered returns the lowest location of id in the packs that routing runs cover, and sets row to its row. If row is nil, it
 // compares only the prefix of id. The blocks of the recent runs load in one round, and those of all others in a second.
 func (l *Locator) locateCovered(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
-	return l.locateInRuns(access, id, row, false)
+	return l.locateInRuns(access, id, row, runFilter{})
 }
 
-// locateInRuns is locateCovered, and omits the other runs if isRecentOnly.
-func (l *Locator) locateInRuns(access *blockcache.Access, id *object.ID, row *storedpack.Row, isRecentOnly bool) (_ packlist.Location, resultErr error) {
+// runFilter selects the runs of a search for any copy. The zero value selects all.
+type runFilter struct {
+	// firstOrdinal omits the runs that are newer than that of its pack.
+	firstOrdinal int
+	isRecentOnly bool
+}
+
+func (l *Locator) newRunFilter(isRecentOnly bool) runFilter {
+	return runFilter{int(l.descendantOrdinal.Load()), isRecentOnly}
+}
+
+// ExpectAncestors makes later searches for old commits start at the run in which LocateOldCommits has found descendant.
+func (l *Locator) ExpectAncestors(descendant object.ID) {
+	if at, isKnown := l.commitLocations.Load(descendant); isKnown {
+		if ordinal, _ := l.index.Packs.SplitLocation(at.(packlist.Location)); l.index.Packs.IsCovered(ordinal) {
+			l.descendantOrdinal.Store(int64(ordinal))
+		}
+	}
+}
+
+// locateInRuns is locateCovered for the runs of filter.
+func (l *Locator) locateInRuns(access *blockcache.Access, id *object.ID, row *storedpack.Row, filter runFilter) (_ packlist.Location, resultErr error) {
 	if !l.index.Packs.HasCoveredPacks() {
 		return packlist.NoLocation, nil
 	}
 	var searchedCount int64
 	for covered := range l.index.Packs.IterateCovered() {
+		if _, end := covered.GetOrdinals(); end <= filter.firstOrdinal {
+			continue
+		}
 		isRecent := searchedCount < recentObjectCount
 		searchedCount += int64(covered.GetRun().ObjectCount)
 		at, err := l.locateInRun(access, covered, id, row)
@@ -71,7 +94,7 @@ func (l *Locator) locateInRuns(access *blockcache.Access, id *object.ID, row *st
 		case at != packlist.NoLocation:
 			return packlist.NoLocation, resultErr
 		}
-		if resultErr = cmp.Or(resultErr, err); (resultErr != nil || isRecentOnly) && isRecent && searchedCount >= recentObjectCount {
+		if resultErr = cmp.Or(resultErr, err); (resultErr != nil || filter.isRecentOnly) && isRecent && searchedCount >= recentObjectCount {
 			break
 		}
 	}
@@ -105,10 +128,11 @@ func (l *Locator) LocateOldCommits(ctx context.Context, ids, likelyIDs []object.
 		if len(l.index.Packs.ListFilterMatches(storedpack.GetKey(&ids[index]))) > 0 {
 			return nil
 		}
-		at, err := commits.locateInRuns(access, &ids[index], nil, index >= requiredCount)
+		filter := l.newRunFilter(index >= requiredCount)
+		at, err := commits.locateInRuns(access, &ids[index], nil, filter)
 		if at != packlist.NoLocation {
 			graphErr := l.requireSmallGraph(access, at)
-			if at, err = commits.locateCovered(access, &ids[index], &row); cmp.Or(err, graphErr) != nil {
+			if at, err = commits.locateInRuns(access, &ids[index], &row, filter); cmp.Or(err, graphErr) != nil {
 				return detached.absorbError(cmp.Or(err, graphErr))
 			}
 		}
@@ -132,7 +156,7 @@ func (l *Locator) locateExpectedOldCommit(access *blockcache.Access, id *object.
 		segments[ordinal] = ordinal
 	}
 	// Each segment costs about as many reads as each run, so the fewer of them come first.
-	if at, err := l.locateInRuns(access, id, row, len(segments) < len(l.index.Packs.GetRuns())); at != packlist.NoLocation || err != nil {
+	if at, err := l.locateInRuns(access, id, row, l.newRunFilter(len(segments) < len(l.index.Packs.GetRuns()))); at != packlist.NoLocation || err != nil {
 		return at, err
 	}
 	if at, err := l.locateAnyCopy(access, segments, id, row); at != packlist.NoLocation || err != nil {
