@@ -35,8 +35,6 @@ The time is that of applying one push and ordering the packs for a request: one 
 
 A sealed checkpoint is the largest of its period, and its entries are those at the end. It still grows by 17-20 KB a day, mostly for the files of the runs.
 
-FETCHES
-
 ## Checks
 
 [The model of collection](cohorts-model.py) gained seals and unseals. Its 858,519 states are safe. It loses data if collection does not expand the cohorts, if it takes them from a state before its fence,

@@ -58,7 +58,7 @@ func listHintedPacks(state *repostate.State, kind keys.HintKind) []*repostate.Pa
 		return state.HeadHistory.Layers[0].Packs
 	}
 	for index, pack := range state.Packs {
-		if (index == 0 && pack.Slot == state.CreatedSlot || odb.IsOptimized(pack)) && !pack.Condemned && !state.IsInherited(pack) {
+		if (index == 0 && pack.Slot == state.CreatedSlot || odb.IsOptimized(pack)) && !pack.Condemned && !pack.IsCohort() && !state.IsInherited(pack) {
 			return []*repostate.Pack{pack}
 		}
 	}

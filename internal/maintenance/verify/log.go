@@ -128,7 +128,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 			detachedSlots = append(detachedSlots, record.Slot)
 		}
 		previous := c.state
-		c.state = previous.Apply(record)
+		c.state = previous.Apply(record).CollapseCohorts() // Each slot costs time for every entry of State.Packs.
 		c.trackDeletions(previous, record)
 		c.compareCheckpoints(checkpoints, len(detachedSlots) > 0)
 	}

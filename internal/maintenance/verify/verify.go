@@ -112,6 +112,9 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 // has released meanwhile: collection may have deleted what was missing.
 func (c *checker) checkCurrentContent(ctx context.Context) error {
 	for range maxContentAttempts {
+		if err := c.expandCohorts(ctx); err != nil {
+			return err
+		}
 		logProblemCount := len(c.report.Problems)
 		err := c.checkContent(ctx)
 		if err == nil && len(c.report.Problems) == logProblemCount {
@@ -120,6 +123,9 @@ func (c *checker) checkCurrentContent(ctx context.Context) error {
 		checked := c.listDependencies()
 		if isReplayed, replayErr := c.replayNewSlots(ctx, nil); replayErr != nil || !isReplayed {
 			return replayErr
+		}
+		if err := c.expandCohorts(ctx); err != nil {
+			return err
 		}
 		isReleased := c.findReleasedDependencies(checked)
 		if len(isReleased) == 0 {
@@ -131,6 +137,12 @@ func (c *checker) checkCurrentContent(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("maintenance deleted packs of %s during each of %d attempts to check them", c.name, maxContentAttempts)
+}
+
+func (c *checker) expandCohorts(ctx context.Context) error {
+	expanded, err := c.Objects.ExpandCohorts(ctx, c.state)
+	c.state = cmp.Or(expanded, c.state)
+	return err
 }
 
 func (c *checker) checkContent(ctx context.Context) error {

@@ -97,15 +97,15 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 	}
 	ordinals := f.locator.listNearestCandidates(storedpack.GetKey(&expectedID), stored.File.Tag)
 	// A match in a table that is in memory makes the other tables unnecessary.
-	parent, err = f.locator.locateAnyKey(access.NewProbe(), ordinals, &expectedID)
+	parent, err = f.locator.locateAnyKey(access.NewProbe(), ordinals, stored.File.Tag, &expectedID)
 	switch {
 	case !errors.Is(err, blockcache.ErrDeferred):
 	case stored.Filter != nil && f.commits.index.Packs.HasIndex(): // From upload to upload, each link would cost a round trip.
 		err = nil
 	case f.commits.index.Packs.IsCovered(stored.File.Tag): // A parent was pushed earlier, and the uncovered packs are newer.
-		parent, err = f.locator.locateAnyKey(access, nil, &expectedID)
+		parent, err = f.locator.locateAnyKey(access, nil, stored.File.Tag, &expectedID)
 	default:
-		parent, err = f.locator.locateAnyKey(access, ordinals, &expectedID)
+		parent, err = f.locator.locateAnyKey(access, ordinals, stored.File.Tag, &expectedID)
 	}
 	return parent, expectedID, err
 }

@@ -191,8 +191,8 @@ func (l *Locator) RequireLocation(access *blockcache.Access, id object.ID, row *
 func NewNotFoundError(id object.ID) error { return fmt.Errorf("%w: %s", ErrNotFound, id) }
 
 // locateAnyKey returns a location of an ID with the key of id in one of the
-// packs at ordinals or in a covered pack, or NoLocation. It searches on past the packs that are deferred.
-func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, id *object.ID) (_ packlist.Location, resultErr error) {
+// packs at ordinals or in a run shortly before the pack at childOrdinal, or NoLocation. It searches on past the packs that are deferred.
+func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, childOrdinal int, id *object.ID) (_ packlist.Location, resultErr error) {
 	for _, ordinal := range ordinals {
 		at, err := l.locateKeyInPack(access, ordinal, storedpack.GetKey(id))
 		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
@@ -200,7 +200,7 @@ func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, id *ob
 		}
 		resultErr = cmp.Or(resultErr, err)
 	}
-	if at, err := l.locateCovered(access, id, nil); at != packlist.NoLocation || resultErr == nil {
+	if at, err := l.locateInRuns(access, id, nil, runFilter{childOrdinal, true}); at != packlist.NoLocation || resultErr == nil {
 		return at, err
 	}
 	return packlist.NoLocation, resultErr

@@ -177,13 +177,13 @@ func (l *Locator) requireSmallGraph(access *blockcache.Access, at packlist.Locat
 	return access.Require(stored.GetGraphSpan())
 }
 
-// locateCoveredCommit is locateCovered on speculation. Few trees and blobs that a request needs are only in
+// locateCoveredCommit is locateCovered on speculation, in the recent runs. Few trees and blobs that a request needs are only in
 // covered packs, and each would cost a read per run, so it finds nothing unless l is a result of ForCommits.
 func (l *Locator) locateCoveredCommit(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
 	if l.routingTable != routing.Commits {
 		return packlist.NoLocation, nil
 	}
-	return l.locateCovered(access, id, row)
+	return l.locateInRuns(access, id, row, l.newRunFilter(true))
 }
 
 // minKeysPerChunk is the number of keys of a batch for each chunk of a table, from which whole chunks save most of its requests.
