@@ -35,6 +35,7 @@ type serveCommand struct {
 	packfileURIFlags `group:"Packfile URIs"`
 	webhookFlags     `group:"Webhooks"`
 	remoteFlags      `group:"Remotes"`
+	admissionFlags   `group:"Admission"`
 	cacheFlags       `group:"Caches"`
 	maintenanceFlags `group:"Maintenance"`
 	limitFlags       `group:"Limits"`
@@ -146,6 +147,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, remo
 			Queues:         running.Queues,
 			Remotes:        remotes,
 			Namespaces:     api.NamespaceOptions{Directory: running.Namespaces, Meter: running.Meter, AllowedHosts: c.AllowedRemoteHost, Clock: running.Clock},
+			AdmissionHook:  running.admissionHook,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -18,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/admissionhook"
 	"github.com/veltrane/packlog/internal/transport/metrics"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
@@ -29,6 +31,15 @@ type instance struct {
 	metrics      *metrics.Metrics
 	budget       *admission.Budget
 	storeMonitor objstore.Monitor
+	// admissionHook is nil without --admission-url.
+	admissionHook *admissionhook.Hook
+}
+
+// Close ends the background work.
+func (i *instance) Close() {
+	if i.Node.Close(); i.admissionHook != nil {
+		i.admissionHook.Close()
+	}
 }
 
 func (i *instance) observeStoreRequest(observation objstore.Observation) {
@@ -40,6 +51,10 @@ func (i *instance) observeStoreRequest(observation objstore.Observation) {
 
 // newInstance sends no request. The caller closes the result.
 func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, endpoint *webhook.Endpoint) (*instance, error) {
+	admissionConfig, err := c.loadAdmissionConfig()
+	if err != nil {
+		return nil, withExitCode(exitcode.Usage, err)
+	}
 	if err := c.createSpoolDirectory(); err != nil {
 		return nil, err
 	}
@@ -48,12 +63,19 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, end
 	options := c.buildNodeOptions(running, memory)
 	options.Webhooks = &webhook.Options{Endpoint: endpoint, TenantClient: webhook.NewTenantClient(c.AllowedRemoteHost), OnAttempt: running.metrics.AddWebhooks()}
 	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor, Limiter: storeLimiter}
-	err := c.addClonePackOptions(ctx, &options, &storeOptions)
-	if err != nil {
+	if admissionConfig != nil {
+		options.Repositories.AdmissionHook = func(ctx context.Context, name reponame.Name, write *repository.ProposedWrite) error {
+			return running.admissionHook.AdmitWrite(ctx, name, write)
+		}
+	}
+	if err := c.addClonePackOptions(ctx, &options, &storeOptions); err != nil {
 		return nil, err
 	}
 	if running.Node, err = c.openNode(ctx, options, &storeOptions); err != nil {
 		return nil, err
+	}
+	if admissionConfig != nil {
+		running.admissionHook = admissionhook.New(*admissionConfig, running.Store, running.Clock, logger)
 	}
 	running.metrics.AddBudget(running.budget)
 	running.metrics.AddSlowness(running.Logs.IsSlow)

@@ -13,7 +13,7 @@ import (
 
 type webhookFlags struct {
 	WebhookURL        string `name:"webhook-url" placeholder:"URL" help:"Post the events of every repository to this URL."`
-	WebhookSecretFile string `type:"path" placeholder:"FILE" help:"Secrets that sign webhooks, one per line. 'packlog webhook secret' prints one."`
+	WebhookSecretFile string `type:"path" placeholder:"FILE" help:"Secrets that sign webhooks and admission requests, one per line. 'packlog webhook secret' prints one."`
 }
 
 // loadWebhookEndpoint returns nil if webhooks are off.
@@ -23,15 +23,23 @@ func (f *webhookFlags) loadWebhookEndpoint() (*webhook.Endpoint, error) {
 	} else if f.WebhookSecretFile == "" {
 		return nil, errors.New("--webhook-url and --webhook-secret-file must be used together")
 	}
-	secrets, err := textfile.Read(f.WebhookSecretFile)
-	if err != nil { // The path is omitted, since it may be the secret itself.
-		return nil, fmt.Errorf("--webhook-secret-file must name a readable file: %w", cmp.Or(errors.Unwrap(err), err))
+	secrets, err := f.readWebhookSecrets()
+	if err != nil {
+		return nil, err
 	}
-	endpoint, err := webhook.NewEndpoint(f.WebhookURL, string(secrets))
+	endpoint, err := webhook.NewEndpoint(f.WebhookURL, secrets)
 	if err != nil {
 		return nil, fmt.Errorf("--webhook-url, --webhook-secret-file: %w", err)
 	}
 	return endpoint, nil
+}
+
+func (f *webhookFlags) readWebhookSecrets() (string, error) {
+	secrets, err := textfile.Read(f.WebhookSecretFile)
+	if err != nil { // The path is omitted, since it may be the secret itself.
+		return "", fmt.Errorf("--webhook-secret-file must name a readable file: %w", cmp.Or(errors.Unwrap(err), err))
+	}
+	return string(secrets), nil
 }
 
 type webhookCommand struct {

@@ -34,6 +34,8 @@ type Options struct {
 	MemoryLimit int64
 	// ExpectsMerges reports whether the instances merge small packs in the background. Nil means that they do not.
 	ExpectsMerges func() bool
+	// AdmissionHook, if not nil, decides each write of a client that adds objects.
+	AdmissionHook AdmissionHook
 	// FinishRename takes the remaining steps of an interrupted rename. Nil takes none.
 	FinishRename func(context.Context, Rename) error
 	// OnUnreadableInheritedPack, unless nil, receives each lost or damaged pack that a request finds in the inherited cache of a fork. It must not block.
@@ -128,6 +130,7 @@ func (m *Manager) newRepository(name reponame.Name) *Repository {
 		PackMerges:  PackMergeWaiter{log: log, expectsMerges: m.options.ExpectsMerges, pushes: pushQueue{semaphore: make(chan struct{}, 1)}},
 		Tip:         TipLoader{name: name, log: log, objects: m.objects},
 		objects:     m.objects, openOther: m.Open, finishRename: m.options.FinishRename, FeedSemaphore: make(chan struct{}, 1), renameSemaphore: make(chan struct{}, 1),
+		admissionHook:             m.options.AdmissionHook,
 		onUnreadableInheritedPack: m.options.OnUnreadableInheritedPack,
 	}
 }

@@ -46,6 +46,8 @@ type Repository struct {
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase      atomic.Pointer[basePack]
 	inheritedHeads inheritedHeadsCache
+	// admissionHook is Options.AdmissionHook.
+	admissionHook AdmissionHook
 	// onUnreadableInheritedPack and finishRename are those of Options.
 	onUnreadableInheritedPack func(reponame.Name, string)
 	finishRename              func(context.Context, Rename) error

@@ -315,3 +315,24 @@ func TestImportFromAURLFollowsTheSource(t *testing.T) {
 		require.Equal(t, "trunk", mirror.RunGit("branch", "--show-current"))
 	}
 }
+
+func TestRepetitionOnAnotherInstanceAppliesTheFetchOnce(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	first, second := startSyncClient(t, source.url), startSyncClient(t, source.url)
+	second.name = first.name
+	source.commitAndPush("file", "content")
+	source.work.RunGit("push", "origin", "main:other")
+	var requestCount atomic.Int64
+	repeated := make(chan httpResponse, 1)
+	source.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPost && requestCount.Add(1) == 1 {
+			body, _ := json.Marshal(source.newBody())
+			repeated <- second.sendRequest("POST /"+second.name+"/fetch", string(body))
+		}
+		return false
+	})
+	require.Equal(t, outcomes{"main": "up_to_date", "other": "up_to_date"}, first.runTransfer("fetch", source.newBody()))
+	require.Equal(t, 2, strings.Count((<-repeated).body, `"updated"`))
+	require.EqualValues(t, 1, first.get("/" + first.name)["slot"])
+}

@@ -48,6 +48,9 @@ const LogCopy DerivedKind = "log"
 // RepackClaim marks a period in which an instance repacks the repository, or one group of its packs, or promotes its default branch.
 const RepackClaim DerivedKind = "repack"
 
+// StagedWrite is the encrypted content of a write that awaits the admission service.
+const StagedWrite DerivedKind = "admission"
+
 // UnpinnedPacks lists the packs whose grace period began with the release of a pin.
 const UnpinnedPacks DerivedKind = "unpinned"
 
@@ -73,6 +76,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}(-promotion|-pruning|-[0-9a-f]{16})?$`),
 	ReferenceList:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 	DiscardList:          regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{1,16}$`),
+	StagedWrite:          regexp.MustCompile(`^[0-9a-f]{64}$`),
 	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 

@@ -23,6 +23,8 @@ type transaction struct {
 	indexer packIndexer
 	uploads uploadBuilder
 	write   *commit.Write
+	// isAdmitted is nil, or tells which received entries the admission hook has accepted.
+	isAdmitted []bool
 }
 
 func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
@@ -55,9 +57,10 @@ func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	if err != nil {
 		return repolog.Result{}, t.preferDeletion(err)
 	}
-	if t.isProbableCreation() {
+	listsNewObjects := t.received != nil && t.repo.HasAdmissionHook()
+	if t.isProbableCreation() && !listsNewObjects {
 		t.basis.assumeAbsence()
-	} else if t.mayHaveResentObjects() { // The cached state may lack the packs of other pushes of the same objects.
+	} else if listsNewObjects || t.mayHaveResentObjects() { // The cached state may lack the packs of other pushes of the same objects.
 		if err := t.basis.cursor.Advance(ctx, repolog.Recent); err != nil {
 			return repolog.Result{}, err
 		}
@@ -100,16 +103,21 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	return upload, t.request.ConfirmAccess()
 }
 
-// runValidation validates the push, and releases the admission of a small one.
+// runValidation validates the push, and shows it to the admission hook.
 func (t *transaction) runValidation(ctx context.Context) error {
 	t.phases.startPhase(ctx, trace.PhaseValidate)
 	if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
 		return t.preferDeletion(err)
 	}
+	defer t.releaseIfSmall()
+	return t.runAdmissionHook(ctx)
+}
+
+// releaseIfSmall lets a small push wait without its reservation.
+func (t *transaction) releaseIfSmall() {
 	if (t.uploads.upload == nil || t.uploads.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 		t.reservation.Release()
 	}
-	return nil
 }
 
 // preferDeletion returns err, unless it calls the push invalid in a repository that has replaced the observed one.

@@ -128,6 +128,12 @@ func (t *target) copyContent(ctx context.Context, writer *repository.LFSObjectWr
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != original.OID {
 		return fmt.Errorf("copy Git LFS object %s%s: the content has SHA-256 %s", original.LFSPrefix, original.OID, actual)
 	}
+	err := t.repo.AdmitLFSObject(ctx, t.actor, original.OID, spool.NewReader())
+	if refusal, found := errors.AsType[repository.AdmissionRefusalError](err); found {
+		return repoadmin.CheckVerdict(t.repo.Name, repostate.Verdict{Code: repostate.Invalid, Message: refusal.Error()})
+	} else if err != nil {
+		return err
+	}
 	return writer.PutObject(ctx, destinationKey, spool.NewReader())
 }
 

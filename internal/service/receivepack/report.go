@@ -44,6 +44,9 @@ func describeFailure(err error) string {
 	if errors.Is(err, commit.ErrUnorderedChange) {
 		return "the server was delayed, and the push could undo a change of its refs or repository that may be newer"
 	}
+	if errors.Is(err, repository.ErrAdmissionFailed) {
+		return repository.ErrAdmissionFailed.Error()
+	}
 	if errors.Is(err, pack.ErrSpool) {
 		return "the server has no temporary space for the pack"
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/mergequeue"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/admissionhook"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 	"github.com/veltrane/packlog/internal/transport/remotesync"
@@ -46,6 +47,8 @@ type Options struct {
 	Queues        *mergequeue.Service
 	Remotes       *remotesync.Service
 	Namespaces    NamespaceOptions
+	// AdmissionHook is nil without an admission service.
+	AdmissionHook *admissionhook.Hook
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
 	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().
@@ -111,6 +114,9 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	// A browser would attach its cached Basic credentials to another site's form.
 	if err := h.crossOrigin.Check(c.request); err != nil {
 		return httperror.Errorf(http.StatusForbidden, "%w", err)
+	}
+	if strings.HasPrefix(route.path, admissionPath) {
+		return route.serve(c)
 	}
 	if c.grant, err = c.Authenticator.AuthenticateRequest(c.request); err != nil {
 		return err

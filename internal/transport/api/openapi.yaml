@@ -229,6 +229,31 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/TransferResults" } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /repositories/{namespace}/{name}/admission/content:
+    parameters: *repository
+    get:
+      operationId: getProposedContent
+      summary: Read all content of a write that awaits admission
+      security: [{ admission: [] }]
+      responses:
+        "200":
+          description: A git pack that includes the bases of its deltas, or the Git LFS object.
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/admission/objects/{id}:
+    parameters: *repository
+    get:
+      operationId: getProposedObject
+      summary: Read one object of a write that awaits admission
+      security: [{ admission: [] }]
+      parameters: [{ name: id, in: path, required: true, schema: { $ref: "#/components/schemas/ObjectID" } }]
+      responses:
+        "200":
+          description: The content of the object, without git's header.
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /repositories/{namespace}/{name}/refs:
     parameters: *repository
     get:
@@ -869,6 +894,7 @@ paths:
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer, bearerFormat: JWT }
+    admission: { type: http, scheme: bearer, description: The token of a ProposedWrite. It is valid until the service answers. }
     basic: { type: http, scheme: basic, description: "Any user name, and the token as the password." }
 
   parameters:
@@ -956,6 +982,40 @@ components:
           description: x-statuses has the HTTP status of each code.
         message: { type: string }
         ref: { type: string, description: The ref that caused the rejection. }
+
+    ProposedWrite:
+      description: The body of a request to --admission-url, which is signed like a webhook. Status 2xx accepts the write. Status 4xx refuses it, with the response body as the message.
+      type: object
+      additionalProperties: false
+      required: [type, timestamp, repository, actor, updates, objects, token]
+      properties:
+        type: { type: string, enum: [write.proposed] }
+        timestamp: { type: string, format: date-time }
+        repository: { $ref: "#/components/schemas/RepositoryName" }
+        actor: { type: string }
+        updates:
+          type: array
+          items:
+            type: object
+            required: [ref, old, new]
+            properties:
+              ref: { type: string }
+              old: { $ref: "#/components/schemas/RefValue" }
+              new: { $ref: "#/components/schemas/RefValue" }
+        push_options: { $ref: "#/components/schemas/PushOptions" }
+        objects:
+          type: array
+          description: Every object that the repository lacks, reachable or not.
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, type, size]
+            properties:
+              id: { $ref: "#/components/schemas/ObjectID" }
+              type: { type: string, enum: [commit, tree, blob, tag, lfs] }
+              size: { type: integer }
+              paths: { type: array, items: { type: string }, description: Each path at which a commit of the write has the blob. }
+        token: { type: string }
 
     Transfer:
       type: object

@@ -37,6 +37,8 @@ var routes = []route{
 	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, withRenameRecovery(restoreRef), ""},
 	{http.MethodPost, repositoryPath + "/fetch", auth.ScopeWrite, withRenameRecovery(fetchFromRemote), ""},
 	{http.MethodPost, repositoryPath + "/push", auth.ScopeWrite, pushToRemote, ""},
+	{http.MethodGet, admissionPath + "/content", auth.ScopeNone, getProposedContent, ""},
+	{http.MethodGet, admissionPath + "/objects/{id}", auth.ScopeNone, getProposedContent, ""},
 	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},
 	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withRenameRecovery(withAdmission(updateRefs)), ""},
 	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef, ""},

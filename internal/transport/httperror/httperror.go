@@ -44,7 +44,12 @@ func Describe(err error) (status int, message string) {
 	if _, found := errors.AsType[writelimit.RateError](err); found {
 		return http.StatusTooManyRequests, err.Error()
 	}
+	if refusal, found := errors.AsType[repository.AdmissionRefusalError](err); found {
+		return http.StatusBadRequest, refusal.Error()
+	}
 	switch {
+	case errors.Is(err, repository.ErrAdmissionFailed):
+		return http.StatusServiceUnavailable, repository.ErrAdmissionFailed.Error() + "; retry later"
 	case errors.Is(err, repository.ErrNotFound):
 		return http.StatusNotFound, err.Error()
 	case errors.Is(err, auth.ErrUnauthenticated):

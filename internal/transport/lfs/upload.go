@@ -43,7 +43,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	}
 	storeObject := func() error { return h.addObject(request, precondition, oid, spool.NewReader()) }
 	if request.URL.Query().Has(verifyAction) {
-		return runWithKeepalive(response, storeObject)
+		return runWithKeepalive(response, request.Repository.HasAdmissionHook(), storeObject)
 	}
 	return storeObject()
 }
@@ -96,6 +96,9 @@ func (h *Handler) addObject(request Request, precondition commit.Precondition, o
 	// A late upload must neither create the repository nor store bytes that a purge has removed.
 	operation := newRegistration(request, state, oid, content.Size())
 	if err := write.CheckOrder(ctx, &operation); err != nil {
+		return err
+	}
+	if err := repo.AdmitLFSObject(ctx, request.Grant.Subject, oid, content); err != nil {
 		return err
 	}
 	if state, err = createRepositoryIfAbsent(request, write, state); err != nil {

@@ -3,6 +3,7 @@ package lfs
 import (
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
@@ -13,14 +14,20 @@ import (
 // also the query parameter that marks an upload which will be confirmed.
 const verifyAction = "verify"
 
+const maxStatusDelay = 20 * time.Second
+
 // runWithKeepalive keeps the connection active during work, since git-lfs
 // abandons one that is silent for 30 s. The first keepalive sends status 200.
 // git-lfs ignores a failure after that, and learns it from serveVerify.
-func runWithKeepalive(response http.ResponseWriter, work func() error) error {
+// So delaysStatus sends none for maxStatusDelay, which lets the message of a refusal reach the user.
+func runWithKeepalive(response http.ResponseWriter, delaysStatus bool, work func() error) error {
 	// nginx would otherwise buffer keepalives.
 	response.Header().Set("X-Accel-Buffering", "no")
-	hasResponded := false
+	hasResponded, startedAt := false, time.Now()
 	stopKeepalive := protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, func() error {
+		if delaysStatus && time.Since(startedAt) < maxStatusDelay {
+			return nil
+		}
 		hasResponded = true
 		if _, err := io.WriteString(response, "\n"); err != nil {
 			return err
