@@ -336,3 +336,18 @@ func TestRepetitionOnAnotherInstanceAppliesTheFetchOnce(t *testing.T) {
 	require.Equal(t, 2, strings.Count((<-repeated).body, `"updated"`))
 	require.EqualValues(t, 1, first.get("/" + first.name)["slot"])
 }
+
+func TestReadOnlyNamespaceAllowsARemotePushButNoDownload(t *testing.T) {
+	t.Parallel()
+	cluster, other := GetSharedCluster(t), startUpstream(t)
+	namespace := strings.ReplaceAll(NewRepositoryName(), "/", "-")
+	pushInitialCommit(t, cluster.GetRemote(namespace+"/app"))
+	cluster.NewWorkspace(t).RunPacklog("namespace", "set", namespace, "--read-only")
+	client := startSyncClient(t, other.url)
+	client.name = namespace + "/app"
+	other.commitAndPush("large", generateRandomBytes(100_000))
+
+	client.requireTransferError(http.StatusForbidden, "read-only", "fetch", other.newBody("main:copy"))
+	require.Less(t, other.sentSize.Load(), int64(5000))
+	require.Equal(t, outcomes{"copy": "updated"}, client.runTransfer("push", other.newBody("main:copy")))
+}

@@ -51,6 +51,9 @@ func runFetch(ctx context.Context, t *transfer) ([]Result, error) {
 	}
 	if received != nil {
 		defer received.Close()
+		if err := f.decideChangedRefs(ctx, f.updates.listPending()); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.commitUpdates(ctx, received); err != nil {
 		return nil, err
@@ -128,6 +131,10 @@ func (f *fetch) downloadPack(ctx context.Context) (*pack.Spool, error) {
 	if len(wants) == 0 {
 		return nil, nil
 	}
+	verdict, err := f.repo.Committer.PreviewGate(ctx, &repostate.Operation{Push: &repostate.Push{}, Pack: &repostate.Pack{}})
+	if err = cmp.Or(err, repoadmin.CheckVerdict(f.repo.Name, verdict)); err != nil {
+		return nil, err
+	}
 	haves, err := f.findCommonCommits(ctx, f.remote, f.advertisement, tips)
 	if err != nil {
 		return nil, err
@@ -189,7 +196,7 @@ func (f *fetch) buildPush(ctx context.Context, pending plan, received *pack.Spoo
 	return push
 }
 
-// applyRejection decides rejected, and every other of pending whose ref a concurrent write has changed. That may be a repetition of this fetch on another instance.
+// applyRejection decides rejected, and after a lost race every other of pending that has lost it too.
 func (f *fetch) applyRejection(ctx context.Context, pending plan, rejected *update, verdict repostate.Verdict) error {
 	if rejected.setRejected(verdict.Code.String(), verdict.Message); verdict.Code != repostate.Stale {
 		return nil
@@ -197,6 +204,11 @@ func (f *fetch) applyRejection(ctx context.Context, pending plan, rejected *upda
 	if verdict.Message == ingest.NonFastForwardMessage {
 		rejected.setNonFastForward()
 	}
+	return f.decideChangedRefs(ctx, pending)
+}
+
+// decideChangedRefs decides those of pending whose ref a concurrent write has changed. That may be a repetition of this fetch on another instance.
+func (f *fetch) decideChangedRefs(ctx context.Context, pending plan) error {
 	state, err := f.repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
