@@ -58,6 +58,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [former-heads](former-heads.md) | `.have` lines for the last values of the default branch, a sample of older ones, and those of the token's time | A push after a long task sends little but its new objects |
 | [resent-objects](resent-objects.md) | A large push omits the objects of which it has read an intact copy | 150 agents store their dependencies once |
 | [git-limits](git-limits.md) | Refuse what git's clone refuses | One branch can no longer break every clone |
+| [remotes](remotes.md) | Fetch and push by URL with protocol v0, and let a transfer outlast its connection | git.git: 19 s, against 32 s for `git clone`; a first push 38 s, against 28 s |
+| [admission-hook](admission-hook.md) | Ask a service in `ingest`, and stage the content encrypted with its token | One more PUT and DELETE per write; none without the flag |
 | [import](import.md) | Import as one push, and leave the repack to a sweep | django: 33-40 s, against 60 s for a local `git push` |
 
 ## Fetching
