@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -33,6 +35,28 @@ func TestRestoredBucketHasTheSealedPacksAndACollapsedCheckpoint(t *testing.T) {
 		restored := newFixture(t, f.restoreSnapshot(0), nil)
 
 		assert.Equal(t, f.Sync(project).Packs, restored.Sync(project).Packs)
+		for _, commit := range commits {
+			require.True(t, restored.HasObject(project, commit.BlobID))
+		}
+	})
+}
+
+func TestLostBundleWithASealCostsNoSealedPack(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		commits := f.sealNewBranches(project, "first")
+		for index := range 80 {
+			f.Push(project, fmt.Sprint(strings.Repeat(strings.Repeat("b", 200)+"/", 4), index), noCommit, maintenancetest.Commit{ID: commits[0].ID})
+		}
+		backup := archive.Open(f.backup)
+		index, err := backup.ReadIndex(t.Context(), f.createSnapshot().Snapshot)
+		require.NoError(t, err)
+		repo, err := backup.NewLocator(index).LoadRepository(t.Context(), project)
+		require.NoError(t, err)
+		deletePrefix(t, f.backup, repo.Directory.GetKey(repo.Manifest.Log.Bundles[0].Blob))
+
+		target, _ := f.restoreDamagedSnapshot(0)
+
+		restored := newFixture(t, target, nil)
 		for _, commit := range commits {
 			require.True(t, restored.HasObject(project, commit.BlobID))
 		}

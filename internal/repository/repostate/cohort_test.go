@@ -54,9 +54,7 @@ func (m *cohortMachine) submit(operation Operation) Verdict {
 		members[placeholder] = m.loadMembers(placeholder)
 	}
 	require.Equal(m, encodeValue(m.state.Metadata), encodeValue(loaded.ExpandCohorts(members).Metadata), "slot %d: %s", record.Slot, operation.GetKind())
-	dissolved := m.state.beginSlot(0, Stamp{}, SlotHash{})
-	dissolved.releaseMembers(isSealed)
-	require.Equal(m, describePacks(m.unsealed), describePacks(dissolved.State))
+	require.Equal(m, describePacks(m.unsealed), describePacks(m.state.DissolveCohorts()))
 	require.Equal(m, len(m.state.Packs), m.collapsed.CountPacks())
 	return verdict
 }

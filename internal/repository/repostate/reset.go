@@ -116,7 +116,7 @@ func (r *Reset) apply(state draftState, _ *Operation) {
 	next.Floor, next.ValidationFloor = next.Slot, next.Slot
 	next.raiseDeltaHorizon()
 	next.LastReset = r.GetSummary()
-	next.dissolveCohorts(func(*Cohort) bool { return true }) // The slot of a Seal may be superseded.
+	next.dissolveCohorts() // The slot of a Seal may be superseded.
 	next.replaceWithCopies(r.PackCopies)
 	next.dropLiveRefFile()
 	if r.IsErasure {

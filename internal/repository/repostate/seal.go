@@ -127,9 +127,15 @@ func (u *Unseal) apply(state draftState, _ *Operation) {
 	state.releaseMembers(matches)
 }
 
-// dissolveCohorts is releaseMembers for whole cohorts.
-func (s draftState) dissolveCohorts(matches func(*Cohort) bool) {
-	s.releaseMembers(func(member *Pack) bool { return matches(member.Cohort) })
+// DissolveCohorts returns s, whose cohorts must be expanded, without any. Its checkpoint differs from that of the log, but needs no earlier slot.
+func (s *State) DissolveCohorts() *State {
+	dissolved := draftState{State: new(*s)}
+	dissolved.dissolveCohorts()
+	return dissolved.State
+}
+
+func (s draftState) dissolveCohorts() {
+	s.releaseMembers(isSealed)
 }
 
 // releaseMembers turns the members that match into ordinary packs.

@@ -61,8 +61,16 @@ func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) (lostKeys 
 	} else if stateLoss != nil { // Its forks may still use the files.
 		return lostKeys, stateLoss
 	}
+	state := repo.State
+	writeLog := func(ctx context.Context, repo archive.Repository) error {
+		err := w.writeLog(ctx, repo)
+		if transfer.IsLost(err) { // The lost slots may be those that list the sealed packs.
+			state = state.DissolveCohorts()
+		}
+		return err
+	}
 	for _, step := range []func(context.Context, archive.Repository) error{
-		w.writeLinks, w.writeLog, w.writeSweepMarkers, w.locator.CheckCompleteness,
+		w.writeLinks, writeLog, w.writeSweepMarkers, w.locator.CheckCompleteness,
 	} {
 		if err := step(ctx, repo); transfer.IsLost(err) {
 			loss = cmp.Or(loss, err)
@@ -70,7 +78,7 @@ func (w *worker) restoreLog(ctx context.Context, entry archive.Entry) (lostKeys 
 			return nil, err
 		}
 	}
-	return lostKeys, cmp.Or(w.writeCheckpoints(ctx, entry.Name, repo.State, loss == nil), loss)
+	return lostKeys, cmp.Or(w.writeCheckpoints(ctx, entry.Name, state, loss == nil), loss)
 }
 
 func (w *worker) hasKey(ctx context.Context, key string) (bool, error) {
