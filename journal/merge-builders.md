@@ -25,6 +25,16 @@ A stalled builder and a slow store look alike, so a lease cannot exclude others 
 | An attempt that outlives its call | Not built. Its memory and its spool belong to the request. |
 | **Election by the order of the leases, and the newest call after a failure** | Below |
 
+In the model of a saturated store (`runOnSaturatedStore`), 120 calls arrive in 30 s, and the running attempts share the store equally.
+
+| Duration of one attempt alone | 3 s | 5 s | 7 s | 10 s | 20 s |
+|---|--:|--:|--:|--:|--:|
+| Calls above a timeout of 15 s, before | 0 | 119 | 120 | | |
+| After | 0 | 0 | 0 | 96 | 120 |
+| Attempts; batches, with a timeout of 90 s, which no call reaches | 10; 10 | 7; 7 | 5; 5 | 8; 4 | 6; 2 |
+
+A call waits for the running batch and then for its own, so timeouts are unavoidable once an attempt takes half the timeout.
+
 **Wrong guess:** that a lease which ends without a batch always means a dead builder. With attempts of about 2 s, the builder's lease reaches the log just after its own push, and is then released.
 Every waiter took that for a failure. A call now ignores the lease of a decided request.
 
@@ -45,3 +55,32 @@ without passing an added commit, the newest such value is the only merge base. A
 
 It adds about 100 bytes to a batch for each second of the last 4 minutes at 4 merges a second, and 45 bytes to a merge in a quiet repository.
 A source that forked earlier, or a push to the branch since, still causes the full search, once per batch. The merge queue does not use the record.
+
+## Under load
+
+`packlog-bench mixed --shape monorepo --objects 100000 --instances 24 --push-rate 60 --agents 300 --merge-rate 4`, for 70 s on a busy machine. The figures are means from the request logs, of one run each.
+
+| | Before | After |
+|---|--:|--:|
+| A call: GETs; MB | 21; 2.35 | 14; 0.84 |
+| A waiting call: GETs; MB; phase `read`, ms | 13; 1.75; 374 | 3; 0.16; 36 |
+| The builder of about 7 sources: GETs; MB; `read`, ms | 69; 5.8; 1,146 | 80; 4.9; 642 |
+| Duration: p50; p99, ms | 2,523; 4,487 | 2,352; 3,754 |
+
+The waiters' row is the gain of omitting the trial merge, and the builders' that of the record. In a further run with spans, no batch of the second half used the full search. Nothing was measured on separate machines.
+
+**The limit** for a source of 4 pushes is 5 reads, its request and its uploads, of about 0.2 MB. A builder makes 11 of 0.7 MB: it reads both ends of each upload, and a third of its reads belong to the push.
+A batch needs about 8 round trips: the previous slot, the listing, the requests, two for commits and trees, and three for the commit. A call waits for 1.5 batches after a sync and its PUT, which is 14 round trips or 0.8 s. The loaded machine took 2.4 s.
+
+## `land` had not become slower
+
+Its p99 was reported as 2.1 s for `5930b0b7` and 2.1-2.5 s later, from three runs each. These are six runs each of `land --seed 1` on 32 quiet cores, from the request logs. A `*` marks a run in which a call decided a second batch.
+
+| Build | p99, s | GETs, thousands |
+|---|---|--:|
+| `5930b0b7` | 2.03*, 2.08, 2.10, 2.12, 2.60, 5.02* | 12.1-16.9 |
+| `6fbc45b3` | 2.07, 2.15, 2.54, 2.69*, 2.84*, 3.41* | 11.9-15.2 |
+| This change | 1.93, 1.97, 2.09*, 2.12, 2.15*, 2.32 | 4.7-5.3 |
+
+The old builds have the same two modes, and the same requests. If the first builder lists the queue before the last request has arrived, a second batch follows, and its conflicts repeat their merges after that.
+The two slow runs with one batch had builders that read for 0.8-0.9 s instead of 0.45. Six runs cannot exclude that the second mode became more frequent.

@@ -24,6 +24,8 @@ const (
 	entryFormat = "%012x-%x-%x"
 	// maxRequestAge is the age of a key from which other calls ignore it.
 	maxRequestAge = time.Minute
+	// canceledDeletionTimeout bounds a deletion of keys after its call has been canceled.
+	canceledDeletionTimeout = 2 * time.Second
 )
 
 // queue is the stored requests for one ref, oldest first. It only announces
@@ -75,7 +77,7 @@ func (q *queue) startRenewals(ctx context.Context, request *repostate.MergeReque
 			_ = q.store.Put(renewalContext, key, objstore.NewBody(request.Encode())) // The next renewal comes in time.
 		}
 		if len(renewedKeys) > 0 {
-			_ = q.store.Delete(ctx, renewedKeys...)
+			q.deleteKeys(ctx, renewedKeys...)
 		}
 	})
 	return func() {
@@ -142,11 +144,21 @@ func readRequest(ctx context.Context, store objstore.Store, key string) (*repost
 	return repostate.DecodeMergeRequest(data)
 }
 
-// deleteRequests shortens later listings. Collection deletes what it leaves.
 func (q *queue) deleteRequests(ctx context.Context, requests ...*repostate.MergeRequest) {
 	requestKeys := make([]string, len(requests))
 	for index, request := range requests {
 		requestKeys[index] = q.getKey(request.MergeRequestHeader)
 	}
-	_ = q.store.Delete(ctx, requestKeys...)
+	q.deleteKeys(ctx, requestKeys...)
+}
+
+// deleteKeys outlasts ctx, because an abandoned request would enlarge a batch and delay its builder. Collection deletes what it leaves.
+func (q *queue) deleteKeys(ctx context.Context, requestKeys ...string) {
+	deletionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		ctxtime.Sleep(deletionContext, canceledDeletionTimeout)
+		cancel()
+	})()
+	_ = q.store.Delete(deletionContext, requestKeys...)
 }

@@ -25,8 +25,6 @@ import (
 const (
 	// pollInterval separates the reads of the log while another call is expected to merge.
 	pollInterval = 50 * time.Millisecond
-	// withdrawalTimeout bounds the deletion of the request of a call that has been canceled.
-	withdrawalTimeout = 2 * time.Second
 	// minPageSize leaves room in a listing for requests that are decided but not yet deleted.
 	minPageSize = 64
 )
@@ -81,10 +79,8 @@ func (c *queuedCall) run(ctx context.Context) (slotOutcome, error) {
 		}
 		return outcome, nil
 	}
-	deletionContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
-	defer cancel()
-	c.queue.deleteRequests(deletionContext, c.own) // An abandoned request would enlarge a batch, and delay its builder.
-	if getRefusal(err).Code != repostate.Stale {   // Only that stops every other call too.
+	c.queue.deleteRequests(ctx, c.own)
+	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
 		return slotOutcome{}, markOutcomeUnknown(err)
 	}
 	return newUnloggedRefusal(c.own, getRefusal(c.target.preferRenameRejection(ctx, err))), nil

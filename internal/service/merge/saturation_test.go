@@ -117,7 +117,7 @@ func TestCanceledCallRemovesItsRequest(t *testing.T) {
 	newStore := exportBranches(t, newAgentHistory(3).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second) // The call has renewed its request under a second key.
 		defer cancel()
 		require.ErrorIs(t, <-startSecondMerge(ctx, t, store, time.Hour), repolog.ErrOutcomeUnknown)
 		startedAt := time.Now()

@@ -26,10 +26,10 @@ func (c *queuedCall) announceRequest(ctx context.Context) error {
 	return c.queue.store.Put(ctx, c.slowKey, objstore.NewBody(c.own.Encode()))
 }
 
-// deleteSlowRequest deletes the key that no batch derives from the request. Collection deletes what it leaves.
+// deleteSlowRequest deletes the key that no batch derives from the request.
 func (c *queuedCall) deleteSlowRequest(ctx context.Context) {
 	if c.slowKey != "" {
-		_ = c.queue.store.Delete(ctx, c.slowKey)
+		c.queue.deleteKeys(ctx, c.slowKey)
 	}
 }
 
