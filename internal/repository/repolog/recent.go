@@ -64,6 +64,7 @@ func (r *RecentPushes) handleRecord(previous *repostate.State, record *repostate
 	}
 	if previous.Slot > r.lastSlot {
 		r.gaps, r.missCount = append(r.gaps[max(len(r.gaps)+1-maxGapCount, 0):], &slotGap{r.lastSlot, previous.GetPosition(), previous.Sequence}), 0
+		r.index.MarkIncomplete(previous.Slot)
 	}
 	r.addRecordLocked(record, state.Sequence, state.Refs.Len())
 }

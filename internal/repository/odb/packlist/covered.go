@@ -31,7 +31,7 @@ func (c CoveredPacks) GetOrdinals() (first, end int) {
 	return c.group.firstOrdinal, c.group.getEndOrdinal()
 }
 
-// IterateCovered yields the packs of each run, in search order. They are the last trusted packs, the newest run first.
+// IterateCovered yields the packs of each run, in search order: the newest run first.
 func (l *List) IterateCovered() iter.Seq[CoveredPacks] {
 	return func(yield func(CoveredPacks) bool) {
 		for index := range l.groups {
@@ -46,15 +46,18 @@ func (l *List) IterateCovered() iter.Seq[CoveredPacks] {
 func (l *List) GetRuns() repostate.RoutingRuns { return l.live.order.runs }
 
 // HasCoveredPacks reports whether a search of the list may need a routing run.
-func (l *List) HasCoveredPacks() bool { return l.live.uncoveredCount < l.live.trustedCount }
+func (l *List) HasCoveredPacks() bool { return l.live.uncoveredCount < l.live.coveredEnd }
 
 // CountUncoveredPacks returns the number of first packs that are trusted, and that no run covers.
 func (l *List) CountUncoveredPacks() int { return l.firstLiveOrdinal + l.live.uncoveredCount }
 
 // IsCovered reports whether a run covers the pack at ordinal.
 func (l *List) IsCovered(ordinal int) bool {
-	return ordinal >= l.CountUncoveredPacks() && ordinal < l.CountTrustedPacks()
+	return ordinal >= l.CountUncoveredPacks() && ordinal < l.getCoveredEnd()
 }
+
+// getCoveredEnd returns the ordinal after the last covered pack.
+func (l *List) getCoveredEnd() int { return l.firstLiveOrdinal + l.live.coveredEnd }
 
 // findCoveredOrdinal needs no map of all keys.
 func (l *List) findCoveredOrdinal(searched *repostate.Pack) (ordinal int, isFound bool) {

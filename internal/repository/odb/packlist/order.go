@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -34,10 +35,13 @@ type Order struct {
 	getCoveredGroups func() []packGroup
 	// getBySize returns the order for a walk of history: the segments and the merged packs, each by descending size, and then the filtered packs.
 	getBySize func() *liveSequence
-	// getSegmentsFirst returns the order for objects that an index lacks, which are old, or just older than that index.
+	// getSegmentsFirst returns the order for objects that the preferred packs lack, which are old, or were pushed lately.
 	getSegmentsFirst func() *liveSequence
 	// getNewestFirst returns the order for recent objects beside several segments, each of which would cost a read.
 	getNewestFirst func() *liveSequence
+	// getSegments and getFiltered return the groups of those trusted packs.
+	getSegments, getFiltered func() packGroup
+	lastHorizon              atomic.Pointer[horizonSequence]
 }
 
 // packClasses holds packs in log order.
@@ -63,21 +67,18 @@ func newOrder(live []*repostate.Pack, runs repostate.RoutingRuns, runCache Filte
 	o := &Order{live: live, runs: runs, covered: make([][]*repostate.Pack, len(runs)), runCache: runCache}
 	o.numbering = newNumbering(live, o.classifyPacks(), addedCounts)
 	o.getCoveredGroups = sync.OnceValue(o.newCoveredGroups)
-	getFiltered := sync.OnceValue(func() packGroup { return newFilteredGroup(o.trusted.filtered, runCache) })
+	o.getSegments = sync.OnceValue(func() packGroup { return o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments)) })
+	o.getFiltered = sync.OnceValue(func() packGroup { return newFilteredGroup(o.trusted.filtered, runCache) })
 	o.getBySize = sync.OnceValue(func() *liveSequence {
-		return o.newSequence(o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments, o.trusted.merged)), getFiltered())
+		return o.newSequence(o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments, o.trusted.merged)), o.getFiltered())
 	})
-	o.getSegmentsFirst = sync.OnceValue(func() *liveSequence {
-		sequence := o.newSequence(o.numbering.newUnfilteredGroup(sortBySize(o.trusted.segments)), getFiltered(), o.numbering.newUnfilteredGroup(o.listNewestMerged()))
-		sequence.isByAge = true
-		return sequence
-	})
+	o.getSegmentsFirst = sync.OnceValue(func() *liveSequence { return o.newSequenceByAge(o.listNewestMerged(), nil) })
 	o.getNewestFirst = sync.OnceValue(func() *liveSequence {
 		segments, merged := sortBySize(o.trusted.segments), o.listNewestMerged()
 		if !o.hasManyMergedPacks() {
-			return o.newSequence(getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(sortBySize(merged), segments)))
+			return o.newSequence(o.getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(sortBySize(merged), segments)))
 		}
-		sequence := o.newSequence(getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(merged[:NewestPackCount], segments, merged[NewestPackCount:])))
+		sequence := o.newSequence(o.getFiltered(), o.numbering.newUnfilteredGroup(slices.Concat(merged[:NewestPackCount], segments, merged[NewestPackCount:])))
 		sequence.isByAge = true
 		return sequence
 	})
@@ -147,12 +148,13 @@ func sortBySize(classes ...[]*repostate.Pack) []*repostate.Pack {
 	return sorted
 }
 
-// liveSequence is the live packs in one search order, numbered from 0. The trusted ones end with the covered ones, and the condemned ones follow.
+// liveSequence is the live packs in one search order, numbered from 0. The covered ones follow the uncovered ones,
+// except those of Order.getFromHorizon. The condemned ones come last.
 type liveSequence struct {
 	// order stays in its OrderCache while a list uses the sequence.
-	order                                       *Order
-	groups                                      groupList
-	uncoveredCount, trustedCount, readableCount int
+	order                                                   *Order
+	groups                                                  groupList
+	uncoveredCount, coveredEnd, trustedCount, readableCount int
 	// isByAge means that the merged packs are ordered newest first.
 	isByAge          bool
 	getOrdinalsByKey func() map[string]int
@@ -161,8 +163,21 @@ type liveSequence struct {
 }
 
 func (o *Order) newSequence(trusted ...packGroup) *liveSequence {
+	return o.newSplitSequence(trusted, nil)
+}
+
+// newSequenceByAge takes the merged packs that precede the covered ones and those that follow them, each newest first.
+func (o *Order) newSequenceByAge(merged, unlikely []*repostate.Pack) *liveSequence {
+	sequence := o.newSplitSequence([]packGroup{o.getSegments(), o.getFiltered(), o.numbering.newUnfilteredGroup(merged)}, unlikely)
+	sequence.isByAge = true
+	return sequence
+}
+
+// newSplitSequence puts the covered packs between trusted and unlikely, whose packs are trusted too and have no filter.
+func (o *Order) newSplitSequence(trusted []packGroup, unlikely []*repostate.Pack) *liveSequence {
 	s := &liveSequence{order: o, groups: groupList{}.appendGroups(trusted...)}
 	s.uncoveredCount, s.groups = s.groups.countPacks(), s.groups.appendGroups(o.getCoveredGroups()...)
+	s.coveredEnd, s.groups = s.groups.countPacks(), s.groups.appendGroups(o.numbering.newUnfilteredGroup(unlikely))
 	s.trustedCount, s.readableCount = s.groups.countPacks(), len(o.live)
 	for _, group := range []packGroup{o.numbering.newUnfilteredGroup(sortBySize(o.condemned.segments, o.condemned.merged)), newFilteredGroup(o.condemned.filtered, o.runCache)} {
 		group.isCondemned = true

@@ -151,7 +151,7 @@ func (l *List) JoinLocation(ordinal int, position uint32, isFound bool) Location
 
 // GetLaterTableBytes returns the size of the lookup tables of all live packs but the first and the covered ones.
 func (l *List) GetLaterTableBytes() int64 {
-	coveredCount := l.GetStart(l.CountTrustedPacks()) - l.GetStart(l.CountUncoveredPacks())
+	coveredCount := l.GetStart(l.getCoveredEnd()) - l.GetStart(l.CountUncoveredPacks())
 	return max(int64(l.groups.countLocations()-l.GetStart(max(l.firstLiveOrdinal, 1)))-int64(coveredCount), 0) * storedpack.LookupBytesPerObject
 }
 
@@ -178,10 +178,10 @@ func (l *List) VisitCandidatesBelow(key uint32, endOrdinal int, visit func(ordin
 	}
 }
 
-// VisitUntrustedCandidates is VisitCandidates for the ordinals from CountTrustedPacks on.
-func (l *List) VisitUntrustedCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
+// VisitCandidatesAfterCovered is VisitCandidates for the ordinals after the covered packs.
+func (l *List) VisitCandidatesAfterCovered(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
 	for index := range l.groups {
-		if group := &l.groups[index]; group.firstOrdinal >= l.CountTrustedPacks() && !group.visitCandidates(key, math.MaxInt, visit) {
+		if group := &l.groups[index]; group.firstOrdinal >= l.getCoveredEnd() && !group.visitCandidates(key, math.MaxInt, visit) {
 			return
 		}
 	}

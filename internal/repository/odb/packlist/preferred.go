@@ -37,7 +37,7 @@ func NewPreferring(format object.Format, preference Preference, order *Order) *L
 	otherSegments := slices.DeleteFunc(slices.Clone(order.trusted.segments), func(segment *repostate.Pack) bool { return isPreferred[segment.Key] })
 	switch {
 	case list.HasWarmIndex():
-		list.appendLivePacks(order.getSegmentsFirst())
+		list.appendLivePacks(order.getFromHorizon(list.uploads.GetHorizon()))
 	case list.HasLayers() && len(otherSegments) >= 2:
 		list.appendLivePacks(order.getNewestFirst())
 	case list.CountPacks() > 0 && order.hasManyMergedPacks():

@@ -93,6 +93,9 @@ func (l *List) SearchesByAge() bool { return l.live.isByAge }
 // GetSpeculationLimit returns the number of packs without a filter that a search by age, after searchedCount of them,
 // should read in one round. So the reads follow the age of the object, and the rounds its logarithm.
 func (l *List) GetSpeculationLimit(searchedCount int) int {
+	if l.HasWarmIndex() {
+		return max(horizonPackCount, speculationRatio*(searchedCount-len(l.preferred)-len(l.live.order.trusted.segments)))
+	}
 	if !l.HasManyMergedPacks() {
 		return math.MaxInt
 	}

@@ -119,7 +119,7 @@ func (l *Locator) searchPacks(access *blockcache.Access, id *object.ID, row *sto
 		if at, err = l.locateCovered(access, id, row); at != packlist.NoLocation || err != nil {
 			return at, err
 		}
-		packs.VisitUntrustedCandidates(key, visit)
+		packs.VisitCandidatesAfterCovered(key, visit)
 	}
 	if at == packlist.NoLocation && errors.Is(err, blockcache.ErrDeferred) && l.requestLaterCandidates(access, key, lastOrdinal, search) {
 		_, _ = l.locateCoveredCommit(access, id, nil)

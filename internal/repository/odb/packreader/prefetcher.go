@@ -110,7 +110,7 @@ func (p *Prefetcher) countLikelyPacks(deferredOrdinal int) int {
 	case !isLive && (packs.HasLayers() || !packs.IsQuiet()):
 		return packs.GetFirstLiveOrdinal()
 	}
-	return packs.CountReadablePacks()
+	return packs.CountLikelyPacks(deferredOrdinal)
 }
 
 // isAwaitingPrefix reports whether the request expects its objects in a prefix that is still loading.

@@ -42,6 +42,8 @@ type Index struct {
 	// arrayFirstNumber is the firstNumber at the last copy of the slices. Their arrays may retain the uploads from there on.
 	arrayFirstNumber uint64
 	tables           []*keyTable
+	// incompleteSlot is the last slot of whose uploads some may be missing.
+	incompleteSlot uint64
 }
 
 // AddUpload indexes the keys in the filter of upload. It ignores an upload without a filter.
@@ -60,13 +62,18 @@ func (x *Index) AddUpload(upload *repostate.Pack, push Push) {
 	}
 	if len(x.starts) == 0 {
 		x.starts = []uint32{0}
+		x.MarkIncomplete(max(push.Slot, 1) - 1)
 	}
 	x.uploads, x.pushes, x.starts = append(x.uploads, upload), append(x.pushes, push), append(x.starts, x.starts[len(x.uploads)]+upload.ObjectCount)
 }
 
+// MarkIncomplete records that uploads of slot, or of earlier ones, have not been added.
+func (x *Index) MarkIncomplete(slot uint64) { x.incompleteSlot = max(x.incompleteSlot, slot) }
+
 // RemoveOldest removes the first uploads until at most maxCount remain, of which the first is not from before minTime.
 func (x *Index) RemoveOldest(maxCount int, minTime repostate.Timestamp) {
 	for len(x.uploads) > 0 && (len(x.uploads) > maxCount || x.countObjects() > maxObjectCount || x.pushes[0].Time < minTime) {
+		x.MarkIncomplete(x.pushes[0].Slot)
 		x.uploads, x.pushes, x.starts, x.firstNumber = x.uploads[1:], x.pushes[1:], x.starts[1:], x.firstNumber+1
 	}
 	if len(x.uploads) == 0 {

@@ -34,6 +34,9 @@ func (v *View) ListUploads() (uploads []*repostate.Pack, starts []uint32) {
 // IsWarm reports whether the repository has a high push rate, and this process has followed its log.
 func (v *View) IsWarm() bool { return len(v.index.uploads) >= minWarmUploadCount }
 
+// GetHorizon returns a slot after which the view has nearly every upload with a filter.
+func (v *View) GetHorizon() uint64 { return max(v.index.incompleteSlot, v.uploadFloor, v.floor) }
+
 // Matches is the ascending indexes of the first uploads whose filter has a key.
 type Matches struct {
 	Indexes [MaxMatchCount]int
