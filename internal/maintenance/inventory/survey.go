@@ -14,12 +14,36 @@ import (
 type Survey struct {
 	Objects   *odb.View
 	Reachable *reach.Set
+	// members has, by key, the objects of the packs that LoadPacks has read.
+	members map[string]*reach.Set
+}
+
+// LoadPacks reads the indexes of packs in one pass, after which ReadObjects needs no lookup for any of them.
+// A lookup for each pack would search every earlier one.
+func (s *Survey) LoadPacks(ctx context.Context, packs []*repostate.Pack) error {
+	sets, err := reach.NewPackSets(ctx, s.Objects, packs)
+	if err != nil {
+		return err
+	}
+	s.members = make(map[string]*reach.Set, len(packs))
+	for index, pack := range packs {
+		s.members[pack.Key] = sets[index]
+	}
+	return nil
 }
 
 // ReadObjects returns the objects in packs, and the unreachable ones among them.
 func (s Survey) ReadObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *reach.Set, err error) {
 	all = reach.NewSet(s.Objects)
-	if err := all.AddPacks(ctx, packs...); err != nil {
+	var unloaded []*repostate.Pack
+	for _, pack := range packs {
+		if members := s.members[pack.Key]; members != nil {
+			all.AddSet(members)
+		} else {
+			unloaded = append(unloaded, pack)
+		}
+	}
+	if err := all.AddPacks(ctx, unloaded...); err != nil {
 		return nil, nil, err
 	}
 	unreachable = all.Clone()

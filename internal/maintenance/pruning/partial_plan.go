@@ -47,6 +47,9 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 	err = p.walkScope(ctx, s, func(state *repostate.State, objects *odb.View) error {
 		plan.objects, plan.searchedPacks = objects, state.Packs
 		survey := inventory.Survey{Objects: objects, Reachable: reach.NewSet(objects)}
+		if err := survey.LoadPacks(ctx, s.surveyed); err != nil {
+			return err
+		}
 		if err := survey.AddRoots(ctx, slices.Concat(valueRoots, plan.basis.roots)); err != nil {
 			return err
 		}

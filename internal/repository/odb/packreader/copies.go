@@ -34,19 +34,28 @@ func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitma
 	if copies.IsEmpty() || copies.Maximum() < l.index.Packs.GetStart(1) {
 		return copies, nil
 	}
-	later := l.index.Packs.RemoveFirstPack(copies)
+	lowest, err := l.FindLowestLocationsOfEach(ctx, copies)
+	if err != nil {
+		return nil, err
+	}
+	return lowest[0], nil
+}
+
+// FindLowestLocationsOfEach is FindLowestLocations for each of sets, at the cost of one call for their union.
+func (l *Locator) FindLowestLocationsOfEach(ctx context.Context, sets ...*roaring.Bitmap) (lowest []*roaring.Bitmap, _ error) {
+	later := l.index.Packs.RemoveFirstPack(roaring.FastOr(sets...))
 	known, err := l.loadSegmentDuplicates(ctx, later)
 	if err != nil {
 		return nil, err
 	}
-	lowest := known.replaceDuplicates(copies)
 	later.RemoveRange(0, uint64(known.end))
-	var duplicates, originals []packlist.Location
+	var found segmentDuplicates
 	err = l.visitDuplicates(ctx, later, func(duplicate, original packlist.Location) {
-		duplicates, originals = append(duplicates, duplicate), append(originals, original)
+		found.duplicates, found.originals = append(found.duplicates, duplicate), append(found.originals, original)
 	})
-	lowest.AndNot(packlist.NewBitmap(duplicates))
-	lowest.Or(packlist.NewBitmap(originals))
+	for _, copies := range sets {
+		lowest = append(lowest, found.replaceDuplicates(known.replaceDuplicates(copies)))
+	}
 	return lowest, err
 }
 

@@ -2,6 +2,7 @@ package packreader
 
 import (
 	"context"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -48,9 +49,13 @@ func (l *Locator) loadSegmentDuplicates(ctx context.Context, copies *roaring.Bit
 // replaceDuplicates returns copies, with the original in place of each known duplicate.
 func (d segmentDuplicates) replaceDuplicates(copies *roaring.Bitmap) *roaring.Bitmap {
 	lowest := copies.Clone()
+	if copies.IsEmpty() {
+		return lowest
+	}
 	var originals []packlist.Location
-	for index, duplicate := range d.duplicates {
-		if lowest.CheckedRemove(duplicate) {
+	index, _ := slices.BinarySearch(d.duplicates, copies.Minimum())
+	for last := copies.Maximum(); index < len(d.duplicates) && d.duplicates[index] <= last; index++ {
+		if lowest.CheckedRemove(d.duplicates[index]) {
 			originals = append(originals, d.originals[index])
 		}
 	}
