@@ -298,3 +298,16 @@ func TestUndecidedWriteIsRefusedUnlessAdmissionFailsOpen(t *testing.T) {
 		})
 	}
 }
+
+func TestAPINamesTheAdmissionServiceAsTheCauseOfAFailure(t *testing.T) {
+	service := startAdmissionService(t)
+	repository, base := "/"+service.name, pushInitialCommit(t, service.remote).RunGit("rev-parse", "HEAD")
+	service.commitFile(service.name, "topic", "", "topic", "content")
+	service.statusOverride.Store(http.StatusInternalServerError)
+
+	commit := jsonObject{"ref": "main", "old": base, "message": "Add a file", "changes": []jsonObject{{"path": "new", "content": "content"}}}
+	require.Contains(t, service.call(http.StatusServiceUnavailable, "POST "+repository+"/commits", commit)["message"], "admission service")
+	merge := jsonObject{"ref": "main", "sources": []string{"topic"}, "method": "squash"}
+	require.Contains(t, service.call(http.StatusGatewayTimeout, "POST "+repository+"/merges", merge)["message"], "admission service")
+	require.Equal(t, base, service.get(repository + "/refs/main")["id"])
+}

@@ -8,6 +8,7 @@ package merge
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -163,5 +164,8 @@ func (t *target) hasForkSource(request Request) bool {
 }
 
 func markOutcomeUnknown(err error) error {
+	if errors.Is(err, repository.ErrAdmissionFailed) { // The client's message names this cause.
+		return fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, err)
+	}
 	return fmt.Errorf("%w: %s", repolog.ErrOutcomeUnknown, err.Error())
 }

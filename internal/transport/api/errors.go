@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -72,9 +73,12 @@ func describeError(err error) (int, errorBody) {
 	}
 	if errors.Is(err, repolog.ErrOutcomeUnknown) {
 		message := "the object store did not confirm the change, which may still be applied; read the current state before you retry"
-		if errors.Is(err, commit.ErrUnorderedChange) {
+		switch {
+		case errors.Is(err, commit.ErrUnorderedChange):
 			message = "the repository changed while the request was delayed; this copy was not applied, but another with its idempotency key may be; read the current state before you retry"
-		} else if errors.Is(err, objstore.ErrDenied) {
+		case errors.Is(err, repository.ErrAdmissionFailed):
+			message = repository.ErrAdmissionFailed.Error() + "; another call may still merge it if the service then accepts it; read the current state before you retry"
+		case errors.Is(err, objstore.ErrDenied):
 			message = objstore.DenialMessage + "; the change may still be applied; read the current state before you retry"
 		}
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}
