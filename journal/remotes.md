@@ -32,6 +32,8 @@ git.git, all branches and tags: 1,032 refs, 427,041 objects, 316 MiB. `git http-
 
 The first push is slower than git's. It ran on the unoptimized pack of the fetch, and it spools its whole pack before it sends a byte, so that the request has a length and can follow a redirect.
 
+With a client timeout of 5 s and 3 instances behind the random balancer, the fifth call returned after 29 s. The log had one slot, and `verify` passed.
+
 ## Limits
 
 - A repetition on another instance downloads the pack again. The first to commit wins, and the other reports `up_to_date`.
