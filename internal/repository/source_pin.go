@@ -42,5 +42,6 @@ func IsPinHeld(owner reponame.Name, pin repostate.Pin, holderState *repostate.St
 func HasCompletePin(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) bool {
 	pin, isFound := originState.GetPin(source.PinID)
 	needsPacks := !source.IsLFSOnly && !holderState.CanReleaseSource(source)
-	return isFound && pin.Kind != repostate.ReplacementPin && IsPinOfSource(pin, holder, holderState, source) && (!pin.IsLFSOnly || !needsPacks)
+	return isFound && pin.Kind != repostate.ReplacementPin && IsPinOfSource(pin, holder, holderState, source) &&
+		(!needsPacks || !pin.IsLFSOnly && (pin.KeptPacks == "" || pin.KeepsPacks(holderState.GetInheritedPacks(source))))
 }

@@ -193,15 +193,23 @@ func TestSnapshotsThatOverlapEveryOperationRestoreWhole(t *testing.T) {
 	requireRestorableSnapshots(t, (*fixture).applyRandomOperation)
 }
 
-func TestSnapshotsThatOverlapForksWithRefFilesRestoreWhole(t *testing.T) {
+func TestSnapshotsThatOverlapRefFilesNarrowedPinsAndRetainedCohortsRestoreWhole(t *testing.T) {
 	requireRestorableSnapshots(t, func(f *fixture, ctx context.Context, random *lockedRandom) {
-		if random.drawInt(4) > 0 {
+		if random.drawInt(2) > 0 {
 			f.applyRandomOperation(ctx, random)
 			return
 		}
-		forker := maintenancetest.StartRefFileInstance(f.t, f.source)
+		forker := maintenancetest.StartForkingInstance(f.t, f.source)
 		defer forker.Stop()
-		_, _ = forker.Node.Admin.Fork(ctx, "tester", randomNames[random.drawInt(len(randomNames))], randomNames[random.drawInt(len(randomNames))])
+		name, target, content := randomNames[random.drawInt(3)], randomNames[random.drawInt(len(randomNames))], fmt.Sprint(random.drawInt(1<<30))
+		switch random.drawInt(4) {
+		case 0:
+			_, _ = forker.TryPush(ctx, name, "agent-"+content, maintenancetest.Commit{}, maintenancetest.NewCommit(content))
+		case 1:
+			_, _ = forker.Node.Admin.ForkWithOptions(ctx, "tester", name, target, repoadmin.ForkOptions{RefPatterns: []string{"branch*", "agent-1*", "agent-2*"}})
+		default:
+			_, _ = forker.TryCollect(ctx, target, maintenance.Policy{Exhaustive: true, Retention: time.Second})
+		}
 	})
 }
 

@@ -76,6 +76,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if rewriteErr == nil && !c.Policy.IsPurge() {
 		rewriteErr = treecache.MaintainTreeCache(ctx, c.Run, isQuiet || c.Policy.Exhaustive)
 	}
+	if rewriteErr == nil && !c.Policy.IsPurge() && !c.Policy.DryRun {
+		rewriteErr = c.collector.compactor.SealRetainedPacks(ctx, c.Repository)
+	}
 	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
 	c.garbage.toleratesMissingPacks = c.Policy.IsPurge() || c.Policy.IsPartOfPurge() && rewriteErr == nil
 	if err := c.garbage.collectGarbage(ctx); err != nil || c.Policy.DryRun {

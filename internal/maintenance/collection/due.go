@@ -52,7 +52,8 @@ func (c *dueScheduler) listDueTimes(ctx context.Context, state *repostate.State)
 		return nil, err
 	}
 	isUnsettled := !c.collector.compactor.IsSettled(state)
-	if c.Report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen {
+	if c.Report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || c.pins.isNarrowingPostponed || isUnsettled ||
+		state.HasCondemnedPacks() || state.Status == repostate.Frozen {
 		dueTimes = append(dueTimes, c.Clock.ReadTime().Add(c.Policy.Grace))
 	}
 	for _, pin := range state.Pins {

@@ -20,6 +20,8 @@ type pinReleaser struct {
 	*collection
 	// skipsOldPins limits an exhaustive run to the pins that a sweep would check.
 	skipsOldPins bool
+	// isNarrowingPostponed means that a pin in a source can be narrowed after the grace period.
+	isNarrowingPostponed bool
 }
 
 // releaseExpiredDeletions removes the pins that keep deleted repositories restorable.

@@ -10,7 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -19,6 +18,9 @@ import (
 // Only a pin leads a purge of the source here, so it stays while objects has a pack of a deleted repository.
 func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []storedObject) (isPostponed bool, _ error) {
 	state := c.GetState()
+	if err := c.narrowSourcePins(ctx, state); err != nil {
+		return false, err
+	}
 	unused, err := lineage.SyncedRepository{Repository: c.Repository, State: state}.ListUnusedSources(ctx)
 	if err != nil || len(unused) == 0 {
 		return false, err
@@ -42,11 +44,7 @@ func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []stored
 
 // releaseSourcesAfterGrace also collects each of the sources after its last release, in an exhaustive collection.
 func (c *pinReleaser) releaseSourcesAfterGrace(ctx context.Context, state *repostate.State, unused []repostate.ReleaseSource) error {
-	isWithinGrace := false
-	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
-		owner, _ := keys.ParseRepository(key)
-		isWithinGrace = isWithinGrace || owner != c.Repository.Name
-	})
+	isWithinGrace, err := c.hasRecentlyDroppedInheritedPack(ctx, state)
 	if err == nil && state.RenamedFrom != "" { // A running backup may lack the creation, and then needs the pin of the rename.
 		err = c.VisitRecentOperations(ctx, state.CreatedSlot, state.CreatedSlot, c.Policy.Grace, func(uint64, *repostate.Operation) { isWithinGrace = true })
 	}

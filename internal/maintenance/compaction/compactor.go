@@ -46,6 +46,9 @@ func (c *Compactor) ObserveResult(name reponame.Name, result repolog.Result) {
 	if result.Pack == nil || !result.Verdict.IsAccepted() || len(state.Packs) == 0 {
 		return
 	}
+	if len(state.Retained) > len(result.Previous.Retained) && result.Record.Decisions[result.DecisionIndex].Operation.Push == nil {
+		c.scheduleRetainedSeal(name, state)
+	}
 	if state.Packs[len(state.Packs)-1].Key == result.Pack.Key {
 		c.startWatcher(name, state, c.planCompaction(state))
 	}

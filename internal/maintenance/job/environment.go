@@ -43,6 +43,8 @@ type Options struct {
 	Attachments AttachmentPolicy
 	// Cohorts has such defaults too. Tests lower them, so that a few packs are sealed.
 	Cohorts CohortPolicy
+	// Forks has such defaults too.
+	Forks ForkPolicy
 	// Deliverer, if not nil, must have delivered every event of a repository before collection removes its last mark.
 	Deliverer Deliverer
 	// FenceWithdrawnSources, if not nil, follows each deletion of expired refs. It stops the running merges of those refs.
@@ -80,6 +82,7 @@ func NewEnvironment(options Options) *Environment {
 	options.ThreadCount = cmp.Or(options.ThreadCount, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
 	options.CollectionConcurrency = cmp.Or(options.CollectionConcurrency, defaultCollectionConcurrency)
 	options.Attachments = cmp.Or(options.Attachments, defaultAttachmentPolicy)
+	options.Forks = cmp.Or(options.Forks, defaultForkPolicy)
 	options.Cohorts = cmp.Or(options.Cohorts, defaultCohortPolicy)
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -31,9 +33,10 @@ func (i *Instance) CreateRefs(name reponame.Name, commit Commit, refNames ...str
 	i.Submit(name, repostate.Operation{Actor: "tester", Push: push})
 }
 
-// StartRefFileInstance is StartInstance for an instance that gives every fork with a ref a ref file.
-func StartRefFileInstance(t testing.TB, store objstore.Store) *Instance {
-	return StartInstanceWithOptions(t, store, node.Options{Logs: repolog.Options{MinRefFileCount: 1}})
+// StartForkingInstance is StartInstance for an instance that stores ref files, seals retained packs and drops inherited ones, however few.
+func StartForkingInstance(t testing.TB, store objstore.Store) *Instance {
+	maintenanceOptions := maintenance.Options{Forks: job.ForkPolicy{RetainedCohortSize: 1, MinDroppedBytes: 1}}
+	return StartInstanceWithOptions(t, store, node.Options{Logs: repolog.Options{MinRefFileCount: 1}, Maintenance: maintenanceOptions})
 }
 
 // ListRefs returns all refs of the current state of a repository.

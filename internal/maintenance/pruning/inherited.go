@@ -1,17 +1,65 @@
 package pruning
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// shouldDropInherited decides on all inherited packs at once, since one pin
-// covers them. Dropping them copies their reachable objects. If some objects are
-// unreachable, that is done in a purge, if none is reachable, if the repository
+// minInheritedDropRatio is the least number of objects that a fork drops from inherited packs for each that it copies.
+// It exceeds minDroppedRatio, because every fork makes its own copies.
+const minInheritedDropRatio = 16
+
+// chooseInheritedInputs returns the inherited packs to drop. If it keeps some, it adds all that those refer to to survey.Reachable.
+func (p *Pruner) chooseInheritedInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited []*repostate.Pack) ([]*repostate.Pack, error) {
+	if dropsAll, err := p.shouldDropInherited(ctx, state, survey, inherited); err != nil || dropsAll {
+		return inherited, err
+	} else if len(inherited) < 2 || state.RenamedFrom != "" { // The pin of a rename is never narrowed.
+		return nil, nil
+	}
+	candidates, deferred, err := splitByGarbageShare(ctx, survey, inherited, 0)
+	if err != nil || job.SumSizes(candidates) < p.Forks.MinDroppedBytes {
+		return nil, err
+	}
+	closed := inventory.Survey{Objects: survey.Objects, Reachable: survey.Reachable.Clone()}
+	if err := closed.AddClosures(ctx, deferred); err != nil {
+		return nil, err
+	}
+	inputs, err := listPacksWithGarbage(ctx, closed, candidates)
+	if err != nil {
+		return nil, err
+	}
+	_, remaining := job.SplitPacks(inherited, job.NewPackMatcher(inputs))
+	copied, dropped, inputErr := closed.ReadObjects(ctx, inputs...)
+	shared, _, err := closed.ReadObjects(ctx, remaining...)
+	if err = cmp.Or(inputErr, err); err != nil {
+		return nil, err
+	}
+	copied.Subtract(dropped)
+	if copied.Subtract(shared); dropped.Len() < minInheritedDropRatio*copied.Len() {
+		return nil, nil
+	}
+	survey.Reachable.AddSet(closed.Reachable)
+	return inputs, nil
+}
+
+// subtractInheritedCopies removes from the kept objects of plan, if that drops only some inherited packs, those that the others hold intact.
+func (p *Pruner) subtractInheritedCopies(ctx context.Context, state *repostate.State, plan *prunePlan) error {
+	inherited, _ := job.SplitPacks(state.Packs, state.IsInherited)
+	inputs, remaining := job.SplitPacks(inherited, job.NewPackMatcher(plan.inputs))
+	if len(inputs) == 0 || len(remaining) == 0 {
+		return nil
+	}
+	return p.subtractIntactEntries(ctx, withPacks(state, remaining), plan.objects, plan.keptObjects)
+}
+
+// shouldDropInherited decides on all inherited packs at once. Dropping them copies their
+// reachable objects. If some objects are unreachable, that is done in a purge, if none is reachable, if the repository
 // stored one of them under a former name, or if no other repository uses the packs.
 func (p *Pruner) shouldDropInherited(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited []*repostate.Pack) (bool, error) {
 	if len(inherited) == 0 {

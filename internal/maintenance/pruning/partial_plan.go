@@ -70,7 +70,7 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 // choosePartialInputs sets the inputs and hasFurtherBatch of plan. It adds to survey.Reachable all that the remaining packs refer to.
 func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey inventory.Survey, deferrableSlot uint64, plan *prunePlan) error {
 	inherited, own := job.SplitPacks(s.surveyed, s.state.IsInherited)
-	dropsInherited, err := p.shouldDropInherited(ctx, s.state, survey, inherited)
+	inheritedInputs, err := p.chooseInheritedInputs(ctx, s.state, survey, inherited)
 	if err != nil {
 		return err
 	}
@@ -79,9 +79,7 @@ func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey invent
 		return err
 	}
 	batch, remaining := cutBatch(candidates, maxInputSegmentCount*p.queues.MaxSize.ObjectCount)
-	if plan.inputs = nil; dropsInherited {
-		plan.inputs = inherited
-	}
+	plan.inputs = inheritedInputs
 	roots, err := p.selectRoots(ctx, scope{state: s.state, surveyed: s.surveyed}, nil, remaining)
 	if err == nil {
 		err = cmp.Or(survey.AddRoots(ctx, roots), survey.AddClosures(ctx, deferred))

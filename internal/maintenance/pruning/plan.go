@@ -71,7 +71,10 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}
-		return plan.divideObjects(ctx, state, survey, p)
+		if err := plan.divideObjects(ctx, state, survey, p); err != nil {
+			return err
+		}
+		return p.subtractInheritedCopies(ctx, state, &plan)
 	})
 	plan.inputs = append(plan.inputs, unreadablePacks...)
 	return plan, err
@@ -79,11 +82,12 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 
 func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, mustDropInherited bool) ([]*repostate.Pack, error) {
 	inherited, own := job.SplitPacks(state.Packs, state.IsInherited)
-	var inputs []*repostate.Pack
-	if isDropped, err := p.shouldDropInherited(ctx, state, survey, inherited); err != nil {
+	inputs, err := inherited, error(nil)
+	if !mustDropInherited {
+		inputs, err = p.chooseInheritedInputs(ctx, state, survey, inherited)
+	}
+	if err != nil {
 		return nil, err
-	} else if isDropped || mustDropInherited {
-		inputs = inherited
 	}
 	withGarbage, err := listPacksWithGarbage(ctx, survey, own)
 	return append(inputs, withGarbage...), err

@@ -120,9 +120,16 @@ func (h *randomHistory) runRandomStep(step int) {
 		require.NoError(h.t, err)
 		h.addRepository(freeName)
 	case "fork with a ref file":
-		forker := maintenancetest.StartRefFileInstance(h.t, h.store)
-		_, err := forker.Node.Admin.Fork(ctx, "tester", name, freeName)
+		forker := maintenancetest.StartForkingInstance(h.t, h.store)
+		options := repoadmin.ForkOptions{RefPatterns: []string{"*", h.Sync(name).Head}[h.random.IntN(2):]}
+		_, err := forker.Node.Admin.ForkWithOptions(ctx, "tester", name, freeName, options)
 		require.NoError(h.t, err)
+		if h.recordKeys(step); h.random.IntN(2) == 0 { // The fork narrows its pin, and the source seals what that covers.
+			time.Sleep(time.Minute)
+			forker.RequireCollect(freeName, maintenance.Policy{Exhaustive: true, Retention: time.Second})
+			h.recordKeys(step)
+			forker.RequireCollect(name, maintenance.Policy{Exhaustive: true, Retention: maintenance.DefaultRetention})
+		}
 		forker.Stop()
 		h.addRepository(freeName)
 	case "create":

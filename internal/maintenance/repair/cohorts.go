@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -32,11 +33,18 @@ func readMembers(ctx context.Context, log *repolog.Log, cohort *repostate.Cohort
 		}
 	}
 	previous, err := log.History.LoadPartialStateAt(ctx, cohort.Slot-1, func(repostate.RefView) {})
+	if err == nil && cohort.IsRetained() { // It may have replaced earlier cohorts.
+		if previous, err = expandCohorts(ctx, log, previous); err == nil && slices.ContainsFunc(previous.ListCollapsedCohorts(), isOfRetainedCohort) {
+			err = repostate.ErrLostHistory
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return cohort.RebuildMembers(previous), nil
 }
+
+func isOfRetainedCohort(pack *repostate.Pack) bool { return pack.Cohort.IsRetained() }
 
 // expandState precedes the Reset, which must have every pack.
 func (p *Plan) expandState(ctx context.Context) (err error) {

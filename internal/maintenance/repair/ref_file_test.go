@@ -17,7 +17,7 @@ import (
 func (f *fixture) forkWithRefFile() (refFileKey string) {
 	f.pushCommits(2)
 	f.CreateRefs(project, f.commits[1], "refs/heads/old", "refs/heads/kept")
-	_, err := maintenancetest.StartRefFileInstance(f.t, f.store).Node.Admin.Fork(f.t.Context(), "tester", project, forkName)
+	_, err := maintenancetest.StartForkingInstance(f.t, f.store).Node.Admin.Fork(f.t.Context(), "tester", project, forkName)
 	require.NoError(f.t, err)
 	f.Push(forkName, "old", f.commits[1], maintenancetest.Commit{})
 	f.Push(forkName, "main", f.commits[2], maintenancetest.NewCommit("work", f.commits[2]))

@@ -46,7 +46,7 @@ func (i *inventory) withReplacements(replacements map[uint64]*repostate.SlotReco
 func mustKeep(decision repostate.Decision) bool {
 	operation := decision.Operation
 	return decision.Verdict.IsAccepted() && operation.Replace == nil && operation.Promote == nil && operation.ReplaceRuns == nil && operation.AdvanceRegrouping == nil &&
-		operation.Seal == nil && operation.Unseal == nil
+		operation.Seal == nil && operation.Unseal == nil && operation.SealRetained == nil
 }
 
 // ReplacesSlot reports whether Records supersede a readable slot. Such a Plan must pass CheckClosure.

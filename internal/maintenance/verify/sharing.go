@@ -28,6 +28,11 @@ func (c *checker) checkSources(ctx context.Context) error {
 		if repository.HasCompletePin(origin, c.name, c.state, source) {
 			continue
 		}
+		if isNarrowed, err := c.isNarrowedSince(ctx, origin, source); err != nil {
+			return err
+		} else if isNarrowed {
+			continue
+		}
 		links, err := repository.ListLinks(ctx, c.Store)
 		if err != nil {
 			return err
@@ -39,6 +44,15 @@ func (c *checker) checkSources(ctx context.Context) error {
 		}
 	}
 	return c.checkRenameTarget(ctx)
+}
+
+// isNarrowedSince reports whether the pin of source in origin is narrowed, and complete for a state that is newer than the checked one.
+func (c *checker) isNarrowedSince(ctx context.Context, origin *repostate.State, source repostate.Source) (bool, error) {
+	if pin, _ := origin.GetPin(source.PinID); pin.KeptPacks == "" {
+		return false, nil
+	}
+	current, err := c.log.ReadState(ctx, repolog.Fresh)
+	return err == nil && repository.HasCompletePin(origin, c.name, current, source), err
 }
 
 // checkRenameTarget checks that the log to which a redirect leads holds the creation of the renamed repository.

@@ -30,6 +30,8 @@ type Checkpoint struct {
 	// RefFile may be set in a full checkpoint. Refs and DeletedRefNames then hold only the differences from it.
 	RefFile         *RefFile `cbor:"215,keyasint,omitempty"`
 	DeletedRefNames []string `cbor:"216,keyasint,omitempty"`
+	// PackedPins is how many Metadata.Pins are stored. Decoding converts it.
+	PackedPins []byte `cbor:"217,keyasint,omitempty"`
 	// Version1Refs is how format version 1 stores Refs. Decoding converts it.
 	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
 	// isVersion1 means that RefCount and Head are not set.

@@ -37,6 +37,8 @@ type Cohort struct {
 	// MinBase and MaxBase bound the Pack.Base of the members.
 	MinBase uint64 `cbor:"7,keyasint"`
 	MaxBase uint64 `cbor:"8,keyasint"`
+	// Retained is set in the cohort of a SealRetained, whose fields from PositionCount on are zero.
+	Retained RetainedRange `cbor:"215,keyasint,omitzero"`
 }
 
 // IsCohort reports whether the pack is the placeholder of a collapsed cohort. Its Key names no stored object, its
@@ -67,12 +69,18 @@ func (c *Cohort) FindMembers(record *SlotRecord) []*Pack {
 		if seal := decision.Operation.Seal; seal != nil && decision.Verdict.IsAccepted() && computeCohortDigest(seal.Packs) == c.Digest {
 			return seal.Packs
 		}
+		if seal := decision.Operation.SealRetained; seal != nil && decision.Verdict.IsAccepted() && computeCohortDigest(seal.Packs) == c.Digest {
+			return seal.Packs
+		}
 	}
 	return nil
 }
 
-// RebuildMembers is FindMembers for a lost slot. previous is the state before that slot.
+// RebuildMembers is FindMembers for a lost slot. previous is the state before that slot, with its retained cohorts expanded.
 func (c *Cohort) RebuildMembers(previous *State) []*Pack {
+	if c.IsRetained() {
+		return append([]*Pack{}, previous.ListSealableRetained(c.Retained.FirstRemovedAt, c.Retained.LastRemovedAt)...)
+	}
 	packs := copyWithout(previous.Packs, isSealed)
 	slices.SortStableFunc(packs, compareRoutes)
 	for index := 0; index+int(c.PackCount) <= len(packs); index++ {
@@ -97,6 +105,9 @@ func newPlaceholder(first *Pack) *Pack {
 
 // UpdateMembers returns copies of stored, the members in the Seal of the placeholder p, with the changes that p has had since.
 func (p *Pack) UpdateMembers(stored []*Pack) []*Pack {
+	if p.Cohort.IsRetained() {
+		return stored
+	}
 	copies, members := make([]Pack, len(stored)), make([]*Pack, len(stored))
 	for index, pack := range stored {
 		member := &copies[index]
@@ -159,7 +170,7 @@ func (s *State) ExpandCohorts(members CohortMembers) *State {
 	}
 	expanded := *s
 	expanded.Packs, expanded.Retained = members.ExpandPacks(s.Packs), nil
-	for remaining := s.Retained; len(remaining) > 0; {
+	for remaining := members.expandRetainedCohorts(s.Retained); len(remaining) > 0; {
 		count := 1 // Only the packs that one operation has removed are sorted by AddedAt.
 		for count < len(remaining) && remaining[count].RemovedAt == remaining[0].RemovedAt {
 			count++
@@ -177,6 +188,7 @@ func (s *State) ExpandCohorts(members CohortMembers) *State {
 
 // CollapseCohorts returns s with every cohort collapsed. That is s itself if none is expanded.
 func (s *State) CollapseCohorts() *State {
+	s = s.collapseRetainedCohorts()
 	if !slices.ContainsFunc(s.Packs, isMember) && !slices.ContainsFunc(s.Retained, func(retained RetainedPack) bool { return isMember(retained.Pack) }) {
 		return s
 	}

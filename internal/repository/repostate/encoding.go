@@ -62,7 +62,7 @@ func (r *SlotRecord) Encode() []byte {
 }
 
 // Encode returns the stored form of the checkpoint.
-func (c *Checkpoint) Encode() []byte { return encodeFrame(checkpointMagic, c) }
+func (c *Checkpoint) Encode() []byte { return encodeFrame(checkpointMagic, c.withPackedPins()) }
 
 // EncodeForBackup is Encode for a full checkpoint in a backup or in its restore. Unless the log has reached
 // FormatVersion, the result has version 3, so that the release that wrote the log can still read both.
@@ -154,7 +154,8 @@ func (c *Checkpoint) openRefs() error {
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
-	return metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
+	return c.unpackPins() && !slices.ContainsFunc(metadata.RetainedCohorts, func(cohort *Cohort) bool { return !cohort.IsRetained() }) &&
+		metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
 		(c.RefFile == nil || c.BaseSlot == 0 && !c.Refs.IsDetached() && c.Metadata.CreatedSlot > 0) && c.RefFile.openTable() &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
 		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) &&
@@ -171,6 +172,9 @@ func (o *Operation) isWellFormed() bool {
 		return false
 	}
 	if o.Create != nil && (!areQueuesWellFormed(o.Create.Queues) || !o.Create.RefFile.openTable() || slices.Contains(o.Create.InheritedCache, nil)) {
+		return false
+	}
+	if !o.SealRetained.isWellFormed() {
 		return false
 	}
 	if o.Reset != nil && (o.Reset.State == nil || o.Reset.State.BaseSlot != 0 || !o.Reset.State.isWellFormed()) {

@@ -132,12 +132,6 @@ func (t *Tombstone) UnmarshalCBOR(data []byte) error {
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
-func (p *Pin) UnmarshalCBOR(data []byte) error {
-	type plainPin Pin
-	return decodeArray(data, 8, (*plainPin)(p))
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *Ref) UnmarshalCBOR(data []byte) error {
 	type plainRef Ref
 	return decodeArray(data, 6, (*plainRef)(r))

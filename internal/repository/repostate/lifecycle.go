@@ -20,7 +20,7 @@ type Create struct {
 	Packs  []*Pack `cbor:"5,keyasint,omitempty"`
 	// RestoredPinID is the pin of a Delete, whose packs and LFS prefixes become live again.
 	RestoredPinID uint64 `cbor:"6,keyasint,omitempty"`
-	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable.
+	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable, or many that only omitted refs reach.
 	HasDiscards bool `cbor:"7,keyasint,omitempty"`
 	// InheritedHeads concatenates the HeadHistory.FormerIDs of a renamed repository and the value of its default branch.
 	// It has no effect on the state, so a release that ignores or drops it computes the same checkpoints.

@@ -59,6 +59,7 @@ type Operation struct {
 	Unseal        *Unseal        `cbor:"231,keyasint,omitempty"`
 	ReserveSlot   *ReserveSlot   `cbor:"32,keyasint,omitempty"`
 
+	SealRetained      *SealRetained      `cbor:"215,keyasint,omitempty"`
 	SupersedeMerges   *SupersedeMerges   `cbor:"41,keyasint,omitempty"`
 	CondemnLFSObjects *CondemnLFSObjects `cbor:"80,keyasint,omitempty"`
 	RetireLFSObjects  *RetireLFSObjects  `cbor:"81,keyasint,omitempty"`
@@ -135,6 +136,8 @@ func (o *Operation) getChange() (change, string) { //nolint:funlen // It has one
 		return o.ReplaceRuns, "replace_runs"
 	case o.Seal != nil:
 		return o.Seal, "seal"
+	case o.SealRetained != nil:
+		return o.SealRetained, "seal_retained"
 	case o.Unseal != nil:
 		return o.Unseal, "unseal"
 	case o.AdvanceRegrouping != nil:

@@ -36,6 +36,8 @@ type Pack struct {
 	Route Route `cbor:"130,keyasint,omitzero"`
 	// Cohort is set in a sealed pack, and in the placeholder of such packs: see IsCohort.
 	Cohort *Cohort `cbor:"230,keyasint,omitempty"`
+	// RemovedAt is that of the RetainedPack. It is set only in the Packs of a SealRetained.
+	RemovedAt uint64 `cbor:"215,keyasint,omitempty"`
 	// Sections is set only in the packs of a Layer.
 	Sections *LayerSections `cbor:"15,keyasint,omitempty"`
 }

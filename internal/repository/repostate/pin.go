@@ -46,11 +46,23 @@ type Pin struct {
 	Kind      PinKind
 	// SourceAddedAt is set in a ReplacementPin, instead of HolderSlot. It is the Source.AddedAt in the holder's state.
 	SourceAddedAt uint64
+	// KeptPacks, unless empty, holds the only packs that the holder still uses.
+	KeptPacks PackSet
 }
 
 // Covers reports whether the pin protects retained.
 func (p Pin) Covers(retained RetainedPack) bool {
-	return retained.getLiveSince() <= p.ID && p.ID <= retained.RemovedAt && (!p.IsLFSOnly || retained.Pack.IsLFSPrefix())
+	return retained.getLiveSince() <= p.ID && p.ID <= retained.RemovedAt && (retained.Pack.IsLFSPrefix() || !p.IsLFSOnly && p.keepsPack(retained.Pack))
+}
+
+// keepsPack applies KeptPacks. A placeholder may stand for any pack, and the members of a live cohort end together.
+func (p Pin) keepsPack(pack *Pack) bool {
+	return p.KeptPacks == "" || pack.IsCohort() || pack.Cohort != nil && !pack.Cohort.IsRetained() || p.KeptPacks.ContainsPack(pack)
+}
+
+// KeepsPacks reports whether the pin has not been narrowed to exclude one of packs.
+func (p Pin) KeepsPacks(packs PackSet) bool {
+	return p.KeptPacks == "" || packs.Intersect(p.KeptPacks) == packs
 }
 
 // GetPin returns the pin with the given ID.
@@ -97,6 +109,7 @@ func (s draftState) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(
 
 func (s draftState) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
+	s.RetainedCohorts = copyWithout(s.RetainedCohorts, func(cohort *Cohort) bool { return !s.isPinned(cohort.newPlaceholder()) })
 	s.dropUnusedRefFiles()
 }
 
@@ -125,6 +138,9 @@ type Unpin struct {
 	PinIDs []uint64 `cbor:"1,keyasint"`
 	// KeepsLFSPrefixes releases only the packs, and leaves the pins on the LFS prefixes.
 	KeepsLFSPrefixes bool `cbor:"2,keyasint,omitempty"`
+	// KeptPacks, with KeepsLFSPrefixes, narrows the pins to the packs that their holder used after HolderSlot of its log.
+	KeptPacks  PackSet `cbor:"215,keyasint,omitzero"`
+	HolderSlot uint64  `cbor:"216,keyasint,omitempty"`
 }
 
 func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
@@ -137,7 +153,11 @@ func (u *Unpin) apply(state draftState, _ *Operation) {
 	state.Pins = copyWithout(state.Pins, func(pin Pin) bool { return isReleased[pin.ID] && !u.KeepsLFSPrefixes })
 	for index, pin := range state.Pins {
 		if isReleased[pin.ID] {
-			state.Pins[index].IsLFSOnly = true
+			kept := u.KeptPacks.Intersect(cmp.Or(pin.KeptPacks, u.KeptPacks))
+			if pin.IsLFSOnly {
+				kept = ""
+			}
+			state.Pins[index].KeptPacks, state.Pins[index].IsLFSOnly = kept, kept == ""
 		}
 	}
 	state.dropUnpinned()

@@ -135,6 +135,7 @@ func (s *State) DissolveCohorts() *State {
 }
 
 func (s draftState) dissolveCohorts() {
+	s.RetainedCohorts = nil
 	s.releaseMembers(isSealed)
 }
 

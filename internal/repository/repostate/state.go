@@ -95,6 +95,9 @@ type Metadata struct {
 	Retained []RetainedPack `cbor:"12,keyasint,omitempty"`
 	Pins     []Pin          `cbor:"13,keyasint,omitempty"`
 	Sources  []Source       `cbor:"14,keyasint,omitempty"`
+	// RetainedCohorts lists, oldest first, the cohorts of packs in Retained. RetainedSealSlot is the slot of the last SealRetained.
+	RetainedCohorts  []*Cohort `cbor:"216,keyasint,omitempty"`
+	RetainedSealSlot uint64    `cbor:"217,keyasint,omitempty"`
 	// RefFiles holds the protected ref files of the forks that have held the name.
 	RefFiles []RefFileUse `cbor:"215,keyasint,omitempty"`
 

@@ -16,7 +16,7 @@ func (d UploadDigest) Xor(other UploadDigest) UploadDigest {
 // excluded kinds change no ref, setting or live pack, and collection deletes some of their uploads at once.
 func (o *Operation) IsInDigest() bool {
 	return o.Fence == nil && o.Unpin == nil && o.ReleaseSource == nil && o.ReleaseLFSKeys == nil && o.ReserveRef == nil && o.ReplaceLayers == nil &&
-		o.ReplaceRuns == nil && o.AdvanceRegrouping == nil && o.ReserveSlot == nil && o.Reset == nil
+		o.ReplaceRuns == nil && o.AdvanceRegrouping == nil && o.ReserveSlot == nil && o.SealRetained == nil && o.Reset == nil
 }
 
 // ComputeDigest returns the digest of the accepted decisions.

@@ -74,7 +74,7 @@ func TestRandomTenantIsRemovedWholeAndOtherNamespacesStayIntact(t *testing.T) {
 				store, random := objstore.NewMemory(), rand.New(rand.NewPCG(seed, 0))
 				startInstance := maintenancetest.StartInstance
 				if hasRefFiles {
-					startInstance = maintenancetest.StartRefFileInstance
+					startInstance = maintenancetest.StartForkingInstance
 				}
 				server := startInstance(t, store)
 				for range 40 {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -98,8 +99,13 @@ func (s *Service) ForkWithOptions(ctx context.Context, actor string, source, tar
 // buildFork returns the Create of a fork of pinned. If it stores a ref file, a due marker leads a sweep to that after a crash.
 func (s *Service) buildFork(ctx context.Context, pair *repositoryPair, pinned *repostate.State, patterns []string) (create *repostate.Create, _ error) {
 	_, err := pair.source.Log.Refs.ReadRefsAtSlot(ctx, pinned, func(refs repostate.RefView) { create = refs.NewFork(pair.source.Name, patterns) })
-	if err != nil || !pair.target.Log.NeedsRefFile(len(create.Refs)) {
-		return create, err
+	if err != nil {
+		return nil, err
+	}
+	// The packs of a busy source hold mostly the omitted branches, so a pruning becomes due that drops those packs and narrows the pin.
+	create.HasDiscards = create.HasDiscards || len(patterns) > 0 && pinned.CountPacks() > packlist.MaxQuietPackCount
+	if !pair.target.Log.NeedsRefFile(len(create.Refs)) {
+		return create, nil
 	}
 	content := create.DetachRefs(pair.target.Name, pair.target.Log.NewCursor().State.Slot)
 	if err := s.store.Put(ctx, job.NewGuardKey(pair.target.Repository, s.clock.ReadTime()), objstore.NewBody(nil)); err != nil {

@@ -41,6 +41,8 @@ type requirement struct {
 	Number                uint64
 	// KeepsLFSPrefixes limits hasRemovedPin, hasReleasedSource and hasOwnCopies to the packs, and hasPin to the Git LFS objects.
 	KeepsLFSPrefixes bool
+	// InheritedPacks holds, with hasPin, the packs that a narrowed pin must have kept.
+	InheritedPacks repostate.PackSet
 }
 
 // listRequirements returns, without their Dependent, the requirements of an operation that the slot after state accepted.
@@ -67,7 +69,11 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 	case operation.Unpin != nil:
 		for _, pinID := range operation.Unpin.PinIDs {
 			pin, _ := state.GetPin(pinID)
-			require(pin.Holder, hasReleasedSource, pinID)
+			if operation.Unpin.KeptPacks != "" {
+				require(pin.Holder, hasSlot, operation.Unpin.HolderSlot)
+			} else {
+				require(pin.Holder, hasReleasedSource, pinID)
+			}
 		}
 	case operation.ReleaseSource != nil:
 		require(operation.ReleaseSource.Source.Name, hasRemovedPin, operation.ReleaseSource.Source.PinID)
@@ -83,11 +89,12 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 	return requirements
 }
 
-// listVanishedPins returns a requirement on the holder of each pin of captured that current lacks or has narrowed.
+// listVanishedPins returns a requirement on the holder of each pin of captured that current lacks or has limited to the Git LFS objects.
 // A repair or a recovery does that without an Unpin, and the holder's own log need not change.
 func listVanishedPins(captured, current *repostate.State) (requirements []requirement) {
 	for _, pin := range captured.Pins {
-		if kept, _ := current.GetPin(pin.ID); pin.Holder != "" && kept != pin {
+		kept, _ := current.GetPin(pin.ID)
+		if pin.KeptPacks = kept.KeptPacks; pin.Holder != "" && kept != pin {
 			pin.IsLFSOnly = true
 			requirements = append(requirements,
 				requirement{Repository: pin.Holder, Condition: hasReleasedSource, Number: pin.ID, KeepsLFSPrefixes: kept == pin})
@@ -113,6 +120,7 @@ func adjustPinRequirements(requirements []requirement, dependent reponame.Name, 
 			*required = requirement{Repository: dependent, Dependent: required.Repository, Condition: hasOwnCopies, Number: required.Number}
 		default:
 			required.KeepsLFSPrefixes = sources[0].IsLFSOnly || state.CanReleaseSource(sources[0])
+			required.InheritedPacks = state.GetInheritedPacks(sources[0])
 		}
 	}
 }
@@ -144,7 +152,7 @@ func (r requirement) isMetBy(state *repostate.State) bool {
 	case hasSequence:
 		return state.Sequence >= r.Number
 	case hasPin:
-		return pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && (!pin.IsLFSOnly || r.KeepsLFSPrefixes)
+		return pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && (!pin.IsLFSOnly && pin.KeepsPacks(r.InheritedPacks) || r.KeepsLFSPrefixes)
 	case hasRemovedPin:
 		return state.Sequence >= r.Number && (!isPinned || r.KeepsLFSPrefixes && pin.IsLFSOnly)
 	case hasReleasedSource:
