@@ -28,6 +28,9 @@ type draftSet struct {
 }
 
 func (s *draftSet) scanAllNames(ctx context.Context) error {
+	if err := s.lag.addDroppedSlotTimes(ctx, s.reader.inventory.store); err != nil {
+		return err
+	}
 	return s.scanNames(ctx, slices.Sorted(maps.Keys(s.reader.inventory.prefixes)))
 }
 

@@ -4,9 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // lagLimit applies Options.MaxLag to the times that slots and checkpoints state.
@@ -28,6 +32,32 @@ func (l *lagLimit) addSlotTime(name reponame.Name, slotTime time.Time) {
 	if l.slotTimes[name] = slotTime; slotTime.After(l.newestSlotTime) {
 		l.newestSlotTime = slotTime
 	}
+}
+
+// addDroppedSlotTimes counts the slots that earlier runs have dropped. Otherwise a repeated run would take the copy for an older one, and discard more.
+func (l *lagLimit) addDroppedSlotTimes(ctx context.Context, store objstore.Store) error {
+	var previousPrefix string
+	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.LostRoot}) {
+		if err != nil {
+			return err
+		}
+		originalKey, _ := keys.ParseLostKey(info.Key)
+		slot, isSlot := keys.ParseSlotKey(originalKey)
+		prefix := info.Key[:max(strings.LastIndex(info.Key, "/slots/"), 0)]
+		if !isSlot || prefix == previousPrefix { // The newest slot of each run and name is listed first.
+			continue
+		}
+		frame, err := store.Get(ctx, info.Key, objstore.Range{})
+		if err != nil && !isMissingOrDamaged(err) && !isUnreadable(err) {
+			return err
+		}
+		if record, err := repostate.DecodeRecord(frame, slot); err == nil {
+			if previousPrefix = prefix; record.Time.ToTime().After(l.newestSlotTime) {
+				l.newestSlotTime = record.Time.ToTime()
+			}
+		}
+	}
+	return nil
 }
 
 func (l *lagLimit) isExceeded(writtenAt time.Time) bool {
