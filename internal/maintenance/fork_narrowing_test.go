@@ -99,7 +99,8 @@ func TestForkDoesNotCopyMuchToDropInheritedPacks(t *testing.T) {
 		time.Sleep(time.Hour)
 		c.RequireCollect(fork, shortRetention)
 		assert.True(t, c.HasObject(fork, commits[1].ID))
-		assert.Empty(t, c.listKeys(keys.GetPrefix(keys.PacksRoot, fork)))
+		assert.Len(t, c.Sync(fork).Packs, 2)
+		assert.Empty(t, c.Sync(project).Pins[0].KeptPacks)
 	})
 }
 

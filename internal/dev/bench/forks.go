@@ -23,6 +23,7 @@ type Forks struct {
 	Rate         float64 `help:"Forks per second." default:"5" positive:""`
 	IdleBranches int     `help:"Further branches of the source." default:"100000"`
 	MainRate     float64 `help:"Push this many commits per second to the source's default branch meanwhile, one at a time." placeholder:"RATE"`
+	HeadOnly     bool    `help:"Fork only the default branch."`
 }
 
 // Run runs the workload.
@@ -49,7 +50,7 @@ func (w *Forks) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 		runLoads(results, updateMain, func(results *recorder) {
 			runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
 				requestTimes[index] = time.Now()
-				results.recordOperation(forkOperation, scheduledAt, createFork(ctx, f, index))
+				results.recordOperation(forkOperation, scheduledAt, w.createFork(ctx, f, index))
 			})
 		})
 		results.recordFailure(h.cluster.WaitUntilQuiet(ctx))
@@ -61,7 +62,7 @@ func (w *Forks) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 	run.AddMetric("server CPU per fork", 1000*run.CPUSeconds[target.ComponentServer]/float64(w.Forks), "ms")
 	h.logf("verifying, and measuring cold reads and collections")
 	requestTimes[w.Forks] = time.Now()
-	if err := createFork(ctx, f, w.Forks); err != nil {
+	if err := w.createFork(ctx, f, w.Forks); err != nil {
 		return err
 	}
 	if err := w.measureColdReads(ctx, h, f, run); err != nil {
@@ -74,15 +75,19 @@ func (w *Forks) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 		run.AddFailure(runWorkers(ctx, bytesInstanceCount, w.Forks, func(index int) error { // Fork 0 is deleted.
 			return checkOutHead(ctx, f, f.client, formatForkName(f, index+1), requestTimes[index+1])
 		}))
-		run.AddFailure(compareListings(ctx, f, formatForkName(f, w.Forks)))
+		run.AddFailure(w.compareListings(ctx, f, formatForkName(f, w.Forks)))
 		return nil
 	})
 }
 
-func createFork(ctx context.Context, f *fixture, index int) error {
+func (w *Forks) createFork(ctx context.Context, f *fixture, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	return f.client.CallAPI(ctx, http.MethodPost, f.name+"/fork", map[string]string{"name": formatForkName(f, index)}, nil)
+	body := map[string]any{"name": formatForkName(f, index)}
+	if w.HeadOnly {
+		body["refs"] = []string{f.repository.GetHead().Name}
+	}
+	return f.client.CallAPI(ctx, http.MethodPost, f.name+"/fork", body, nil)
 }
 
 // checkOutHead fetches the default branch of f, or of its fork name, with depth 1 and no blobs. It must have a value that f had after since.
@@ -103,9 +108,12 @@ func checkOutHead(ctx context.Context, f *fixture, client *gitclient.Client, nam
 	return checkObjectCount(trees.ObjectCount, commit.SnapshotCounts.Blobless)
 }
 
-// compareListings fails unless the fork has exactly the refs of f.
-func compareListings(ctx context.Context, f *fixture, forkName string) error {
+// compareListings fails unless the fork has exactly the selected refs of f.
+func (w *Forks) compareListings(ctx context.Context, f *fixture, forkName string) error {
 	sourceRefs, sourceErr := f.listRefs(ctx, f.client)
+	sourceRefs = slices.DeleteFunc(sourceRefs, func(ref gitclient.Ref) bool {
+		return w.HeadOnly && ref.Name != "HEAD" && ref.Name != f.repository.GetHead().Name
+	})
 	forkRefs, err := f.client.ListRefs(ctx, forkName)
 	if err = errors.Join(sourceErr, err); err == nil && !slices.Equal(sourceRefs, forkRefs) {
 		return fmt.Errorf("the %d refs of %s differ from the %d of its source", len(forkRefs), forkName, len(sourceRefs))
@@ -129,7 +137,7 @@ func (w *Forks) measureColdReads(ctx context.Context, h *Harness, f *fixture, ru
 	return nil
 }
 
-// measureCollections settles the source and the newest fork, and then deletes and collects fork 0.
+// measureCollections settles the source and the newest fork, measures the checkpoint of the source, and then deletes and collects fork 0.
 func (w *Forks) measureCollections(ctx context.Context, h *Harness, f *fixture, run *report.Run) error {
 	for _, kept := range []struct{ role, name string }{{"source", f.name}, {"fork", formatForkName(f, w.Forks)}} {
 		if err := h.cluster.Settle(ctx, kept.name); err != nil {
@@ -141,6 +149,17 @@ func (w *Forks) measureCollections(ctx context.Context, h *Harness, f *fixture, 
 		}
 		run.AddMetric("kept after gc by the "+kept.role, float64(size)/1e3, "KB")
 	}
+	if err := h.cluster.Restart(ctx, ""); err != nil {
+		return err
+	}
+	listing, err := h.traceOperation(ctx, path.Dir(f.name), func() {
+		_, err := f.getInstanceClient(0).ListRefs(ctx, f.name, f.repository.GetHead().Name)
+		run.AddFailure(err)
+	})
+	if err != nil {
+		return err
+	}
+	run.AddMetric("cold listing of the source's default branch: read", float64(listing.bytesRead)/1e3, "KB")
 	const retention = time.Second // A retention of 0 would make the collection a purge.
 	if err := f.client.CallAPI(ctx, http.MethodDelete, formatForkName(f, 0), nil, nil); err != nil {
 		return err
