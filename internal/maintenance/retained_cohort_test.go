@@ -123,3 +123,20 @@ func TestLostSlotOfARetainedCohortStopsCollectionUntilItIsRepaired(t *testing.T)
 		}
 	})
 }
+
+// The packs of a live cohort may be unsealed, replaced and sealed again as retained ones, before a second Unseal arrives.
+func TestDelayedUnsealKeepsARetainedCohortOfTheSamePacks(t *testing.T) {
+	t.Parallel()
+	runWithForksOfAMovingSource(t, 10, 2, func(t *testing.T, c *cluster) {
+		cohort := c.Sync(project).RetainedCohorts[0]
+		record, err := c.Open(project).Log.History.ReadRecord(t.Context(), cohort.Slot)
+		require.NoError(t, err)
+		unseal := repostate.NewUnseal(cohort.FindMembers(record))
+		for _, pack := range unseal.Packs {
+			pack.RemovedAt = 0
+		}
+		c.Submit(project, repostate.Operation{Unseal: unseal})
+		c.RequireCollect(project, zeroGrace)
+		c.requireIntact(formatForkName(0))
+	})
+}

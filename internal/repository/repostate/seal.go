@@ -115,7 +115,7 @@ func (u *Unseal) apply(state draftState, _ *Operation) {
 	digest, members := computeCohortDigest(u.Packs), CohortMembers{}
 	// A restored cohort may also be pinned as it was before the deletion, with other values in its members.
 	matches := func(sealed *Pack) bool {
-		return sealed.Cohort.Digest == digest && sealed.RestoredAt == u.Packs[0].RestoredAt
+		return !sealed.Cohort.IsRetained() && sealed.Cohort.Digest == digest && sealed.RestoredAt == u.Packs[0].RestoredAt
 	}
 	for _, placeholder := range state.ListCollapsedCohorts() {
 		if matches(placeholder) {
