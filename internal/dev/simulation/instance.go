@@ -125,7 +125,8 @@ func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	if options.Strategy == "" {
 		options.Strategy = drawElement(random, strategies...)
 	}
-	options.MaxInlineRefCount = int(i.simulation.seed % 2) // Odd seeds detach the refs of their checkpoints.
+	options.MaxInlineRefCount = int(i.simulation.seed % 2)   // Odd seeds detach the refs of their checkpoints.
+	options.MinRefFileCount = int(i.simulation.seed / 2 % 2) // Half of the seeds give each fork a ref file.
 	return options
 }
 

@@ -141,10 +141,14 @@ func (m *model) observeDeletion(key string) {
 	}
 	delete(m.isStored, key)
 	for _, name := range repositoryNames {
-		if states := m.logs[name].states; m.logs[name].getLatest().usesKey(key) || repostate.NewKeySet(states[len(states)-1].DescribeRefFiles())[key] {
+		if m.logs[name].getLatest().usesKey(key) || m.logs[name].protectsRefFile(key) {
 			m.reportViolation(checkLiveDataStored, "%s was deleted while it is live in %s", key, name)
 		}
 	}
+}
+
+func (l *logModel) protectsRefFile(key string) bool {
+	return repostate.NewKeySet(l.states[len(l.states)-1].DescribeRefFiles())[key]
 }
 
 func (m *model) observeRenameSuccess(key operationKey) {

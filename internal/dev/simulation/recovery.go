@@ -65,7 +65,9 @@ func (s *simulation) requireCollection(prefix string, needsKey func(*logModel, s
 		s.runLocked(func() {
 			garbageKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(s.model.isStored)), func(key string) bool {
 				return !strings.HasPrefix(key, prefix) || !strings.HasSuffix(key, ".pack") ||
-					slices.ContainsFunc(repositoryNames, func(name reponame.Name) bool { return needsKey(s.model.logs[name], key) })
+					slices.ContainsFunc(repositoryNames, func(name reponame.Name) bool {
+						return needsKey(s.model.logs[name], key) || s.model.logs[name].protectsRefFile(key)
+					})
 			})
 		})
 		if len(garbageKeys) == 0 {
