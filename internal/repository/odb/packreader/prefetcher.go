@@ -125,7 +125,7 @@ func (p *Prefetcher) planRound(ctx context.Context, missed blockcache.Round) []b
 	packs, newestSmallPack := p.index.Packs, -1
 	missed.Misses = slices.DeleteFunc(slices.Clone(missed.Misses), func(miss blockcache.Span) bool { return miss.File.Tag == blockcache.OptionalTag })
 	round := readahead.Round{Round: missed, IsQuiet: packs.IsQuiet(), ReadsUploadEnds: packs.HasWarmIndex(), CanRetainTables: p.index.Blocks.CanRetain(packs.GetLaterTableBytes())}
-	round.IsCovered = packs.IsCovered
+	round.IsCovered, round.HasRoute = packs.IsCovered, func(ordinal int) bool { return packs.GetPack(ordinal).Route.RunID != 0 }
 	for _, miss := range round.Misses {
 		ordinal := miss.File.Tag
 		stored := p.index.opened.getPack(ordinal)

@@ -40,6 +40,8 @@ type Round struct {
 	IsQuiet bool
 	// IsCovered, unless nil, is packlist.List.IsCovered. A search needs no lookup table of such a pack.
 	IsCovered func(ordinal int) bool
+	// HasRoute, unless nil, is also true of a preferred copy of a covered pack.
+	HasRoute func(ordinal int) bool
 	// ReadsUploadEnds omits the middle of an upload, which holds its blobs, unless that is missed.
 	ReadsUploadEnds bool
 	// UnrelatedRoundCount is the number of earlier rounds that say nothing about the use of a segment.
@@ -68,6 +70,9 @@ func PlanRound(round *Round) []blockcache.Span {
 		}
 		if miss.Overlaps(stored.GetLookupSpan()) { // The interpolation search may end in an adjacent block.
 			neighbors = append(neighbors, miss.File.GetSpan(miss.Offset-blockcache.BlockSize, 3*blockcache.BlockSize))
+		}
+		if miss.Overlaps(stored.GetPackSpan()) && round.HasRoute != nil && round.HasRoute(stored.File.Tag) { // The other objects of its push follow an entry.
+			neighbors = append(neighbors, miss.File.GetSpan(miss.Offset, miss.Length+blockcache.BlockSize))
 		}
 		if section := getEnclosingSpan(round, stored, miss); !slices.Contains(sections, section) {
 			sections = append(sections, section)

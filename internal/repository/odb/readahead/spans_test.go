@@ -67,6 +67,7 @@ func TestPlanRound(t *testing.T) {
 		missOffset                 int64
 		roundIndex, unrelatedCount int
 		isBusy, exceedsCache       bool
+		hasRoute                   bool
 		included, excluded         spans
 	}{
 		"small pack":               {stored: small, isBusy: true, included: spans{small.GetFileSpan()}},
@@ -77,6 +78,7 @@ func TestPlanRound(t *testing.T) {
 		"first round in a segment": {stored: segment, missOffset: segment.GetLookupSpan().Offset, roundIndex: 9, unrelatedCount: 9, excluded: spans{segment.GetLookupSpan()}},
 		"later round in a segment": {stored: segment, missOffset: segment.GetLookupSpan().Offset, roundIndex: 9, unrelatedCount: 8, included: spans{segment.GetLookupSpan()}},
 		"merged entries":           {stored: merged, roundIndex: 3, excluded: getBlocks(2)},
+		"covered entries":          {stored: merged, hasRoute: true, included: getBlocks(2), excluded: getBlocks(3)},
 		"merged index": {
 			stored: merged, missOffset: merged.GetLookupSpan().Offset, roundIndex: 1,
 			included: spans{merged.GetGraphAndLookupSpan()}, excluded: spans{merged.GetTrailerSpan()},
@@ -88,6 +90,7 @@ func TestPlanRound(t *testing.T) {
 		planned := readahead.PlanRound(&readahead.Round{
 			Round:       blockcache.Round{Misses: spans{test.stored.File.GetSpan(test.missOffset, blockcache.BlockSize)}, Index: test.roundIndex, Budget: 32 << 20},
 			MissedPacks: []*storedpack.Pack{test.stored}, IsQuiet: !test.isBusy, UnrelatedRoundCount: test.unrelatedCount, CanRetainTables: !test.exceedsCache,
+			HasRoute: func(int) bool { return test.hasRoute },
 		})
 		assertCoverage(t, name, planned, test.included, test.excluded)
 	}
