@@ -35,6 +35,26 @@ The time is that of applying one push and ordering the packs for a request: one 
 
 A sealed checkpoint is the largest of its period, and its entries are those at the end. It still grows by 17-20 KB a day, mostly for the files of the runs.
 
+### A cold fetch of an hour-old branch
+
+[The full-size test](cohorts-full-size.patch) of the routing index gained 24 older runs. The branch has six commits in two packs. Cells are reads and round trips, over three bases.
+
+| Change, cumulative | No unknown have | 256 unknown haves |
+|---|---|---|
+| Before, without the older runs | 27-34; 6 | 28-34; 7-8 |
+| Before | 99-130; 6 | 100-130; 7-8 |
+| Search the runs of the newest 134 million objects first | 30-81; 6-7 | 31-82; 7-8 |
+| Search for a parent from the run of its child on, and speculate only in the nearest runs | 30-38; 6 | 26-28; 7-8 |
+| Read the block after an entry, where the rest of its push is | **28-36; 5** | **24-26; 6-7** |
+
+**Each column meets only one half of the aim of 30 reads in 5 round trips.** Without unknown haves, the want and the have each cost a block in seven runs, and each run its checksums.
+With them, each pack of the branch and of its base costs two dependent reads, a route and a row. Removing those needs the parents in the routing index.
+The fixture is favorable: its commits are adjacent, and its blobs are small. An older or absent commit now takes one more round trip, for the same reads.
+
+### `verify --quick`
+
+It now spools a hash and a size for each required and listed file, and compares them in partitions. With partitions of twice today's size, that join peaked at 212 MiB for 2 million files and at 409 MiB for 20 million.
+
 ## Checks
 
 [The model of collection](cohorts-model.py) gained seals and unseals. Its 858,519 states are safe. It loses data if collection does not expand the cohorts, if it takes them from a state before its fence,
@@ -43,9 +63,13 @@ or if the log accepts a `condemn` with a sealed input: that pack stays, and noth
 `TestBothFormsOfCohortsEqualAStateWithoutSeals` applies random operations to a collapsed state, an expanded one and one that skips every seal. `TestSealedPacksSurviveRandomMaintenance` crosses cohorts with forks, renames, deletions,
 collection, purges, repairs, backups, both restores and `recover`, and passed 150 seeds. So did 750 seeds of the simulation, with 65 seals, and 12 layout schedules with stock git.
 
+With three real instances, the default cohorts, segments of 2,000 objects and 200 s of retention, `mixed` made 42,011 pushes and 411 fetches of old branches in 7 minutes, without a failure.
+One cohort was sealed, and dissolved by a pruning. Pruning took 4-9 of these tiny packs per batch, so the live packs did not level off.
+
 ## What failed
 
 - **An `unseal` first dissolved every cohort with its digest.** A restored cohort can also be pinned as it was before the deletion, and its members then got the wrong slot in a collapsed state. Only some of 120 crossed seeds showed it.
+- **A restore without one bundle of slots wrote a collapsed checkpoint,** whose cohorts could be in that bundle. It now dissolves them.
 - **Loading old packs lazily in the checkpoint,** like the blocks of the refs, was rejected on paper. Each of 150 loops over the live packs would have needed a context and an error.
 
 ## What remains
@@ -54,5 +78,7 @@ collection, purges, repairs, backups, both restores and `recover`, and passed 15
   They would need runs of their own: a run lasts as long as its last live pack.
 - A fork, a rename and `restore --as` list every pack, and seal none of those.
 - Collection and pruning expand every cohort: 150-450 reads and 20-60 MB per run (computed). A backup, `repair` and `recover` apply each slot to all packs.
+- `recover` and the backup commands still hold every attachment key. The first keeps a listing and the verdict of every upload, and a backup has one manifest per repository, so both need a redesign.
+- Unseals that are less than 1,024 slots apart delay every seal.
 - The loss of a slot with a `seal` makes its packs unreadable until `repair`. If an earlier slot is lost too, only a backup of one of them helps.
 - A lost run, a restore and a reset dissolve their cohorts. The checkpoint is large until the next load has covered and sealed them.

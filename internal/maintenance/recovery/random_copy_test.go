@@ -126,9 +126,11 @@ func (c *recoveredCopy) recoverWithInterruption(options recovery.Options) (damag
 	require.Equal(c.t, expectedNames, listDamagedNames(finished))
 	for _, name := range c.listNames() {
 		if !slices.Contains(expectedNames, name) {
-			files, err := protection.ListFiles(c.t.Context(), c.store, c.SyncExpanded(name))
+			state := c.SyncExpanded(name)
+			attachments, lostLists, err := protection.ListAttachments(c.t.Context(), c.store, state.ListLiveAndPinnedPacks())
 			require.NoError(c.t, err)
-			maps.Copy(c.wasProtected, protection.NewKeySet(files))
+			require.Empty(c.t, lostLists)
+			maps.Copy(c.wasProtected, protection.NewKeySet(append(protection.ListNamedFiles(state), attachments...)))
 		}
 	}
 	return expectedNames

@@ -24,12 +24,12 @@ type quickCheck struct {
 	owners []*repostate.Pack
 	// prefixes is the set of the ROOT/NAMESPACE/NAME/ of the required files.
 	prefixes  map[string]bool
-	lostLists protection.LostListsError
+	lostLists protection.LostLists
 }
 
 func (c *checker) checkPacksAreListed(ctx context.Context) error {
 	c.report.PackCount = len(c.state.Packs)
-	q, fileCount := quickCheck{checker: c, prefixes: map[string]bool{}, lostLists: protection.LostListsError{}}, int64(0)
+	q, fileCount := quickCheck{checker: c, prefixes: map[string]bool{}, lostLists: protection.LostLists{}}, int64(0)
 	for _, file := range protection.ListNamedFiles(c.state) {
 		if !file.Pack.IsLFSPrefix() {
 			q.owners, fileCount = append(q.owners, file.Pack), fileCount+1+attachment.Count(file.Pack)

@@ -21,13 +21,13 @@ const (
 )
 
 // ListAttachments returns the attachments of packs, except those of lostLists. Any other error fails the call.
-func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack) (files []File, lostLists LostListsError, _ error) {
+func ListAttachments(ctx context.Context, reader Reader, packs []*repostate.Pack) (files []File, lostLists LostLists, _ error) {
 	if slices.ContainsFunc(packs, (*repostate.Pack).IsCohort) {
 		return nil, nil, repostate.ErrCollapsed
 	}
 	owners := slices.DeleteFunc(slices.Clone(packs), func(pack *repostate.Pack) bool { return !attachment.IsOwner(pack) })
 	var mutex sync.Mutex
-	lostLists = LostListsError{}
+	lostLists = LostLists{}
 	lists, err := parallel.Map(ctx, parallel.NewPool(maxConcurrentListReads), owners, func(ctx context.Context, owner *repostate.Pack) ([]attachment.Attachment, error) {
 		list, err := attachment.ReadList(ctx, reader, owner)
 		if !attachment.IsListLost(err) {

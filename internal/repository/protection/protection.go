@@ -3,10 +3,6 @@
 package protection
 
 import (
-	"context"
-	"maps"
-	"slices"
-
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,25 +19,11 @@ type File struct {
 	Pack *repostate.Pack
 }
 
-// LostListsError has, by the key of its owner, the error of each attachment list that is absent or damaged.
-type LostListsError map[string]error
+// LostLists has, by the key of its owner, the error of each attachment list that is absent or damaged.
+type LostLists map[string]error
 
-// Error describes the list of the first owner.
-func (l LostListsError) Error() string { return l[slices.Min(slices.Collect(maps.Keys(l)))].Error() }
-
-// ListFiles returns the files that state protects, or an error, which may be LostListsError: never a partial list. A key may repeat.
-// Among keys whose base is below State.Floor, the list never gains one that the repository could have deleted.
-func ListFiles(ctx context.Context, reader Reader, state *repostate.State) ([]File, error) {
-	attachments, lostLists, err := ListAttachments(ctx, reader, state.ListLiveAndPinnedPacks())
-	if err != nil {
-		return nil, err
-	} else if len(lostLists) > 0 {
-		return nil, lostLists
-	}
-	return append(ListNamedFiles(state), attachments...), nil
-}
-
-// ListNamedFiles returns the files whose keys are in state. It omits the attachments.
+// ListNamedFiles returns the files whose keys are in state. With their attachments, those are all that it protects. A key may repeat.
+// Among keys whose base is below State.Floor, they never gain one that the repository could have deleted.
 func ListNamedFiles(state *repostate.State) (files []File) {
 	for _, pack := range append(state.ListLiveAndPinnedPacks(), state.DescribeRefFiles()...) {
 		files = append(files, File{Key: pack.Key, Size: pack.Size, Pack: pack})
