@@ -28,6 +28,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [baseline-listing](baseline-listing.md) | An early listing replaces the hashing of a burst's first uploads | Push p99: 413-463 to 364-368 ms |
 | [exclusive-periods](exclusive-periods.md) | Only the first slot of a combiner is read back | Push p99 with the profile `ceph`: 1,190 to 544-582 ms |
 | [reads-at-the-quota](reads-at-the-quota.md) | Omit speculative reads while the store throttles; keep the whole tail | p99 at 1.1 times the quota: 7 to 0.5 s |
+| [large-bursts](large-bursts.md) | Fewer syncs at the onset of a burst, which had exceeded the log's quota | p99 of ten times the burst: 623-754 to 481-555 ms |
 | [syncs-per-slot](syncs-per-slot.md) | At most two syncs per paced slot | Reads at 7,500 pushes a second: 8,840 to 3,500 |
 | [record-encoding](record-encoding.md) | A fixed layout for accepted pushes | Slot reads per push: 130 to 64 KB |
 

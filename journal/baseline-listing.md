@@ -63,3 +63,8 @@ So an answer that shows the slot of a stored checkpoint now reads it back at onc
 | A listed age below a minute as proof | It would rely on the clocks of the store's nodes to within seconds |
 
 The burst on MinIO gains nothing: its p99 was 1,240, 1,270 and 1,260 ms before, and 1,310, 1,350 and 1,320 with the variant in which writers did not wait. The three read-backs of a busy log set that figure.
+
+## The combiner's own listings
+
+An instance that was warmed by an advertisement, or whose page of 24 uploads is truncated, has no baseline. If it became the combiner, it hashed every upload for its first three slots: in one run of the model, 12 pushes took over 345 ms.
+Now the first complete page that it lists as a contender or combiner becomes the baseline, under the same conditions, and with no new request. Over 16 seeds of the main job in `burstmodel`, the mean p99 fell from 358 to 350 ms.

@@ -28,6 +28,7 @@ func TestLatencyAndCostAtEachRate(t *testing.T) {
 		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.7, cost: 45.5, seedCount: 12}},
 		{"10 a second", long, newSteadyLoad(300, 30*time.Second), limits{commitP99: 6.1, cost: 39.7, seedCount: 16}},
 		{"40 a second", long, newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5.4, cost: 36, seedCount: 3}},
+		{"ten times the burst", long, scenario{store: storeModel{logReadQuota: 5500}, instanceCount: 100, pushCount: 3000, spread: 2 * time.Second, isCold: true, cloneRate: 100}, limits{p99: 8.1, reads: 4.3, seedCount: 3}},
 		{"1,000 a second", short, scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7.3, slotCount: 32, listedKeys: 25, seedCount: 3}},
 	})
 }

@@ -55,10 +55,20 @@ func (a *Activity) HasActiveCombiner() bool {
 	return current.State.Combining && time.Since(current.WrittenAt) < current.SlotInterval+a.runtime.ToDuration(logruntime.RecentAge)
 }
 
+// hasBackToBackSlots reports whether a combiner probably writes a slot every round trip, or as often as it paces them.
+func (a *Activity) hasBackToBackSlots(current Position) bool {
+	return a.HasActiveCombiner() && current.decisionCount >= minBackToBackDecisionCount
+}
+
+// needsSyncForUpload is false if the author's probes for its verdict will read the same slots.
+func (a *Activity) needsSyncForUpload(current Position) bool {
+	return !current.IsPaced() && !a.hasBackToBackSlots(current)
+}
+
 // EstimateSlotsBefore returns how many slots a combiner has probably written after the applied one until instant.
 func (a *Activity) EstimateSlotsBefore(instant time.Time) uint64 {
 	current, _ := a.applied.watchPosition()
-	if !a.HasActiveCombiner() || current.decisionCount < minBackToBackDecisionCount {
+	if !a.hasBackToBackSlots(current) {
 		return 0
 	}
 	return uint64(max(0, instant.Sub(current.WrittenAt)) / max(current.SlotInterval, a.runtime.ToDuration(1)))

@@ -26,7 +26,7 @@ const (
 )
 
 // The syncs of a Reader start minRoundInterval apart. On a busy log, they keep rateLimitedRoundInterval
-// after repeated throttling, and at most roundsPerPacedSlot start in the interval of a paced slot.
+// after repeated throttling until the log is paced, and at most roundsPerPacedSlot start in the interval of a paced slot.
 const (
 	minRoundInterval, rateLimitedRoundInterval logruntime.RoundTrips = 0.125, 2
 	roundsPerPacedSlot                                               = 2
@@ -96,7 +96,7 @@ func (a *Activity) getRoundInterval() time.Duration {
 	if !a.isBusy(current) {
 		return interval
 	}
-	if a.isRateLimited() {
+	if a.isRateLimited() && (!current.IsPaced() || a.isThrottled()) { // Pacing usually ends the throttling of a burst's onset.
 		interval = a.runtime.ToDuration(rateLimitedRoundInterval)
 	}
 	return max(interval, current.SlotInterval/roundsPerPacedSlot)

@@ -56,7 +56,7 @@ func (p *Prober) ObserveHead(head uint64, freshAt time.Time) {
 func (p *Prober) StartLookAhead() {
 	r := p.reader
 	current, _ := r.applied.watchPosition()
-	if current.IsPaced() || r.runtime.IsStoreOverloaded() {
+	if !r.activity.needsSyncForUpload(current) || r.runtime.IsStoreOverloaded() {
 		return
 	}
 	if current.Head > current.State.Slot { // The round in flight ends at that head.

@@ -106,7 +106,7 @@ func (r *Reader) StartSync() { r.rounds.scheduleRound() }
 func (r *Reader) ExpectUpload() {
 	if current, _ := r.applied.watchPosition(); !current.hasRecentHead(r.runtime.ToDuration(logruntime.MaxBaseAge)) {
 		r.activity.ExpectPush()
-	} else if current.IsPaced() { // The log's rate has no room for a second probe per push.
+	} else if !r.activity.needsSyncForUpload(current) {
 		return
 	}
 	r.rounds.startBackgroundSync()

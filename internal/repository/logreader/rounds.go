@@ -14,6 +14,10 @@ import (
 const (
 	// maxConcurrentRounds and Activity.getRoundInterval bound the requests of one Reader, however many callers sync.
 	maxConcurrentRounds = 8
+	// While minOverlappingRoundCount rounds are in flight, the next starts overlappingRoundInterval after the
+	// newest. At the onset of a burst, no slot states an interval yet. See journal/large-bursts.md.
+	minOverlappingRoundCount                       = 2
+	overlappingRoundInterval logruntime.RoundTrips = 1
 	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
 	backgroundSyncInterval logruntime.RoundTrips = 0.5
 )
@@ -63,11 +67,19 @@ func (s *roundScheduler) joinRoundAfter(roundCount uint64) *syncRound {
 		round, lastStartAt := &syncRound{done: make(chan struct{})}, s.lastStartAt
 		s.next = round
 		s.runtime.StartTask(func(ctx context.Context) {
-			ctxtime.SleepUntil(ctx, lastStartAt.Add(s.getInterval()))
+			ctxtime.SleepUntil(ctx, lastStartAt.Add(s.getNextRoundDelay()))
 			s.runRound(ctx, round)
 		})
 	}
 	return s.next
+}
+
+// getNextRoundDelay returns the time from the start of the newest round to that of the next.
+func (s *roundScheduler) getNextRoundDelay() time.Duration {
+	if len(s.permits) < minOverlappingRoundCount {
+		return s.getInterval()
+	}
+	return max(s.getInterval(), s.runtime.ToDuration(overlappingRoundInterval))
 }
 
 // isSyncDue reports whether no round has started within backgroundSyncInterval.

@@ -90,10 +90,10 @@ func (s *syncer) catchUpByListing(ctx context.Context, current Position) error {
 	return s.syncByListing(ctx, false)
 }
 
-// startLastSlotCheck reads the last slot beside a probe: an absent next slot does not show that the store has kept it. On a paced or
-// throttled log, whose rate has no room for that, the read follows only a probe that finds no slot. See journal/bugs/warm-reader-serves-detached-slot.md.
+// startLastSlotCheck reads the last slot beside a probe: an absent next slot does not show that the store has kept it. If a paced slot
+// is due or the log is throttled, the read follows only a probe that finds no slot. See journal/bugs/warm-reader-serves-detached-slot.md.
 func (s *syncer) startLastSlotCheck(current Position) (awaitConfirmation func(context.Context) error) {
-	if current.IsPaced() && s.activity.isBusy(current) || s.activity.isThrottled() || s.activity.isRateLimited() {
+	if current.IsPaced() && s.activity.isBusy(current) && current.CountDueSlots() > 0 || s.activity.isThrottled() || s.activity.isRateLimited() {
 		return s.checks.DeferLastSlotCheck()
 	}
 	return s.checks.StartLastSlotCheck()

@@ -38,17 +38,42 @@ func (w *Writer) ExpectUpload() {
 	if !w.needsBaseline(current) || previous != nil && !previous.mayHaveRestarted() {
 		return
 	}
-	baseline := &baselineListing{firstExpiry: current.Head + cooperativeWindow - w.client.options.Tuning.PacedRecentSlotCount, mayHaveRestarted: w.guard.WatchRestart()}
+	baseline := w.newBaseline(current.Head + cooperativeWindow - w.client.options.Tuning.PacedRecentSlotCount)
 	if w.baseline.CompareAndSwap(previous, baseline) {
 		w.client.process.StartTask(func(ctx context.Context) { w.readBaseline(ctx, baseline) })
 	}
 }
 
-// needsBaseline is false if the store's profile requires or allows no such proof, and if current suggests a quiet log or an active combiner.
+// newBaseline precedes its listing.
+func (w *Writer) newBaseline(firstExpiry uint64) *baselineListing {
+	return &baselineListing{firstExpiry: firstExpiry, mayHaveRestarted: w.guard.WatchRestart()}
+}
+
+// watchListing precedes a listing of expiries in shard 0 that the commit policy has chosen. The returned function
+// takes each of its pages. A sole page becomes the baseline, unless a usable one is older and so covers more uploads.
+func (w *Writer) watchListing(expiries commitpolicy.ExpiryRange) (handlePage func(objstore.ListPage)) {
+	baseline, isCandidate := w.newBaseline(expiries.Expiry), expiries.IncludesLater && w.usesBaselines()
+	return func(page objstore.ListPage) {
+		if previous := w.baseline.Load(); isCandidate && !previous.isUsable() {
+			if baseline.recordPage(page); baseline.isUsable() {
+				w.baseline.CompareAndSwap(previous, baseline)
+			}
+		}
+		isCandidate = false
+	}
+}
+
+// usesBaselines is false if the store's profile requires or allows no such proof.
+func (w *Writer) usesBaselines() bool {
+	profile := w.store.GetProfile()
+	return profile.MayLoseWrites && !profile.MayOmitKeys
+}
+
+// needsBaseline is false if current suggests a quiet log or an active combiner.
 func (w *Writer) needsBaseline(current Position) bool {
-	profile, tuning := w.store.GetProfile(), w.client.options.Tuning
+	tuning := w.client.options.Tuning
 	switch {
-	case !profile.MayLoseWrites, profile.MayOmitKeys, w.client.options.Strategy != Cooperative, w.client.process.IsStoreOverloaded():
+	case !w.usesBaselines(), w.client.options.Strategy != Cooperative, w.client.process.IsStoreOverloaded():
 		return false
 	case current.State.Slot == 0:
 		return true
@@ -62,7 +87,14 @@ func (w *Writer) needsBaseline(current Position) bool {
 // readBaseline ignores a failure, after which uploads are hashed.
 func (w *Writer) readBaseline(ctx context.Context, baseline *baselineListing) {
 	page, err := w.listFirstUploads(ctx, commitpolicy.ExpiryRange{Expiry: baseline.firstExpiry, IncludesLater: true}, w.client.options.Tuning.RankedCount)
-	if err != nil || page.NextPageToken != "" {
+	if err == nil {
+		baseline.recordPage(page)
+	}
+}
+
+// recordPage takes the first page of the listing, and ignores a truncated one.
+func (b *baselineListing) recordPage(page objstore.ListPage) {
+	if page.NextPageToken != "" {
 		return
 	}
 	listedIDs := map[repostate.UploadID]bool{}
@@ -71,7 +103,12 @@ func (w *Writer) readBaseline(ctx context.Context, baseline *baselineListing) {
 			listedIDs[repostate.UploadID(upload.Hash[:])] = true
 		}
 	}
-	baseline.listedIDs.Store(&listedIDs)
+	b.listedIDs.Store(&listedIDs)
+}
+
+// isUsable reports whether b, which may be nil, is complete and the store has run since it was sent.
+func (b *baselineListing) isUsable() bool {
+	return b != nil && b.listedIDs.Load() != nil && !b.mayHaveRestarted()
 }
 
 // listFirstUploads returns up to maxCount uploads of expiries in shard 0. Many instances send it at once, so hedges would double a queue of listings.
@@ -85,9 +122,8 @@ func (w *Writer) listFirstUploads(ctx context.Context, expiries commitpolicy.Exp
 // That excludes content under other keys, and an upload above maxVerifiedUploadSize, whose parts may precede the listing.
 func (w *Writer) followsBaseline(listed listedUpload, operation *repostate.Operation) bool {
 	baseline := w.baseline.Load()
-	if baseline == nil || !listed.hasPack || operation.AddLFSObjects != nil || listed.size > maxVerifiedUploadSize {
+	if !baseline.isUsable() || !listed.hasPack || operation.AddLFSObjects != nil || listed.size > maxVerifiedUploadSize {
 		return false
 	}
-	isInRange, listedIDs := listed.shard == 0 && listed.window.Expiry >= baseline.firstExpiry, baseline.listedIDs.Load()
-	return isInRange && listedIDs != nil && !(*listedIDs)[listed.window.ID] && !baseline.mayHaveRestarted()
+	return listed.shard == 0 && listed.window.Expiry >= baseline.firstExpiry && !(*baseline.listedIDs.Load())[listed.window.ID]
 }

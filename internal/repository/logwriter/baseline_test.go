@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -19,4 +20,28 @@ func TestBaselineCoversNoOtherShardAndNoLFSObject(t *testing.T) {
 	assert.True(t, writer.followsBaseline(upload, &repostate.Operation{}))
 	assert.False(t, writer.followsBaseline(upload, &repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{}}))
 	assert.False(t, writer.followsBaseline(newListedUpload("", keys.Upload{HasPack: true, Shard: 1}), &repostate.Operation{}))
+}
+
+func (*restartedLog) WatchRestart() func() bool { return func() bool { return false } }
+
+func TestOnlyACompleteListingOfAllLaterExpiriesBecomesTheBaseline(t *testing.T) {
+	allLater, complete, truncated := commitpolicy.ExpiryRange{IncludesLater: true}, objstore.ListPage{}, objstore.ListPage{NextPageToken: "next"}
+	for name, test := range map[string]struct {
+		profile    objstore.Profile
+		expiries   commitpolicy.ExpiryRange
+		pages      []objstore.ListPage
+		isBaseline bool
+	}{
+		"one page":             {objstore.GenericProfile, allLater, []objstore.ListPage{complete}, true},
+		"two pages":            {objstore.GenericProfile, allLater, []objstore.ListPage{truncated, complete}, false},
+		"one expiry":           {objstore.GenericProfile, commitpolicy.ExpiryRange{}, []objstore.ListPage{complete}, false},
+		"the store omits keys": {objstore.MinIOProfile, allLater, []objstore.ListPage{complete}, false},
+	} {
+		writer := newTestWriter(objstore.WithProfile(objstore.NewMemory(), test.profile))
+		handlePage := writer.watchListing(test.expiries)
+		for _, page := range test.pages {
+			handlePage(page)
+		}
+		assert.Equal(t, test.isBaseline, writer.followsBaseline(newListedUpload("", keys.Upload{HasPack: true}), &repostate.Operation{}), name)
+	}
 }

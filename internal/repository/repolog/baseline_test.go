@@ -222,3 +222,19 @@ func TestBaselineIsListedOnlyIfABurstMayBegin(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstListingOfACombinerReplacesAMissingBaseline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBaselineFixture(t, 2, objstore.GenericProfile)
+		f.storeSmallOrphan()
+		content, err := f.memory.Get(t.Context(), f.orphanKey, objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, f.memory.Delete(t.Context(), f.orphanKey))
+		f.alterNextListing.Store(new(func(response objstore.Response) (objstore.Response, error) {
+			return response, f.memory.Put(t.Context(), f.orphanKey, objstore.NewBody(content))
+		}))
+		isDecided, isRead := f.combineUploads()
+		assert.True(t, isDecided)
+		assert.False(t, isRead)
+	})
+}

@@ -61,7 +61,7 @@ func TestPacedLogGetsTwoFreshSyncsPerSlotAtAnyRequestRate(t *testing.T) {
 	}
 }
 
-func TestRepeatedThrottlingSpacesTheSyncsOfAnUnpacedLog(t *testing.T) {
+func TestOverlapAndRepeatedThrottlingSpaceTheSyncsOfAnUnpacedLog(t *testing.T) {
 	const slotCount = 40
 	countRequests := func(throttledCount int64) (requestCount int) {
 		synctest.Test(t, func(t *testing.T) {
@@ -78,5 +78,6 @@ func TestRepeatedThrottlingSpacesTheSyncsOfAnUnpacedLog(t *testing.T) {
 		})
 		return requestCount
 	}
-	assert.Less(t, 4*countRequests(2), countRequests(0))
+	assert.Less(t, countRequests(0), 30*slotCount, "a sync every round trip")
+	assert.Less(t, countRequests(2), 8*slotCount, "a sync every other round trip")
 }
