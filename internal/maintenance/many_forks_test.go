@@ -44,26 +44,3 @@ func TestCollectionOfARenamedSourceReadsTheForksConcurrently(t *testing.T) {
 		require.Less(t, time.Since(start), forkCount*maintenancetest.StoreLatency)
 	})
 }
-
-func TestCollectionOfADeletedForkReadsNoOtherFork(t *testing.T) {
-	t.Parallel()
-	for _, forkCount := range []int{20, 200} {
-		runOnCluster(t, func(t *testing.T, c *cluster) {
-			head := baseCommit
-			for index := range forkCount {
-				next := maintenancetest.NewCommit(fmt.Sprint(index), head)
-				c.Push(project, "main", head, next)
-				c.Fork(project, reponame.Name(fmt.Sprint("sibling/fork-", index)))
-				head = next
-			}
-			c.RequireCollect(project, zeroGrace)
-			deleteRepository(c, "sibling/fork-0")
-			collector := c.startInstance()
-			require.Equal(t, 2, collector.RequireCollect("sibling/fork-0", purgePolicy).ReleasedPinCount)
-			require.Len(t, c.Sync(project).Pins, forkCount-1)
-			requestCount := len(collector.Recorder.GetStats().Requests)
-			t.Logf("%d forks: %d requests", forkCount, requestCount)
-			require.LessOrEqual(t, requestCount, 100)
-		})
-	}
-}

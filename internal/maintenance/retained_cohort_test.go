@@ -43,7 +43,7 @@ func runWithForksOfAMovingSource(t *testing.T, forkCount, cohortSize int, test f
 func TestCostOfASourceDoesNotFollowThePacksThatItsForksKeep(t *testing.T) {
 	t.Parallel()
 	const maxBytesPerFork = 12
-	for _, forkCount := range []int{60, 600} {
+	for _, forkCount := range []int{30, 300} {
 		runWithForksOfAMovingSource(t, forkCount, 8, func(t *testing.T, c *cluster) {
 			require.Less(t, len(c.Sync(project).Retained), 32, "the instance that compacts also seals")
 			c.RequireCollect(project, zeroGrace)

@@ -56,6 +56,28 @@ func TestForkCopiesOnlyTheSelectedRefs(t *testing.T) {
 	require.Equal(t, "agent/1", CloneRepository(t, cluster.GetRemote(commandFork)).RunGit("branch", "--show-current"))
 }
 
+func TestGitUsesAForkWithARefFile(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	template, source := pushNewRepository(t, cluster)
+	arguments := []string{"push", "--quiet", cluster.GetRemote(template)}
+	for index := range 1100 {
+		arguments = append(arguments, fmt.Sprint("HEAD:refs/heads/agent/", index))
+	}
+	source.RunGit(arguments...)
+	fork := NewRepositoryName()
+	newAPIClient(t, cluster).call(http.StatusCreated, "POST /"+template+"/fork", jsonObject{"name": fork})
+	require.Equal(t, source.RunGit("ls-remote", cluster.GetRemote(template)), source.RunGit("ls-remote", cluster.GetRemote(fork)))
+
+	clone := CloneRepository(t, cluster.GetRemote(fork))
+	clone.CommitFile("work", "1")
+	for _, name := range []string{fork, template} {
+		clone.RunGit("push", cluster.GetRemote(name), "HEAD:agent/7", ":agent/8", "HEAD:refs/heads/new")
+	}
+	require.Equal(t, source.RunGit("ls-remote", cluster.GetRemote(template)), source.RunGit("-c", "protocol.version=0", "ls-remote", cluster.GetRemote(fork)))
+	cluster.NewWorkspace(t).RunPacklog("verify", fork)
+}
+
 func TestAPIForkOutlivesItsSource(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
