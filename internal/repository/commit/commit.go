@@ -117,7 +117,9 @@ func (w *Write) prepareSubmission(upload Upload, previous *logwriter.Submission)
 		previous.KeepPack()
 		return previous
 	}
-	return w.log.Writer.NewSubmission(logwriter.SubmissionOptions{StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess})
+	return w.log.Writer.NewSubmission(logwriter.SubmissionOptions{
+		StoredPack: upload.StoredPack, IsDurable: upload.IsDurable, CheckAccess: w.request.CheckAccess, OnAccepted: w.request.OnAccepted,
+	})
 }
 
 // CommitOnce is Commit for a write that cannot be validated again. Its verdict may be Revalidate.

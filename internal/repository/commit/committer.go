@@ -55,7 +55,9 @@ type Request struct {
 	Precondition Precondition
 	// CheckAccess, unless nil, runs before each store request that can make the write apply. Its error ends the write.
 	CheckAccess func(context.Context) error
-	CopyHints   CopyHints
+	// OnAccepted is that of the logwriter.SubmissionOptions.
+	OnAccepted func()
+	CopyHints  CopyHints
 }
 
 // NewRequest returns the Request of an operation that has its actor, request ID and observed slot.

@@ -43,6 +43,8 @@ type pendingUpload struct {
 	// packSource is nil unless this submission stored the operation's pack.
 	packSource *PackSource
 	check      VerdictCheck
+	// onAccepted is that of the SubmissionOptions.
+	onAccepted func()
 
 	done   chan struct{}
 	result Result
@@ -51,7 +53,8 @@ type pendingUpload struct {
 
 // storeUpload stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
-func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64, checkAccess func(context.Context) error) (*pendingUpload, error) {
+func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64, options SubmissionOptions) (*pendingUpload, error) {
+	checkAccess := options.CheckAccess
 	if checkAccess == nil {
 		checkAccess = func(context.Context) error { return nil }
 	}
@@ -82,7 +85,7 @@ func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation,
 	if err := checkAccess(ctx); err != nil {
 		return nil, err
 	}
-	pending := w.registerUpload(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window, check)
+	pending := w.registerUpload(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window, check, options.OnAccepted)
 	w.log.StartLookAhead()
 	if w.usesExclusivePeriods() && pending.isSmallPush() {
 		w.startClaim()
@@ -114,7 +117,7 @@ func (w *Writer) storeUpload(ctx context.Context, operation repostate.Operation,
 
 // registerUpload opens the window of upload at the head. From here on the Log reads
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
-func (w *Writer) registerUpload(upload keys.Upload, operation *repostate.Operation, manifestSize int, window uint64, check VerdictCheck) (pending *pendingUpload) {
+func (w *Writer) registerUpload(upload keys.Upload, operation *repostate.Operation, manifestSize int, window uint64, check VerdictCheck, onAccepted func()) (pending *pendingUpload) {
 	var inlineManifest []byte
 	if manifestSize <= keys.MaxKeyLength {
 		inlineManifest = w.client.encodeInlineManifest(operation, upload.HasPack)
@@ -128,7 +131,7 @@ func (w *Writer) registerUpload(upload keys.Upload, operation *repostate.Operati
 		upload.Shard = chooseShard(current, upload, operation)
 		key := upload.GetKeyWithManifest(w.name, inlineManifest)
 		pending = &pendingUpload{key: key, proposal: newListedUpload(key, upload).newProposal(operation), check: check, done: make(chan struct{})}
-		pending.manifestSize = manifestSize
+		pending.manifestSize, pending.onAccepted = manifestSize, onAccepted
 		w.pendingUploads[pending.proposal.UploadWindow.ID] = pending
 	})
 	return pending
@@ -215,6 +218,9 @@ func (w *Writer) DeliverVerdicts(previous *repostate.State, record *repostate.Sl
 	for index, decision := range record.Decisions {
 		if pending := w.pendingUploads[decision.ID]; pending != nil {
 			pending.check.HandleVerdict()
+			if pending.onAccepted != nil && decision.Verdict.IsAccepted() {
+				pending.onAccepted()
+			}
 			w.resolveLocked(pending, Result{
 				Verdict: decision.Verdict, Slot: record.Slot, Pack: decision.Operation.Pack, State: state,
 				UploadKey: pending.key, Previous: previous, Record: record, DecisionIndex: index,

@@ -76,6 +76,8 @@ type SubmissionOptions struct {
 	IsDurable bool
 	// CheckAccess, unless nil, runs before each request that stores the upload. Its error ends the attempt.
 	CheckAccess func(context.Context) error
+	// OnAccepted, unless nil, runs when the log has accepted the upload, before that verdict is confirmed. It must not block.
+	OnAccepted func()
 }
 
 // Submission carries what one attempt to commit an operation leaves for the next. It is not safe for concurrent use.
@@ -129,7 +131,7 @@ func (s *Submission) SubmitOperation(ctx context.Context, operation repostate.Op
 		storedPack = nil
 	}
 	s.last, s.keepsPack, s.isExpired, s.window = nil, false, false, window
-	pending, err := w.storeUpload(ctx, operation, storedPack, window, s.options.CheckAccess)
+	pending, err := w.storeUpload(ctx, operation, storedPack, window, s.options)
 	if err != nil {
 		return Result{}, err
 	}

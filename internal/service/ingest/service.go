@@ -103,6 +103,8 @@ type Request struct {
 	IsShallow bool
 	// ConfirmAccess, if not nil, runs between validation and the upload. Its error ends the push.
 	ConfirmAccess func() error
+	// OnAccepted is that of the commit.Request.
+	OnAccepted func()
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
 	// RequiresLFSObjects rejects new Git LFS pointers whose objects the client has not uploaded.

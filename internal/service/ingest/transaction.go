@@ -37,7 +37,7 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	t.indexer = packIndexer{pendingPush: push, phases: &t.phases, uploads: &t.uploads}
 	t.write = repo.Committer.StartWrite(ctx, commit.Request{
 		Actor: request.Actor, ID: request.RequestID, Precondition: request.Precondition, CopyHints: copyFinder{push}.newCopyHints(),
-		CheckAccess: func(context.Context) error { return request.ConfirmAccess() },
+		CheckAccess: func(context.Context) error { return request.ConfirmAccess() }, OnAccepted: request.OnAccepted,
 	})
 	t.basis = startValidationBasis(ctx, repo, request)
 	return t

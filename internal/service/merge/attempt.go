@@ -20,9 +20,9 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay)
 	}
 	basisSlot, startedAt := c.target.state.Slot, time.Now()
-	attemptContext, stopWatching := c.watchAttempt(ctx)
-	merges, slot, err := c.target.commitRequests(attemptContext, c.history, requests, c.selectLeases)
-	cause := stopWatching()
+	attemptContext, watch := c.watchAttempt(ctx)
+	merges, slot, err := c.target.commitRequests(attemptContext, c.history, requests, c.selectLeases, watch.markAccepted)
+	cause := watch.stop()
 	switch refusal := getRefusal(err); {
 	case err == nil:
 		c.history.addOutcomes(slotOutcome{slot: slot, basisSlot: basisSlot}, merges)

@@ -12,6 +12,10 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
+// minEmptyBatchAge is the number of slots after a batch that changed nothing in which every call makes a trial merge. Such a batch supersedes
+// the attempts for all other refs. Calls that change nothing would otherwise find each other pending, and cause one such batch after another.
+const minEmptyBatchAge = 1024
+
 // call is one call of MergeSources.
 type call struct {
 	service *Service
@@ -110,6 +114,9 @@ func (c *call) decideRequest(ctx context.Context) (outcome slotOutcome, err erro
 
 // expectsBatch reports whether another request was pending on arrival. A push then follows anyway, so a trial merge would save none.
 func (c *call) expectsBatch(ctx context.Context) bool {
+	if state := c.target.state; state.EmptyMergeSlot != 0 && state.Slot-state.EmptyMergeSlot < minEmptyBatchAge {
+		return false
+	}
 	return slices.ContainsFunc(c.awaitListing(), func(entry queueEntry) bool {
 		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
 		return err == nil && isPending && entry.ID != c.resolved.ID

@@ -159,7 +159,7 @@ func (c *queuedCall) tryBecomeBuilder(ctx context.Context) bool {
 	switch {
 	case c.lease != nil:
 	case isOldest && c.schedule.isDue(now, 0): // Later leases then cannot delay it.
-		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay)
+		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay+c.getSlowInstanceDelay())
 	case isDue:
 		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, 0)
 	}

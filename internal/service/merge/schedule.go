@@ -34,11 +34,11 @@ type buildSchedule struct {
 	leaseCount       int
 }
 
-// newBuildSchedule returns the schedule of the request with id. extraDelay is added at every rank.
+// newBuildSchedule returns the schedule of the request with id. extraDelay postpones the first attempt, and then the lease for it.
 func newBuildSchedule(now time.Time, id repostate.MergeRequestID, rank int, extraDelay time.Duration) buildSchedule {
 	delay := extraDelay
 	if rank > 0 {
-		delay += takeoverDelay + rankDelay*time.Duration(bits.Len(uint(rank))-1)
+		delay += extraDelay + takeoverDelay + rankDelay*time.Duration(bits.Len(uint(rank))-1)
 	}
 	if rank >= maxRank {
 		delay += maxJitter * time.Duration(id[7]) / math.MaxUint8

@@ -8,7 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// slowInstanceDelay is the additional wait of a slow instance's call for the batch of another.
+// slowInstanceDelay is the additional wait of a slow instance's call for the batch of another, and the additional time for its own attempt before a lease.
 const slowInstanceDelay = 1500 * time.Millisecond
 
 // slowRequestOffset is added to the time in the key of a slow instance's request. The calls that

@@ -3,6 +3,7 @@ package merge_test
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,7 +64,7 @@ func TestCallsOfSlowInstancesShareOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var uploadCount atomic.Int64
 		store := objstore.Intercept(newStore(t), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if isPackUpload(request) {
+			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) {
 				uploadCount.Add(1)
 			}
 			return send(ctx)

@@ -33,7 +33,7 @@ func (s *Service) MergeForHolder(
 			return call.history.isDecided(repostate.MergeRequestHeader{ID: lease.Holder}), err
 		}
 		target.actor = requests[slices.IndexFunc(requests, isHolder)].Actor // A batch that merges nothing has no other actor.
-		merges, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases)
+		merges, _, err := target.commitRequests(ctx, call.history, requests, ignoreLeases, nil)
 		if err == nil {
 			call.queue.deleteRequests(ctx, requests[:len(merges.Outcomes)]...)
 		} else if code := getRefusal(err).Code; code != repostate.Stale && code != repostate.Superseded {

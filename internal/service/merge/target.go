@@ -134,8 +134,10 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (repolo
 }
 
 // commitRequests decides the first request, and as many further ones as fit in one push. It returns the slot of that push.
+// selectLeases and onAccepted are those of the ingest.Request.
 func (t *target) commitRequests(
-	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest, selectLeases func([]repostate.RefLease) []repostate.RefLease,
+	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
+	selectLeases func([]repostate.RefLease) []repostate.RefLease, onAccepted func(),
 ) (_ *repostate.MergeBatch, slot uint64, err error) {
 	sources, noticeKeys, err := t.readSourcesAfterNotices(ctx, history, requests)
 	defer func() { t.deleteNotices(ctx, noticeKeys, err) }()
@@ -165,7 +167,7 @@ func (t *target) commitRequests(
 	merges := &repostate.MergeBatch{Outcomes: outcomes, RequiredRefs: sources.listRequiredRefs(outcomes), RecentUpdates: recentUpdates}
 	result, err := t.commitPush(ctx, ingest.Request{
 		Actor: findLastMergingActor(outcomes), Updates: []repostate.RefUpdate{update}, Pack: spool.NewReader(), Merges: merges,
-		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectLeases: selectLeases,
+		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) }, SelectLeases: selectLeases, OnAccepted: onAccepted,
 		IsRefLimited:    usesTrustedBranches, // The ref, whose denied paths are unchecked, must not become the default branch.
 		TrustedBranches: trustedBranches,
 	})
