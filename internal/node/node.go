@@ -118,8 +118,10 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
 	options.Ingest.Clock, options.Ingest.WriteRates = n.Clock, writelimit.NewRateLimiter(store, n.Clock, logger)
-	options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.RefLease) (bool, error) {
-		return n.Merger.MergeForHolder(ctx, repo, reservation, n.Revocations.CheckMergeCredential)
+	if !options.Logs.IsShortLived { // A command has no admission hook, so it must not build a client's merge.
+		options.Ingest.MergeForHolder = func(ctx context.Context, repo *repository.Repository, reservation repostate.RefLease) (bool, error) {
+			return n.Merger.MergeForHolder(ctx, repo, reservation, n.Revocations.CheckMergeCredential)
+		}
 	}
 	options.Ingest.FenceWithdrawnSources = func(ctx context.Context, repo *repository.Repository, state *repostate.State, updates []repostate.RefUpdate) error {
 		return n.Merger.FenceWithdrawnSources(ctx, repo, state, updates)

@@ -311,3 +311,20 @@ func TestAPINamesTheAdmissionServiceAsTheCauseOfAFailure(t *testing.T) {
 	require.Contains(t, service.call(http.StatusGatewayTimeout, "POST "+repository+"/merges", merge)["message"], "admission service")
 	require.Equal(t, base, service.get(repository + "/refs/main")["id"])
 }
+
+// A command has no admission service.
+func TestCommandLeavesTheCandidateOfACheckedEntryToAServer(t *testing.T) {
+	service := startAdmissionService(t)
+	repository, operator := "/"+service.name, service.cluster.NewWorkspace(t)
+	pushInitialCommit(t, service.remote)
+	service.commitFile(service.name, "topic", "", "topic", "content")
+	operator.RunPacklog("repo", "set-rule", service.name, "main", "--require-check=ci", "--merge-queue")
+	service.statusOverride.Store(http.StatusInternalServerError)
+	entry := service.call(http.StatusAccepted, "POST "+repository+"/queue", jsonObject{"ref": "main", "method": "squash", "source": "topic"})
+	getState := func() any { return service.get(repository + "/queue/" + entry["id"].(string))["state"] }
+
+	operator.RunPacklog("gc", service.name)
+	require.Equal(t, "queued", getState())
+	service.statusOverride.Store(0)
+	waitUntil(t, "a server has built the candidate", func() bool { return getState() == "testing" })
+}

@@ -99,6 +99,8 @@ type QueueEntry struct {
 	MaxBlobSize     int64            `cbor:"9,keyasint,omitempty"`
 	Author          string           `cbor:"10,keyasint,omitempty"`
 	ForkCreatedSlot uint64           `cbor:"11,keyasint,omitempty"`
+	// RequiresAdmission means that the entry was added by a server with an admission service. No rule reads it.
+	RequiresAdmission bool `cbor:"255,keyasint,omitempty"`
 }
 
 // GetSourceRefID returns the value of the entry's source ref.

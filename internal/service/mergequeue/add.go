@@ -97,6 +97,7 @@ func (s *step) commitAddition(ctx context.Context, request merge.Request, resolv
 			return repolog.Result{}, err
 		}
 	}
+	entry.RequiresAdmission = s.repo.HasAdmissionHook()
 	push := s.newPush(repostate.QueueChange{Added: entry})
 	push.Pack, push.RequestID = tagPack, request.ID
 	return s.branch.CommitPush(ctx, push)

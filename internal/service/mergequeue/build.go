@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -20,6 +21,9 @@ const (
 // merge is refused, as for its size, gets a conflict, so that it cannot stop the later ones.
 func commitBuilds(ctx context.Context, s *step) error {
 	entries := s.plan.ListUnbuilt()
+	if index := slices.IndexFunc(entries, func(entry *repostate.QueueEntry) bool { return entry.RequiresAdmission }); index >= 0 && s.IsShortLived {
+		entries = entries[:index] // A command has no admission hook.
+	}
 	for entryCount := min(len(entries), merge.MaxSourceCount); entryCount > 0; entryCount /= 2 {
 		err := s.commitChain(ctx, entries[:entryCount])
 		refusal := merge.GetRefusal(err)
