@@ -27,6 +27,9 @@ Each row is one run on a machine with a load of 90, so the CPU times are high. E
 | The same for the shape `monorepo`, 1,500 commits after its repack | | 5.9 MB in 3 round trips; the source 6.0 MB in 4 |
 | Narrowing, 70 agents | The fork keeps 71 packs | It keeps 1, and copies nothing |
 
+`packlog-bench forks --forks 3000 --rate 50 --main-rate 50 --idle-branches 0 --store-latency 1ms-2ms --head-only` has a larger source, and reached 1,421 updates.
+Its cold listing read 90 KB, the collection took 85 requests, and the source kept 144 MB. The tests repeat the counts at 30 and 300 forks, and the size of the pins at 30,000.
+
 A repository without a tree cache has a hint, which a fork lacks. In one run its fork read 4.2 MB for the source's 2.1.
 
 ## The ref file
@@ -61,7 +64,7 @@ A fork therefore keeps the lowest layer, which holds most files, until the sourc
 Cohorts already fail loudly where a list is not expanded. A cohort of 72 keeps the checkpoint under 100 KB. Eight are merged once, so a collection reads one slot for about 600 forks.
 The members of a retained cohort lose their pins one by one, which a collapsed state cannot see. So it keeps the cohort until no pin is in its range, and an expansion drops the unpinned members.
 
-A review found one fault: a retained cohort can have the digest of an earlier live one. A delayed `unseal` would then have dropped its packs' protection.
+Rereading the code showed one fault: a retained cohort can have the digest of an earlier live one. A delayed `unseal` would then have dropped its packs' protection.
 
 ## A fork of one branch
 
