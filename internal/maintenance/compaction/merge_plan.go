@@ -20,6 +20,10 @@ const (
 	mergeFanIn     = repository.MergeFanIn
 	mergeFanInBits = 3
 	sizeClassCount = 8
+	// ownerClass replaces the size classes from minOwnerSizeClass on for a pack with attachments. Such a pack is several
+	// times smaller than its content, so one merge can take it to its final size. See journal/reads-per-instance.md.
+	ownerClass        = sizeClassCount
+	minOwnerSizeClass = 2
 	// maxMergePackCount is the number of small packs that one round of downloads reads.
 	maxMergePackCount = repack.DownloadConcurrency
 	// smallestClassSize is the exclusive upper bound of size class 0.
@@ -110,7 +114,7 @@ type partition struct {
 	compactionPlan
 	maxSize buildqueue.Size
 	// pending holds, by size class, the unoptimized packs that are in no group and that a merge may take. unmergeable holds the others.
-	pending     [sizeClassCount][]*repostate.Pack
+	pending     [ownerClass + 1][]*repostate.Pack
 	unmergeable []*repostate.Pack
 	hasRepack   bool
 }
@@ -121,6 +125,9 @@ func (p *partition) addPack(pack *repostate.Pack) {
 		p.unmergeable = append(p.unmergeable, pack)
 	case !odb.IsOptimized(pack):
 		class := getSizeClass(attachment.GetContentSize(pack))
+		if class >= minOwnerSizeClass && attachment.IsOwner(pack) {
+			class = ownerClass
+		}
 		p.pending[class] = append(p.pending[class], pack)
 	}
 }
@@ -161,9 +168,12 @@ func (p *partition) completeRepack(slot uint64) {
 	p.groups, p.hasRepack = append(p.groups, group), true
 }
 
-// completeMerges cuts each size class into groups, until fewer than mergeFanIn of its packs remain.
+// completeMerges cuts each size class into groups, until fewer than mergeFanIn of its packs remain. A group of ownerClass exceeds half a segment.
 func (p *partition) completeMerges() {
-	for class := range p.pending {
+	for _, group := range cutSharedGroups(p.pending[ownerClass], maxMergePackCount, p.maxSize) {
+		p.groups, p.pending[ownerClass] = append(p.groups, mergeGroup{packs: group.packs, isTemporary: true}), p.pending[ownerClass][len(group.packs):]
+	}
+	for class := range sizeClassCount {
 		for len(p.pending[class]) >= mergeFanIn {
 			packs := p.pending[class]
 			count := p.countGroupPacks(class, packs)

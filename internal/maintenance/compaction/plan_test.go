@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -31,6 +32,24 @@ func newGraphSummary(t *testing.T) []byte {
 	require.NoError(t, err)
 	require.True(t, odb.IsOptimized(stored))
 	return stored.Summary
+}
+
+// newOwnerPack returns a pack with contentSize bytes, of which 7/8 are in attachments.
+func newOwnerPack(contentSize int64) repostate.Pack {
+	summary := storedpack.Summary{Attachments: storedpack.AttachmentSummary{Count: 1, ListBytes: 1, EntryBytes: contentSize - contentSize/8}}
+	return repostate.Pack{Size: contentSize / 8, Summary: summary.Encode()}
+}
+
+func TestOneMergeTakesPacksWithAttachmentsToTheirFinalSize(t *testing.T) {
+	maxSize := buildqueue.Size{ObjectCount: 1 << 30, ByteCount: 384 << 20}
+	packs := []*repostate.Pack{{Key: "backlog-1", Size: 300 << 20}, {Key: "backlog-2", Size: 300 << 20}}
+	for index := range 70 {
+		owner := newOwnerPack(3 << 20)
+		owner.Key, owner.Slot, owner.AddedAt = fmt.Sprint(index), uint64(index), uint64(index)
+		packs = append(packs, &owner)
+	}
+
+	assert.Equal(t, []mergeGroup{{packs: packs[2 : 2+65], isTemporary: true}}, partitionPacks(packs, maxSize).groups)
 }
 
 // Merges finish in any order. Whatever pushes and merges commit meanwhile,
@@ -60,6 +79,8 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				output := repostate.Pack{Size: job.SumSizes(group.packs)}
 				if group.optimize {
 					output = repostate.Pack{Size: output.Size / rapid.Int64Range(1, 5).Draw(t, "compression"), Summary: graphSummary}
+				} else if rapid.Bool().Draw(t, "has attachments") {
+					output = newOwnerPack(buildqueue.MeasurePacks(group.packs).ByteCount)
 				}
 				addPack(output)
 				return true
