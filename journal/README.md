@@ -76,6 +76,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [fetch-deltas](fetch-deltas.md) | Try deltas against the client's version of a path | git.git at depth 50: 5.2 to 1.2 times git's bytes |
 | [client-objects](client-objects.md) | Compare only the changed paths; use only near bitmaps | A one-commit fetch no longer grows with the history or the tree |
 | [upload-index](upload-index.md) | Read recent objects from their uploads, through an index of the slots | A fetch of a push beside 5,000 merged packs: over 200 ms to about 3 ms |
+| [reads-per-instance](reads-per-instance.md) | Search from the horizon of the upload index; send large blobs from their cached copies; rebuild large layers less often | A push beyond the index: 123 to 68 KB |
 | [cohorts](cohorts.md) | Old packs leave the served state; the slot that seals them lists them | A checkpoint after 14 days at the target: 21-61 MB to 0.6, besides segments |
 | [routing-index](routing-index.md) | Stored runs map old IDs to their packs, and old packs get locations on demand | An old branch beside 770 packs: 774 reads to 5; at full size, 27-34 |
 | [backpressure](backpressure.md) | Each instance admits pushes at a falling rate while merges are behind | No push is refused, or waits for over 30 s |
