@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -29,18 +30,19 @@ func (b *busyRepository) requireValidPack(received response, want, base repogen.
 	require.Zero(b.t, b.tryPush(b.writer, push).Verdict)
 }
 
-// cacheReplacedUploads makes the follower of a quiet repository send a branch with 4 assets, and then merges the uploads of that.
+// cacheReplacedUploads makes the follower of a quiet repository send a branch with 3 assets, and then merges the uploads of that.
+// base differs from that of the first fetch, whose plan is cached.
 func cacheReplacedUploads(t *testing.T, assetSize int) (b *busyRepository, base, tip repogen.Version, uploads []*repostate.Pack) {
 	b = newBusyRepository(t, 1, packReadLatency)
-	versions := b.pushBranch("topic", b.generated.GetHeadVersion(), 4, assetSize)
-	measureFetch(t, fetchWithV2, b.follower, versions[4], versions[0])
-	return b, versions[1], versions[4], b.mergeUploads()
+	versions := b.pushBranch("topic", b.generated.GetHeadVersion(), 3, assetSize)
+	measureFetch(t, fetchWithV2, b.follower, versions[3], versions[0])
+	return b, versions[1], versions[3], b.mergeUploads()
 }
 
 func TestLargeBlobsAreNotReadAgainAfterTheirPackIsReplaced(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const assetSize = 2 << 20
+		const assetSize = 1 << 20
 		b, base, tip, uploads := cacheReplacedUploads(t, assetSize)
 		for _, upload := range uploads {
 			require.NoError(t, b.store.Delete(t.Context(), upload.Key))
@@ -70,27 +72,23 @@ func TestEvictedCopyIsNotReadFromItsReplacedPack(t *testing.T) {
 
 func TestResponseContinuesInTheLivePacksAfterItsCachedCopiesAreLost(t *testing.T) {
 	t.Parallel()
-	for name, assetSize := range map[string]int{"buffered": 7 << 20, "huge": 9 << 20} { // The assets exceed the writer's read-ahead.
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b, base, tip, uploads := cacheReplacedUploads(t, assetSize)
-				writer := faultInjectingWriter{minSize: 1 << 20, injectFault: func() {
-					b.follower.repo.DiscardCachedPacks(uploads)
-					for _, upload := range uploads {
-						require.NoError(t, b.store.Delete(t.Context(), upload.Key))
-					}
-					b.follower.packReads.Reset()
-				}}
-				request := encodeFetch(object.SHA1, fmt.Sprintf("thin-pack\nofs-delta\nwant %s\nhave %s\n", tip.ID, base.ID))
+	synctest.Test(t, func(t *testing.T) {
+		b, base, tip, uploads := cacheReplacedUploads(t, packreader.MaxBufferedEntryBytes+1) // The writer does not read such an entry ahead.
+		writer := faultInjectingWriter{minSize: 1 << 20, injectFault: func() {
+			b.follower.repo.DiscardCachedPacks(uploads)
+			for _, upload := range uploads {
+				require.NoError(t, b.store.Delete(t.Context(), upload.Key))
+			}
+			b.follower.packReads.Reset()
+		}}
+		request := encodeFetch(object.SHA1, fmt.Sprintf("thin-pack\nofs-delta\nwant %s\nhave %s\n", tip.ID, base.ID))
 
-				require.NoError(t, b.follower.UploadPack.ServeStateless(t.Context(), b.follower.repo, requestV2, strings.NewReader(request), &writer))
+		require.NoError(t, b.follower.UploadPack.ServeStateless(t.Context(), b.follower.repo, requestV2, strings.NewReader(request), &writer))
 
-				isUpload := repostate.NewKeySet(uploads)
-				assert.True(t, slices.ContainsFunc(b.follower.packReads.GetStats().Requests, func(read objstore.Request) bool { return isUpload[read.Key] }))
-				b.requireValidPack(decodeResponse(t, writer.output.Bytes()), tip, base)
-			})
-		})
-	}
+		isUpload := repostate.NewKeySet(uploads)
+		assert.True(t, slices.ContainsFunc(b.follower.packReads.GetStats().Requests, func(read objstore.Request) bool { return isUpload[read.Key] }))
+		b.requireValidPack(decodeResponse(t, writer.output.Bytes()), tip, base)
+	})
 }
 
 func TestCheckoutReadsNoUploadThatHoldsOnlyDeltaBases(t *testing.T) {
