@@ -46,6 +46,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [many-refs](many-refs.md) | Ref tables read by block; narrowed advertisements | Clone with 101,000 wants: 262 to 130 ms |
 | [ref-deletions](ref-deletions.md) | A slot records the refs that it reads, a delta holds its deletions, and readers leave a table early | Push p99 beside 100 deletions a second: 3.4-4.4 s to 0.34 s |
 | [ref-advertisement](ref-advertisement.md) | Encode and compress refs per chunk | 50,000 refs: 29.9 to 0.53 ms |
+| [cheap-forks](cheap-forks.md) | Ref patterns, one ref file, the source's tree cache, cohorts of retained packs, narrowed pins | With 3,000 forks, a checkpoint of 57 KB instead of 1.8 MB |
 | [rename-and-fork](rename-and-fork.md) | A fork pins its source's packs | At most 7 R, and no pack is read |
 
 ## Validating a push
