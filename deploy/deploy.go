@@ -8,6 +8,11 @@ import _ "embed"
 //go:embed haproxy.cfg
 var HAProxyConfig string
 
+// KubernetesManifest is the content of kubernetes.yaml.
+//
+//go:embed kubernetes.yaml
+var KubernetesManifest string
+
 // AlertRules is the content of prometheus-alerts.yaml.
 //
 //go:embed prometheus-alerts.yaml

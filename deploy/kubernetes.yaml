@@ -13,7 +13,6 @@ kind: Deployment
 metadata:
   name: packlog
 spec:
-  replicas: 3
   selector:
     matchLabels: { app: packlog }
   template:
@@ -77,6 +76,39 @@ spec:
   selector: { app: packlog }
   ports:
     - { name: http, port: 80, targetPort: http }
+---
+# For haproxy.cfg: PACKLOG_SRV_NAME=_http._tcp.packlog-instances.NAMESPACE.svc.cluster.local
+apiVersion: v1
+kind: Service
+metadata:
+  name: packlog-instances
+spec:
+  clusterIP: None
+  selector: { app: packlog }
+  ports:
+    - { name: http, port: 8080, targetPort: http }
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: packlog
+spec:
+  scaleTargetRef: { apiVersion: apps/v1, kind: Deployment, name: packlog }
+  minReplicas: 3
+  maxReplicas: 200 # More instances do not help when the store is the limit, and haproxy.cfg holds 256 by default.
+  metrics:
+    - type: Resource
+      resource: { name: cpu, target: { type: Utilization, averageUtilization: 60 } }
+    # Requests that wait for memory, disk or a turn. It needs prometheus-adapter with this rule; otherwise delete it, or no pod is ever removed.
+    #   - seriesQuery: packlog_admission_waiting{namespace!="",pod!=""}
+    #     resources: { template: <<.Resource>> }
+    #     metricsQuery: sum(avg_over_time(<<.Series>>{<<.LabelMatchers>>}[1m])) by (<<.GroupBy>>)
+    - type: Pods
+      pods: { metric: { name: packlog_admission_waiting }, target: { type: AverageValue, averageValue: "4" } }
+  behavior:
+    scaleDown: # A removed pod takes its caches with it.
+      stabilizationWindowSeconds: 600
+      policies: [{ type: Percent, value: 10, periodSeconds: 60 }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -21,6 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/transport/lfs"
 	"github.com/veltrane/packlog/internal/transport/remotesync"
 	"github.com/veltrane/packlog/internal/transport/sshserver"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 )
 
 type serveCommand struct {
@@ -42,6 +43,7 @@ type serveCommand struct {
 	budgetFlags      `group:"Overload"`
 	timeoutFlags     `group:"Timeouts"`
 	loggingFlags     `group:"Observability"`
+	OTLPEndpoint     string `name:"otlp-endpoint" group:"Observability" placeholder:"URL" help:"Export traces to this OTLP/HTTP collector. The default is OTEL_EXPORTER_OTLP_ENDPOINT."`
 	// Pprof gives CPU and heap profiles of a running instance. It is off because
 	// the endpoints need no token and cost CPU time. Turn it on for a measurement
 	// on a private network. See journal/server-runtime.md.
@@ -79,6 +81,10 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	running, err := c.newInstance(ctx, c.newLogger(output.Stderr), loaded.webhook)
 	if err != nil {
 		return err
+	}
+	if running.traces, err = tracing.NewExporter(ctx, c.OTLPEndpoint, getVersion(), running.logger); err != nil {
+		running.Close()
+		return withExitCode(exitcode.Usage, fmt.Errorf("--otlp-endpoint: %w", err))
 	}
 	var sweeps sync.WaitGroup
 	defer limitCleanup(ctx, max(c.DrainTimeout, c.DrainDelay+c.DrainTimeout), running.logger, func() { // The sum may overflow.
@@ -163,6 +169,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, remo
 		DrainDelay:      c.DrainDelay,
 		DrainTimeout:    c.DrainTimeout,
 		Logger:          running.logger,
+		Traces:          running.traces,
 		OnRequest:       running.metrics.ObserveHTTPRequest,
 	})
 }
@@ -181,6 +188,6 @@ func (c *serveCommand) newSSHServer(running *instance, options sshserver.Options
 	options.Repositories, options.UploadPack, options.ReceivePack = running.Repositories, running.UploadPack, running.ReceivePack
 	options.MemoryLimit = int64(c.MemoryLimit)
 	options.HandshakeTimeout, options.DrainDelay, options.DrainTimeout = c.HeaderTimeout, c.DrainDelay, c.DrainTimeout
-	options.Logger, options.OnCommand = running.logger, running.metrics.ObserveSSHCommand
+	options.Logger, options.OnCommand, options.Traces = running.logger, running.metrics.ObserveSSHCommand, running.traces
 	return sshserver.New(options)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/admissionhook"
 	"github.com/veltrane/packlog/internal/transport/metrics"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
@@ -31,6 +32,8 @@ type instance struct {
 	metrics      *metrics.Metrics
 	budget       *admission.Budget
 	storeMonitor objstore.Monitor
+	// traces is nil without a collector.
+	traces *tracing.Exporter
 	// admissionHook is nil without --admission-url.
 	admissionHook *admissionhook.Hook
 }
@@ -40,6 +43,7 @@ func (i *instance) Close() {
 	if i.Node.Close(); i.admissionHook != nil {
 		i.admissionHook.Close()
 	}
+	i.traces.Close()
 }
 
 func (i *instance) observeStoreRequest(observation objstore.Observation) {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/dev/dnsserver"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
@@ -60,6 +61,8 @@ type Options struct {
 type Cluster struct {
 	Instances []*Instance
 	Proxy     *faultproxy.Client
+	// NameServers has the DNS server of each HAProxy.
+	NameServers []*dnsserver.Server
 
 	options   Options
 	directory string
@@ -217,6 +220,9 @@ func (c *Cluster) Close() error {
 	}
 	for _, process := range c.ListProcesses() {
 		process.Kill() // Waits for the exit.
+	}
+	for _, nameServer := range c.NameServers {
+		nameServer.Close()
 	}
 	c.ports.releaseAll()
 	_ = c.lock.Close()

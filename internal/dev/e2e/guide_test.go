@@ -13,16 +13,21 @@ import (
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 )
 
+// readShellBlocks returns the commands of one page of the manual.
+func readShellBlocks(t *testing.T, page string) string {
+	content, err := os.ReadFile(filepath.Join("../../../docs", page))
+	require.NoError(t, err)
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(content, -1) {
+		script.Write(block[1])
+	}
+	return script.String()
+}
+
 func TestCommandsOfTheGuideWork(t *testing.T) {
 	t.Parallel()
 	SkipUnlessInstalled(t, "curl", "jq", "python3")
-	guide, err := os.ReadFile("../../../docs/guide.md")
-	require.NoError(t, err)
-	var script strings.Builder
-	script.WriteString("PATH=$1:$PATH; trap 'kill $RECEIVER || true' EXIT; git init -b main app; git -C app commit --allow-empty -m first\n")
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
-		script.Write(block[1])
-	}
+	script := "PATH=$1:$PATH; trap 'kill $RECEIVER || true' EXIT; git init -b main app; git -C app commit --allow-empty -m first\n" + readShellBlocks(t, "guide.md")
 	user := NewWorkspace(t)
 	user.WriteFile("webhook.secret", user.RunPacklog("webhook", "secret"))
 	address, release, err := devcluster.ReserveLoopbackAddress()
@@ -34,7 +39,7 @@ func TestCommandsOfTheGuideWork(t *testing.T) {
 	user = user.WithEnv(variables...).WithEnv("GIT_TRACE_PACKET=" + filepath.Join(user.Directory, "packets.log"))
 	user.WriteFile("cluster.json", string(description))
 
-	output := user.Run("", "bash", "-o", "pipefail", "-ec", script.String(), "guide", filepath.Dir(GetBinary(t)))
+	output := user.Run("", "bash", "-o", "pipefail", "-ec", script, "guide", filepath.Dir(GetBinary(t)))
 	require.Contains(t, output, "\n+port 8001\n")
 	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: failed\nagent-3/work: merged")
 	require.Contains(t, output, `"text":"port 8003"`)

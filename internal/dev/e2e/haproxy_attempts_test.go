@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/deploy"
+	"github.com/veltrane/packlog/internal/dev/dnsserver"
 )
 
 // mockInstances serves every instance behind HAProxy, so that a test decides the result of each attempt.
@@ -21,7 +23,7 @@ type mockInstances struct {
 	// attempts handle the first copies of a push. Later copies succeed.
 	attempts     []mockAttempt
 	attemptCount atomic.Int64
-	// failingAddress is the instance whose next check of /storez fails.
+	// failingAddress is the instance whose next check by the backend "abortable" fails.
 	failingAddress atomic.Value
 }
 
@@ -30,7 +32,7 @@ type mockAttempt func(response http.ResponseWriter, request *http.Request, failC
 
 func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	address := getInstanceAddress(request)
-	if request.URL.Path == "/storez" && m.failingAddress.Load() == address {
+	if request.Host == "abortable" && m.failingAddress.Load() == address {
 		m.failingAddress.Store("")
 		response.WriteHeader(http.StatusServiceUnavailable)
 		return
@@ -60,16 +62,31 @@ func startHAProxyWithHandlers(t *testing.T, handlers []http.Handler, replacement
 }
 
 func startHAProxyProcess(t *testing.T, handlers []http.Handler, replacements ...string) (url string, command *exec.Cmd) {
-	SkipUnlessLong(t)
-	SkipUnlessInstalled(t, "haproxy")
-	addresses := make([]string, len(handlers))
-	for index, handler := range handlers {
+	url, command, _ = startHAProxyWithNameServer(t, startMockInstances(t, handlers), replacements...)
+	return url, command
+}
+
+func startMockInstances(t *testing.T, handlers []http.Handler) (addresses []string) {
+	for _, handler := range handlers {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		addresses[index] = server.Listener.Addr().String()
+		addresses = append(addresses, server.Listener.Addr().String())
 	}
-	config := strings.NewReplacer(append(replacements, "${PACKLOG_BIND}", "PROXY_ADDRESS")...).Replace(devcluster.FormatHAProxyConfig(addresses))
-	return startProxy(t, []string{"haproxy", "-f", "haproxy.cfg"}, config)
+	return addresses
+}
+
+// startHAProxyWithNameServer runs the shipped configuration with a DNS server that announces addresses.
+func startHAProxyWithNameServer(t *testing.T, addresses []string, replacements ...string) (url string, command *exec.Cmd, _ *dnsserver.Server) {
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "haproxy")
+	nameServer, err := dnsserver.Start(addresses...)
+	require.NoError(t, err)
+	t.Cleanup(nameServer.Close)
+	replacements = append(replacements, "${PACKLOG_BIND}", "PROXY_ADDRESS", "${PACKLOG_NAMESERVER}", nameServer.GetAddress(), "${PACKLOG_SRV_NAME}", dnsserver.ServiceName)
+	url, command = startProxy(t, []string{"haproxy", "-f", "haproxy.cfg"}, strings.NewReplacer(replacements...).Replace(deploy.HAProxyConfig))
+	queryCount := nameServer.ServiceQueryCount.Load() // It is ready with the first instance of an answer.
+	waitUntil(t, "HAProxy has every instance", func() bool { return nameServer.ServiceQueryCount.Load() > queryCount })
+	return url, command, nameServer
 }
 
 func writeAndFlush(response http.ResponseWriter, text string) {

@@ -32,7 +32,7 @@ func TestHAProxyLeavesALargeAdvertisementToADrainingInstance(t *testing.T) {
 			case <-request.Context().Done():
 			}
 		case isPortClosed.Load():
-			if request.URL.Path == "/readyz" && failedCheckCount.Add(1) == 8 { // Two backends check it.
+			if request.URL.Path == "/readyz" && failedCheckCount.Add(1) == 12 { // Three backends check it.
 				close(markedDown)
 			}
 			panic(http.ErrAbortHandler)
@@ -103,7 +103,7 @@ func TestHAProxyUsesADrainingInstanceWhileNoOtherIsReady(t *testing.T) {
 		}
 	})})
 	isDraining.Store(true)
-	waitUntil(t, "HAProxy has seen the drain", func() bool { return drainingCheckCount.Load() >= 8 })
+	waitUntil(t, "HAProxy has seen the drain", func() bool { return drainingCheckCount.Load() >= 12 })
 	assert.Equal(t, "ok", sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "").body)
 	for _, bodySize := range []int{1 << 10, 1 << 20} {
 		assert.Equal(t, "ok", sendHTTPRequest(t, "POST", url+mockPushPath, "", strings.Repeat("x", bodySize)).body, "bodySize %d", bodySize)

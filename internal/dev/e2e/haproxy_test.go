@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/veltrane/packlog/deploy"
 	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/dnsserver"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -34,6 +36,19 @@ func waitForProcessLog(t *testing.T, process *devcluster.Process, text string) {
 		log, err := os.ReadFile(process.LogPath)
 		return err == nil && strings.Contains(string(log), text)
 	})
+}
+
+// findServerName returns "backend/name" for the server to which HAProxy has assigned the instance at url.
+func findServerName(t *testing.T, haproxy *devcluster.Process, backend, url string) (name string) {
+	assignment := regexp.MustCompile(`\b(` + backend + `/instance-\d+) changed its FQDN from \S+ to ` + regexp.QuoteMeta(dnsserver.GetHostName(strings.TrimPrefix(url, "http://"))))
+	waitUntil(t, "HAProxy has discovered "+url, func() bool {
+		log, _ := os.ReadFile(haproxy.LogPath)
+		for _, match := range assignment.FindAllSubmatch(log, -1) {
+			name = string(match[1])
+		}
+		return name != ""
+	})
+	return name
 }
 
 // heldWrite is a write that is applied in slot 2 of acme/app, and whose instance cannot learn that.
@@ -112,7 +127,7 @@ func TestHAProxyRetriesAPushAfterItsFirstKeepalive(t *testing.T) {
 	time.Sleep(protocol.DefaultKeepaliveInterval + time.Second)
 	require.Empty(t, push.results)
 	push.instance.Pause()
-	waitForProcessLog(t, haproxy, "abortable/"+push.instance.Name+" is DOWN")
+	waitForProcessLog(t, haproxy, findServerName(t, haproxy, "abortable", push.instance.URL)+" is DOWN")
 	push.instance.Resume()
 	cluster.SetFaults(t, faultproxy.Faults{})
 	result := <-push.results
@@ -165,7 +180,7 @@ func TestHAProxyDoesNotTakeADrainingInstanceForAFailedOne(t *testing.T) {
 	t.Parallel()
 	cluster, haproxy := startClusterWithHAProxy(t, "PACKLOG_DRAIN_DELAY=1h")
 	go cluster.Instances[0].Terminate()
-	waitForProcessLog(t, haproxy, "abortable/instance-0 is stopping")
+	waitForProcessLog(t, haproxy, findServerName(t, haproxy, "abortable", cluster.Instances[0].URL)+" is stopping")
 }
 
 func waitForStatus(t *testing.T, url string, status int) {

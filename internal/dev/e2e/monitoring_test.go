@@ -24,7 +24,7 @@ var (
 	groupingSyntax = regexp.MustCompile(`by \(([^)]*)\)`)
 )
 
-// listDeployedQueries returns the PromQL of the alert rules and of the dashboard.
+// listDeployedQueries returns the PromQL of the alert rules, the dashboard and the autoscaler.
 func listDeployedQueries(t *testing.T) (queries []string) {
 	type query struct{ Expr string }
 	var alerts struct{ Groups []struct{ Rules []query } }
@@ -45,7 +45,26 @@ func listDeployedQueries(t *testing.T) (queries []string) {
 		require.Regexp(t, selectorSyntax, query.Expr)
 		queries = append(queries, query.Expr)
 	}
-	return queries
+	return append(queries, findAutoscalerMetric(t))
+}
+
+// findAutoscalerMetric returns the name of the custom metric in the Kubernetes manifest.
+func findAutoscalerMetric(t *testing.T) (name string) {
+	for decoder := yaml.NewDecoder(strings.NewReader(deploy.KubernetesManifest)); name == ""; {
+		var resource struct {
+			Spec struct {
+				Metrics []struct {
+					Pods struct{ Metric struct{ Name string } }
+				}
+			}
+		}
+		require.NoError(t, decoder.Decode(&resource))
+		for _, metric := range resource.Spec.Metrics {
+			name += metric.Pods.Metric.Name
+		}
+	}
+	require.Regexp(t, selectorSyntax, name)
+	return name
 }
 
 // listMissingSeries returns a pattern for each metric, label and label value of query that the scrape lacks.

@@ -8,9 +8,16 @@ import (
 
 // Summary is a finished Trace.
 type Summary struct {
-	phases     []phaseDuration
+	startedAt  time.Time
+	phases     []PhaseTime
 	attributes []slog.Attr
 }
+
+// GetStartTime returns the start of the request.
+func (s Summary) GetStartTime() time.Time { return s.startedAt }
+
+// ListPhases returns the phases in the order of their first start. The caller must not modify the result.
+func (s Summary) ListPhases() []PhaseTime { return s.phases }
 
 // GetDuration returns the duration of the request.
 func (s Summary) GetDuration() (total time.Duration) {

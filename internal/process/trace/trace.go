@@ -28,19 +28,22 @@ const (
 	PhaseSend      Phase = "send"
 )
 
-// phaseDuration is the total time of one phase.
-type phaseDuration struct {
+// PhaseTime is the total time of one phase.
+type PhaseTime struct {
 	Phase    Phase
 	Duration time.Duration
+	// FirstStart and LastEnd are offsets from the start of the request.
+	FirstStart, LastEnd time.Duration
 }
 
 // Trace is the record of one request. It is safe for concurrent use.
 type Trace struct {
 	requestID string
+	startedAt time.Time
 
 	mutex sync.Mutex
 	// phases is in the order of first occurrence.
-	phases []phaseDuration
+	phases []PhaseTime
 	// activePhases holds the running phase and then the waits. The last one gets the time.
 	activePhases   []Phase
 	phaseStartedAt time.Time
@@ -52,7 +55,8 @@ type contextKey struct{}
 
 // Start returns a new Trace in PhaseOther, and a context that carries it.
 func Start(ctx context.Context, requestID string) (context.Context, *Trace) {
-	t := &Trace{requestID: requestID, activePhases: []Phase{PhaseOther}, phaseStartedAt: time.Now()}
+	now := time.Now()
+	t := &Trace{requestID: requestID, startedAt: now, activePhases: []Phase{PhaseOther}, phaseStartedAt: now}
 	return context.WithValue(ctx, contextKey{}, t), t
 }
 
@@ -98,12 +102,12 @@ func (t *Trace) changePhase(change func(*Trace)) {
 
 func (t *Trace) addElapsedTime() {
 	now, phase := time.Now(), t.activePhases[len(t.activePhases)-1]
-	index := slices.IndexFunc(t.phases, func(known phaseDuration) bool { return known.Phase == phase })
+	index := slices.IndexFunc(t.phases, func(known PhaseTime) bool { return known.Phase == phase })
 	if index < 0 {
-		index, t.phases = len(t.phases), append(t.phases, phaseDuration{Phase: phase})
+		index, t.phases = len(t.phases), append(t.phases, PhaseTime{Phase: phase, FirstStart: t.phaseStartedAt.Sub(t.startedAt)})
 	}
 	t.phases[index].Duration += now.Sub(t.phaseStartedAt)
-	t.phaseStartedAt = now
+	t.phases[index].LastEnd, t.phaseStartedAt = now.Sub(t.startedAt), now
 }
 
 // AddAttributes adds fields to the request's log line.
@@ -138,5 +142,5 @@ func (t *Trace) Finish() Summary {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addElapsedTime()
-	return Summary{phases: slices.Clone(t.phases), attributes: append(t.store.getAttributes(), t.attributes...)}
+	return Summary{startedAt: t.startedAt, phases: slices.Clone(t.phases), attributes: append(t.store.getAttributes(), t.attributes...)}
 }

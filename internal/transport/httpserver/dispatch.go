@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/transport/httperror"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 )
 
 const (
@@ -122,11 +123,14 @@ func getRequestID(request *http.Request) string {
 	return fmt.Sprintf("%016x", rand.Uint64())
 }
 
-// logRequest writes the access log record. It omits the query and the headers,
+// logRequest writes the access log record, and exports the same fields as a span. It omits the query and the headers,
 // which can hold credentials.
 func (s *Server) logRequest(current *exchange, request *http.Request, summary trace.Summary) {
-	level := current.getLogLevel()
-	if !s.options.Logger.Enabled(request.Context(), level) {
+	level, exporter := current.getLogLevel(), s.options.Traces
+	if current.operation == operationOther {
+		exporter = nil
+	}
+	if exporter == nil && !s.options.Logger.Enabled(request.Context(), level) {
 		return
 	}
 	attributes := append(make([]slog.Attr, 0, 16),
@@ -148,7 +152,8 @@ func (s *Server) logRequest(current *exchange, request *http.Request, summary tr
 	if current.err != nil {
 		attributes = append(attributes, slog.String("error", current.formatLoggedError(request)))
 	}
-	s.options.Logger.LogAttrs(request.Context(), level, "request", append(attributes, summary.GetAttributes()...)...)
+	finished := tracing.Request{Name: cmp.Or(current.apiRoute, current.getReportedOperation()), Header: request.Header, Summary: summary, HasFailed: level >= slog.LevelWarn}
+	s.options.Logger.LogAttrs(request.Context(), level, "request", exporter.ExportRequest(finished, append(attributes, summary.GetAttributes()...))...)
 }
 
 // formatLoggedError omits the messages that quote invalid or unknown values of the query. The client receives them.

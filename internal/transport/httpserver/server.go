@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/pause"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 )
 
 const (
@@ -58,6 +59,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OnRequest is called after each response. operation and route are each one of a few fixed strings.
 	OnRequest func(operation, route string, status int, duration time.Duration)
+	// Traces may be nil.
+	Traces *tracing.Exporter
 }
 
 // Server is an HTTP server that stops without failing a request.

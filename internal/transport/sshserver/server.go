@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/connlimit"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 )
 
 // acceptRetryDelay follows a failed accept, for example at the limit of open files.
@@ -50,6 +51,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OnCommand is called after each command. operation is one of a few fixed strings.
 	OnCommand func(operation string, succeeded bool, duration time.Duration)
+	// Traces may be nil.
+	Traces *tracing.Exporter
 }
 
 // Server is an SSH server that runs only git's commands.

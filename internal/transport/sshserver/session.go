@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/transport/tracing"
 )
 
 // maxWriteSize is the most bytes that a client must accept within one idle timeout.
@@ -217,7 +218,8 @@ func (s *session) runAndLog(ctx context.Context, commandLine string) (succeeded 
 	if err != nil {
 		level, attributes = slog.LevelWarn, append(attributes, slog.String("error", err.Error()))
 	}
-	s.options.Logger.LogAttrs(ctx, level, "SSH command", append(attributes, summary.GetAttributes()...)...)
+	finished := tracing.Request{Name: s.operation, Summary: summary, HasFailed: err != nil}
+	s.options.Logger.LogAttrs(ctx, level, "SSH command", s.options.Traces.ExportRequest(finished, append(attributes, summary.GetAttributes()...))...)
 	return err == nil
 }
 
