@@ -81,7 +81,7 @@ The cluster logged no steps, so the division of that time is computed. The figur
 - *Inferred:* **the growth is not unbounded.** The next batch takes all that has expired, for the same copy. With a cycle C, the peak is 200 s + 2 C + 45 s of pushes: 61 GiB for C = 250 s. The run ended before its second `retire`.
   With a real retention period the copy is negligible. The lists are not: they occupy one instance for 13-33% of the time at 400 pushes a second, and 33-83% at 1,000.
 
-| Remedy, neither built | Computed gain |
+| Remedy, [both built since](pruning-throughput.md) | Computed gain |
 |---|---|
 | The merge that writes a pack of the largest class also stores its reference list, if the repository has discarded a ref value. It has that pack on its disk. | Up to 72% of the pruning's reads, and 50-130 s of C. The parsing spreads over the instances. |
 | A partial pruning writes a merged pack that keeps its pointers (`repack.MergePacks` with `KeptIDs` and `KeepsPointers`), instead of segments | Merged packs are 14% of their content, so 1.3 GB become 0.2, and 70-190 s become 10-27 |
@@ -93,4 +93,4 @@ The local runs differ from the cluster in one respect: their repacks kept up, so
 ### A claim can expire early
 
 In the local run of 300 s, two instances pruned at once for 30 s, and the second one's copy was wasted. *Inferred:* `isDerivedKeyExpired` deletes a claim after the grace period, there 20 s, but `tryAcquire` relies on a key for up to 40 s.
-That needs a grace period below 40 s, and only duplicates work. It has no test yet.
+That needs a grace period below 40 s, and only duplicates work. It is [fixed](pruning-throughput.md#a-claim-expired-early).

@@ -83,6 +83,8 @@ If a collection without a grace period prunes such a commit between the two, the
 
 ## What remains
 
+[A later entry](pruning-throughput.md) moves the parsing to the pack merges, and ends the copying of large blobs.
+
 - The survey reads the indexes of all old packs, so it grows with the history of the default branch. Each batch reads one list per recent pack.
 - One instance does all the work, and the first partial pruning parses every recent pack and reads every retained slot.
 - A rescue above one segment still cancels the pruning, and `gc NAME` can still restart beside traffic.

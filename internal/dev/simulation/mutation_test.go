@@ -166,7 +166,7 @@ var mutations = []struct {
 	{"rescue from packs", []patch{{"maintenance/pruning/retire.go", "AddClosures(ctx, rootPacks)", "AddClosures(ctx, rootPacks[:0])"}}},
 	{"rescue from refs", []patch{{"maintenance/pruning/retire.go", "survey.AddRoots(ctx, roots)", "survey.AddRoots(ctx, roots[:0])"}}},
 	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "slices.DeleteFunc(state.findInputs(operation), isCondemned)", "slices.Clone(state.findInputs(operation))"}}},
-	{"retention", []patch{{"maintenance/pruning/discard_scan.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
+	{"retention", []patch{{"repository/repostate/discards.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/view.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
 	{"merge queue: a push needs no check", []patch{{"repository/repostate/queue_change.go", `update.Name)); name != "" {`, `update.Name)); false {`}}},
