@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -110,5 +111,31 @@ func TestLaterLeasesDoNotPreemptAnAttemptThatOutlastsItsLease(t *testing.T) {
 		require.Len(t, other.Sync(testRepository).RefLeases, leaseCount)
 		require.NoError(t, <-result)
 		assert.Less(t, time.Since(startedAt), attemptDuration+time.Second)
+	})
+}
+
+// A remaining notice would make the next deletion of that source supersede the running attempts of the repository.
+func TestLostAttemptDeletesItsNotices(t *testing.T) {
+	const fork = "acme/fork"
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		other, noticePrefix := maintenancetest.StartInstance(t, store), keys.GetDerivedKey(fork, keys.MergeSourceNotice, "")
+		other.Fork(testRepository, fork)
+		var hasLost atomic.Bool
+		instance := maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			response, err := send(ctx)
+			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, noticePrefix) && !hasLost.Swap(true) {
+				other.Push(testRepository, "main", readMain(other), maintenancetest.NewCommitWithFiles(map[string]string{"shared": "base"}, readMain(other)))
+				<-ctx.Done()
+				return response, ctx.Err()
+			}
+			return response, err
+		}))
+		request := newRequest(instance, repostate.BySquash, "0")
+		request.Sources[0].Repository = instance.Open(fork)
+		assert.Equal(t, repostate.Merged, requireResults(t, instance, request)[0].Status)
+		require.True(t, hasLost.Load())
+		assert.Empty(t, maintenancetest.ListKeys(t, store, noticePrefix))
 	})
 }

@@ -72,10 +72,10 @@ func NewNoncanonicalPointerLister(objects *odb.View) func(context.Context, objec
 
 // CompareMergeBases returns the merge bases of theirs with a merge of secondParents into refName: first with the recent updates, and then without.
 func (s *Service) CompareMergeBases(
-	ctx context.Context, repo *repository.Repository, refName string, secondParents []object.ID, theirs object.ID,
+	ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, secondParents []object.ID, theirs object.ID,
 ) (bases, expected []object.ID, hasForkPoint bool, err error) {
 	t := s.newTarget(ctx, repo, Request{Ref: refName})
-	if err := t.syncState(ctx); err != nil {
+	if err := t.setState(ctx, state); err != nil {
 		return nil, nil, false, err
 	}
 	merger := t.newMerger(ctx, repo.OpenObjects(t.state), &memoryAccount{}, t.ref.ID, t.readRecentUpdates(ctx))

@@ -24,7 +24,7 @@ const (
 	entryFormat = "%012x-%x-%x"
 	// maxRequestAge is the age of a key from which other calls ignore it.
 	maxRequestAge = time.Minute
-	// canceledDeletionTimeout bounds a deletion of keys after its call has been canceled.
+	// canceledDeletionTimeout bounds a deletion of keys after its call or attempt has been canceled.
 	canceledDeletionTimeout = 2 * time.Second
 )
 
@@ -77,7 +77,7 @@ func (q *queue) startRenewals(ctx context.Context, request *repostate.MergeReque
 			_ = q.store.Put(renewalContext, key, objstore.NewBody(request.Encode())) // The next renewal comes in time.
 		}
 		if len(renewedKeys) > 0 {
-			q.deleteKeys(ctx, renewedKeys...)
+			deleteKeys(ctx, q.store, renewedKeys...)
 		}
 	})
 	return func() {
@@ -149,16 +149,16 @@ func (q *queue) deleteRequests(ctx context.Context, requests ...*repostate.Merge
 	for index, request := range requests {
 		requestKeys[index] = q.getKey(request.MergeRequestHeader)
 	}
-	q.deleteKeys(ctx, requestKeys...)
+	deleteKeys(ctx, q.store, requestKeys...)
 }
 
-// deleteKeys outlasts ctx, because an abandoned request would enlarge a batch and delay its builder. Collection deletes what it leaves.
-func (q *queue) deleteKeys(ctx context.Context, requestKeys ...string) {
+// deleteKeys outlasts ctx, because an abandoned request or notice would delay other calls. Collection deletes what it leaves.
+func deleteKeys(ctx context.Context, store objstore.Store, storeKeys ...string) {
 	deletionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
 		ctxtime.Sleep(deletionContext, canceledDeletionTimeout)
 		cancel()
 	})()
-	_ = q.store.Delete(deletionContext, requestKeys...)
+	_ = store.Delete(deletionContext, storeKeys...)
 }

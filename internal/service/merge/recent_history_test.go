@@ -96,9 +96,10 @@ func TestMergeBasesFromRecentUpdatesEqualThoseOfTheFullSearch(t *testing.T) {
 					commits = append(commits, maintenancetest.Commit{ID: result.Tip})
 				}
 				tips = append(tips, readMain(instance))
+				state := instance.Sync(testRepository)
 				for _, theirs := range commits {
 					secondParents := []object.ID{commits[random.IntN(len(commits))].ID}[:random.IntN(2)]
-					bases, expected, hasForkPoint, err := instance.Node.Merger.CompareMergeBases(t.Context(), instance.Open(testRepository), mainRef, secondParents, theirs.ID)
+					bases, expected, hasForkPoint, err := instance.Node.Merger.CompareMergeBases(t.Context(), instance.Open(testRepository), state, mainRef, secondParents, theirs.ID)
 					require.NoError(t, err)
 					require.Equal(t, expected, bases, "seed %d, round %d", seed, round)
 					if hasForkPoint {

@@ -29,7 +29,7 @@ func (c *queuedCall) announceRequest(ctx context.Context) error {
 // deleteSlowRequest deletes the key that no batch derives from the request.
 func (c *queuedCall) deleteSlowRequest(ctx context.Context) {
 	if c.slowKey != "" {
-		c.queue.deleteKeys(ctx, c.slowKey)
+		deleteKeys(ctx, c.queue.store, c.slowKey)
 	}
 }
 

@@ -92,7 +92,7 @@ func (t *target) storeNotices(
 // deleteNotices keeps the notices of an attempt that ended with attemptErr if its upload may still be decided. Collection deletes what it leaves.
 func (t *target) deleteNotices(ctx context.Context, noticeKeys []string, attemptErr error) {
 	if len(noticeKeys) > 0 && !errors.Is(attemptErr, repolog.ErrOutcomeUnknown) {
-		_ = t.store.Delete(ctx, noticeKeys...)
+		deleteKeys(ctx, t.store, noticeKeys...)
 	}
 }
 
