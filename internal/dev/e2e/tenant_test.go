@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -143,4 +146,36 @@ func TestNamespaceSettingsSurviveARestoreAndEndWithAPurge(t *testing.T) {
 	runNamespace("purge", "acme", "--yes", "--no-wait")
 	assert.Equal(t, jsonObject{"name": "acme", "read_only": false, "max_bytes": 0.0, "webhook_url": ""}, runNamespace("show", "acme"))
 	assert.Equal(t, jsonObject{"bytes": 0.0, "repositories": 0.0}, runNamespace("usage", "acme"))
+}
+
+func TestOpenQueueEntryGetsItsCheckAndLandsInAFullNamespace(t *testing.T) {
+	t.Parallel()
+	_, client, getRemote := startTenantServer(t)
+	base := pushInitialCommit(t, getRemote("acme/app")).RunGit("rev-parse", "HEAD")
+	client.call(http.StatusOK, "PATCH /acme/app", jsonObject{"ref_rules": []jsonObject{{"pattern": "main", "merge_queue": true, "required_checks": []string{"ci"}}}})
+	client.call(http.StatusOK, "POST /acme/app/refs", jsonObject{"updates": []jsonObject{{"ref": "topic", "old": "", "new": base}}})
+	client.commitFile("acme/app", "topic", base, "new", "content")
+	entryPath := "/acme/app/queue/" + client.call(http.StatusAccepted, "POST /acme/app/queue", jsonObject{"ref": "main", "source": jsonObject{"revision": "topic"}})["id"].(string)
+	waitUntil(t, "the entry has a candidate", func() bool { return client.get(entryPath)["state"] == "testing" })
+	check := jsonObject{"commit": client.get(entryPath)["candidate"], "name": "ci", "state": "success"}
+
+	client.call(http.StatusOK, "PUT /namespaces/acme", jsonObject{"read_only": true})
+	client.requireError(http.StatusForbidden, "restricted", "POST /acme/app/checks", check)
+	client.call(http.StatusOK, "PUT /namespaces/acme", jsonObject{"max_bytes": 1})
+	client.call(http.StatusCreated, "POST /acme/app/checks", check)
+	waitUntil(t, "the entry lands", func() bool { return client.get(entryPath)["state"] == "merged" })
+}
+
+func TestMergeFromAForkCopiesNoLFSObjectAboveTheQuota(t *testing.T) {
+	t.Parallel()
+	cluster, client, getRemote := startTenantServer(t)
+	agent, content := pushInitialCommit(t, getRemote("acme/app")), generateRandomBytes(100_000)
+	client.call(http.StatusCreated, "POST /acme/app/fork", jsonObject{"name": "globex/fork"})
+	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	require.Equal(t, http.StatusOK, sendHTTPRequest(t, http.MethodPut, getRemote("globex/fork")+"/info/lfs/objects/"+oid, client.token, content).status)
+	agent.CommitFile("large", fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, len(content)))
+	agent.RunGit("push", getRemote("globex/fork"), "main")
+	client.call(http.StatusOK, "PUT /namespaces/acme", jsonObject{"max_bytes": len(content) / 2})
+	client.requireError(http.StatusForbidden, "restricted", "POST /acme/app/merges", jsonObject{"ref": "main", "sources": []jsonObject{{"revision": "globex/fork:main"}}})
+	assert.NoDirExists(t, filepath.Join(cluster.StoreDirectory, devcluster.Bucket, "lfs", "acme"))
 }

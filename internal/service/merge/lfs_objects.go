@@ -67,6 +67,10 @@ func (t *target) copyLFSObjects(ctx context.Context, source *repostate.State, oi
 
 // copyBatch finishes although ctx ends, because one object may take longer than a load balancer waits for the call.
 func (t *target) copyBatch(ctx context.Context, originals []repostate.LFSObject, byteCount int64) error {
+	verdict, err := t.repo.Committer.PreviewGate(ctx, &repostate.Operation{AddLFSObjects: &repostate.AddLFSObjects{Objects: originals}})
+	if err := cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict)); err != nil { // A refused registration would leave the copies in the bucket.
+		return err
+	}
 	if err := t.spoolBudget.Acquire(ctx, byteCount); err != nil {
 		return err
 	}

@@ -195,3 +195,18 @@ func TestDamagedTableIsRebuiltAndRecoveryDeletesIt(t *testing.T) {
 		assert.Empty(t, maintenancetest.ListKeys(t, f.store, keys.UsageRoot))
 	})
 }
+
+func TestSealedPacksThatAForkHasCountOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		s := f.startServer()
+		for range 40 {
+			s.pushBytes("acme/app", 1000)
+		}
+		s.Fork("acme/app", "acme/fork")
+		expected := s.measureBytes("acme")
+		s.SealPacks("acme/app")
+		assert.Equal(t, expected, s.measureBytes("acme"))
+		s.requireSuccess(s.Node.Admin.Delete(t.Context(), "tester", "acme/fork"))
+		assert.Equal(t, expected, f.startServer().measureBytes("acme"))
+	})
+}
