@@ -164,6 +164,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [store-guard](store-guard.md) | Probe again when the store changes |
 | [log-erasure](log-erasure.md) | Erasing actors and ref names from a purged log | Every slot is overwritten with a reset |
 | [search-and-blame](search-and-blame.md) | Search without an index; blame as git computes it |
+| [autoscaling](autoscaling.md) | HAProxy reads SRV records, and spans are built after a request has ended |
+| [tenants](tenants.md) | Settings ride in the revocation list, and usage is a cache that listings check |
 | [webhooks](webhooks.md) | The log is the queue, and receipts are a growing set |
 | [recovery](recovery.md) | One offline command makes a copy of the bucket whole |
 | [recovery-without-times](recovery-without-times.md) | `recover` asks before it gives up a missing slot, and moves what it drops to `lost/` |
