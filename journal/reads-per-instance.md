@@ -43,6 +43,9 @@ Their merges chose other branches, so compare the reads with the large blobs tha
 
 In the last window the default branch no longer fits beside the rest in those caches.
 
+With all changes, branches of 30 s and a retention period of 60 s, 10 instances read 5.3 P in 200 s, of which pruning took 0.3. Without either, they had read 5.6 P.
+The default branch went unpromoted for 155-192 updates while that pruning ran, against 11-37 without one. Why was not traced.
+
 **A cached copy** is keyed by repository and object ID, and is verified by the checksums of its own pack. Only responses use it: a check of stored data must read the live pack.
 
 ## Not built
