@@ -202,13 +202,17 @@ func TestAPIRefusesWrongTokensOnEveryRoute(t *testing.T) {
 	client, before := newAPIClient(t, cluster), source.ListRefs(cluster.GetRemote(name))
 	otherRepository := client.withToken(cluster.CreateToken(t, "--scope", "admin", "--repository", name+"x"))
 	reader := client.withToken(cluster.CreateToken(t, "--repository", "*", "--scope", "read"))
-	toPath := strings.NewReplacer("/repositories", "", "{namespace}/{name}", name, "{ref}", "heads/main", "{revision}", "main")
+	toPath := strings.NewReplacer("/repositories", "", "{namespace}/{name}", name, "{namespace}", "e2e", "{ref}", "heads/main", "{revision}", "main")
 	for template, item := range client.description.Paths.Map() {
 		for method := range item.Operations() {
 			request, body := method+" "+toPath.Replace(template), jsonObject{"name": NewRepositoryName()}
 			client.withToken("").requireError(http.StatusUnauthorized, "unauthenticated", request, body)
 			client.withToken(cluster.Token+"x").requireError(http.StatusUnauthorized, "unauthenticated", request, body)
-			if request != "GET " {
+			if strings.Contains(template, "/admission/") { // No access token is a credential there, not even an administrator's.
+				for _, holder := range []*apiClient{client, reader, otherRepository} {
+					holder.requireError(http.StatusUnauthorized, "unauthenticated", request, body)
+				}
+			} else if request != "GET " {
 				otherRepository.requireError(http.StatusForbidden, "forbidden", request, body)
 			}
 			if method != http.MethodGet {
