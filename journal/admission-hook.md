@@ -26,8 +26,10 @@ A collection without a grace period can delete the copy early. The service's rea
 - A refusal is the verdict `Invalid`, which a push does not record in the log. A merge records its message. A failed batch of merges was already repeated one request at a time, and a queue already halves a refused chain.
 - "New" is decided on the validation's state. If a purge removes an object while the service decides, the log demands another validation, and the service sees that object then.
 - Every path of a new blob is listed, or the write is rejected: a truncated list would let a file past a rule on paths. The walk compares each tree with the last one at its path.
-- A Git LFS upload sends no keepalive for 20 s, because git-lfs prints no message after status 200. It repeats a refused upload 8 times, which took 37 s.
-- A merge call whose admission times out gets 504 instead of 503, because another call may still merge its stored request.
+- A Git LFS upload sends no keepalive for 20 s, because git-lfs prints no message after status 200.
+- git-lfs repeated a refused upload 8 times, which took 37 s. Status 422 would end that, but git-lfs then continues the push without the message. Only an error in the next batch response does both, so the refusal waits under `derived/` for that request.
+- A command has no hook. `gc` built a queue's candidate while the service was down, so an entry records that it needs admission, and a command leaves it to a server. Commands no longer take over a client's merge either.
+- A merge call whose admission times out gets 504 instead of 503, because another call may still merge its stored request. Only a refusal in the log would prevent that, and it would also answer each retry with the same idempotency key.
 - `--admission-fail-open` is off, since it stores unchecked content.
 
 ## Measured

@@ -102,6 +102,12 @@ func (s *admissionService) takeRequests() (requests []admissionRequest) {
 	return requests
 }
 
+func (s *admissionService) countRequests() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.requests)
+}
+
 // requireUnreadable checks each object of the refused request, which is the last one, and its token.
 func (s *admissionService) requireUnreadable() {
 	s.t.Helper()
@@ -218,12 +224,17 @@ func TestAdmissionCoversLFSObjects(t *testing.T) {
 	service.requireRefusal("POST /"+service.name+"/fetch", jsonObject{"url": cluster.GetRemote(fork)})
 }
 
-func TestGitLFSPrintsTheRefusal(t *testing.T) {
+func TestGitLFSPrintsTheRefusalAfterOneUpload(t *testing.T) {
 	service := startAdmissionService(t)
-	result := initLFSRepository(t, forbiddenText).TryGit("-c", "lfs.transfer.maxretries=1", "push", service.remote, "main")
+	local := initLFSRepository(t, forbiddenText)
+	result := local.TryGit("push", service.remote, "main")
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stdout+result.Stderr, refusalMessage)
+	require.Equal(t, 1, service.countRequests(), "git-lfs must not repeat the upload")
 	service.requireUnreadable()
+
+	service.statusOverride.Store(http.StatusOK)
+	local.RunGit("push", service.remote, "main")
 }
 
 func TestAdmissionCoversMergesAndQueues(t *testing.T) {

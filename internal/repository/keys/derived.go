@@ -39,11 +39,17 @@ const ResetCopy DerivedKind = "reset"
 // A bucket of format version 2 may hold markers of these kinds. Nothing reads them, and collection deletes them.
 const obsoleteLFSClient, obsoleteLFSRejection DerivedKind = "lfs-client", "lfs-rejected"
 
+// LFSRefusal holds the admission service's message for a refused Git LFS upload.
+const LFSRefusal DerivedKind = "lfs-refusal"
+
 // LFSWrite marks a writer whose Git LFS objects may still reach the store.
 const LFSWrite DerivedKind = "lfs-write"
 
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
+
+// RemoteTransfer shows that a fetch from or a push to a remote is running, or how it has failed.
+const RemoteTransfer DerivedKind = "transfer"
 
 // RepackClaim marks a period in which an instance repacks the repository, or one group of its packs, or promotes its default branch.
 const RepackClaim DerivedKind = "repack"
@@ -68,10 +74,12 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	Version3MergeKey:     regexp.MustCompile(`^([0-9a-f]{16}|claims/[0-9a-f]{16}/[0-9a-f]{12}-[0-9a-f]{32}(\.confirmed)?|deletions/[0-9a-f]{32}|0-aged-[0-9a-f]{1,16}|0-clock-[0-9a-f]{1,16}(-[0-9a-f]{16})?)$`),
 	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
 	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
+	LFSRefusal:           regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{64}$`),
 	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
 	LogCopy:              regexp.MustCompile(`^tail$`),
 	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	MergeSourceNotice:    regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{40,64}-[0-9a-f]{16}$`),
+	RemoteTransfer:       regexp.MustCompile(`^[0-9a-f]{64}$`),
 	ResetCopy:            regexp.MustCompile(`^[0-9a-f]{1,10}$`),
 	RepackClaim:          regexp.MustCompile(`^[0-9a-f]{1,16}(-promotion|-pruning|-[0-9a-f]{16})?$`),
 	ReferenceList:        regexp.MustCompile(`^[0-9a-f]{64}$`),

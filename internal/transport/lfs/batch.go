@@ -78,6 +78,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 		return err
 	}
 	result := batchResponse{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchObject, len(batch.Objects))}
+	refusals := h.listRefusals(request, batch.Operation)
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentChecks)
 	for index, requested := range batch.Objects {
@@ -93,6 +94,9 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 			continue
 		}
 		checks.Go(panicguard.Wrap(func() (err error) {
+			if answer.Error = refusals.takeRefusal(request.Context(), requested.OID); answer.Error != nil {
+				return nil
+			}
 			if !needsTransfer {
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}

@@ -41,7 +41,11 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := h.copyVerified(spool, body, oid, request.Grant.Limits); err != nil {
 		return err
 	}
-	storeObject := func() error { return h.addObject(request, precondition, oid, spool.NewReader()) }
+	storeObject := func() error {
+		err := h.addObject(request, precondition, oid, spool.NewReader())
+		h.recordRefusal(request, oid, err)
+		return err
+	}
 	if request.URL.Query().Has(verifyAction) {
 		return runWithKeepalive(response, request.Repository.HasAdmissionHook(), storeObject)
 	}
