@@ -14,5 +14,7 @@ type remoteFlags struct {
 
 // newRemotes takes nil revocations for a command. The caller closes the result.
 func (f *remoteFlags) newRemotes(bucket *node.Node, lfsHandler *lfs.Handler, revocations *auth.Revocations) *remotesync.Service {
-	return remotesync.NewService(remotesync.Options{AllowedHosts: f.AllowedRemoteHost, Ingester: bucket.Ingester, LFS: lfsHandler, Revocations: revocations})
+	return remotesync.NewService(remotesync.Options{
+		Store: bucket.Store, Clock: bucket.Clock, AllowedHosts: f.AllowedRemoteHost, Ingester: bucket.Ingester, LFS: lfsHandler, Revocations: revocations,
+	})
 }

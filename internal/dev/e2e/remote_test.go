@@ -259,38 +259,137 @@ func TestRemoteHostsAndCredentialsAreConfined(t *testing.T) {
 	require.NotContains(t, client.server.ReadLog()+client.cluster.NewWorkspace(t).RunPacklog("log", client.name, "--json"), "upstream-secret")
 }
 
+// abandonTransfer closes its connection while source handles the request with the pack, and lets that continue once the instance has logged
+// the disconnection. The result counts such requests.
+func (c syncClient) abandonTransfer(source *upstream, operation string, body jsonObject) *atomic.Int64 {
+	ctx, closeConnection := context.WithCancel(c.t.Context())
+	defer closeConnection()
+	requestCount, isClosed := new(atomic.Int64), make(chan struct{})
+	defer close(isClosed)
+	source.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		path := map[string]string{"fetch": "/git-upload-pack", "push": "/git-receive-pack"}[operation]
+		if strings.HasSuffix(request.URL.Path, path) && requestCount.Add(1) == 1 {
+			closeConnection()
+			<-isClosed
+		}
+		return false
+	})
+	encoded, _ := json.Marshal(body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.baseURL+"/repositories/"+c.name+"/"+operation, strings.NewReader(string(encoded)))
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	_, err = http.DefaultClient.Do(request) //nolint:bodyclose // It has no response.
+	require.ErrorIs(c.t, err, context.Canceled)
+	c.server.WaitForLogLine(c.name + "/" + operation + `","status":499`)
+	return requestCount
+}
+
 func TestTransferContinuesAfterItsConnectionCloses(t *testing.T) {
 	t.Parallel()
 	source := startUpstream(t)
-	client := startSyncClient(t, source.url)
+	first, second := startSyncClient(t, source.url), startSyncClient(t, source.url)
 	source.commitAndPush("file", "content")
-	for operation, path := range map[string]string{"fetch": "/git-upload-pack", "push": "/git-receive-pack"} {
-		client.name = NewRepositoryName()
-		if operation == "push" {
-			source.work.RunGit("push", client.cluster.GetRemote(client.name), "main")
+	for _, operation := range []string{"fetch", "push"} {
+		first.name = NewRepositoryName()
+		if second.name = first.name; operation == "push" {
+			source.work.RunGit("push", first.cluster.GetRemote(first.name), "main")
 		}
-		ctx, closeConnection := context.WithCancel(t.Context())
-		var requestCount atomic.Int64
-		isClosed := make(chan struct{})
-		source.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
-			if strings.HasSuffix(request.URL.Path, path) && requestCount.Add(1) == 1 {
-				closeConnection()
-				<-isClosed
-			}
-			return false
-		})
-		body := source.newBody("main:" + operation)
-		encoded, _ := json.Marshal(body)
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, client.baseURL+"/repositories/"+client.name+"/"+operation, strings.NewReader(string(encoded)))
-		require.NoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+client.token)
-		_, err = http.DefaultClient.Do(request) //nolint:bodyclose // It has no response.
-		require.ErrorIs(t, err, context.Canceled)
-		client.server.WaitForLogLine(client.name + "/" + operation + `","status":499`)
-		close(isClosed)
-
-		require.Equal(t, outcomes{operation: "up_to_date"}, client.runTransfer(operation, body))
+		requestCount := first.abandonTransfer(source, operation, source.newBody("main:"+operation))
+		require.Equal(t, outcomes{operation: "up_to_date"}, second.runTransfer(operation, source.newBody("main:"+operation)))
 		require.EqualValues(t, 1, requestCount.Load())
+	}
+}
+
+func TestFailureOfAnAbandonedFetchReachesOnlyTokensWithItsLimits(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	first, second := startSyncClient(t, source.url), startSyncClient(t, source.url)
+	second.name = first.name
+	source.commitAndPush("file", generateRandomBytes(5000))
+	limitFlags := []string{"--scope", "write", "--max-blob-size", "1000"}
+	first.withTokenFlags(limitFlags...).abandonTransfer(source, "fetch", source.newBody())
+	second.withTokenFlags(limitFlags...).requireTransferError(http.StatusForbidden, "an earlier copy of this request failed", "fetch", source.newBody())
+
+	second.withTokenFlags(limitFlags...).abandonTransfer(source, "fetch", source.newBody())
+	require.Equal(t, outcomes{"main": "updated"}, second.withTokenFlags("--scope", "write").runTransfer("fetch", source.newBody()))
+}
+
+func TestRepetitionOfAPartlyRejectedPushSendsLaterCommits(t *testing.T) {
+	t.Parallel()
+	target := startUpstream(t)
+	client := startSyncClient(t, target.url)
+	local := pushInitialCommit(t, client.remote)
+	hook := "#!/bin/sh\necho $1 >> updates\ntest $1 != refs/heads/refused\n"
+	require.NoError(t, os.WriteFile(filepath.Join(target.bare.Directory, "hooks/update"), []byte(hook), 0o700))
+	local.RunGit("push", client.remote, "main:refused")
+	client.abandonTransfer(target, "push", target.newBody("main", "refused"))
+
+	tip := local.CommitFile("file", "later")
+	local.RunGit("push", client.remote, "main")
+	require.Equal(t, outcomes{"main": "updated", "refused": "remote_rejected"}, client.runTransfer("push", target.newBody("main", "refused")))
+	require.Equal(t, tip, target.bare.RunGit("rev-parse", "main"))
+	require.Equal(t, 1, strings.Count(target.bare.ReadFile("updates"), "refused"), "the rejected update is sent once")
+}
+
+func TestPushThatAConcurrentCopyHasAppliedIsUpToDate(t *testing.T) {
+	t.Parallel()
+	target := startUpstream(t)
+	client := startSyncClient(t, target.url)
+	local := pushInitialCommit(t, client.remote)
+	target.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPost {
+			local.TryGit("push", target.bare.Directory, "main")
+		}
+		return false
+	})
+	require.Equal(t, outcomes{"main": "up_to_date"}, client.runTransfer("push", target.newBody("main")))
+}
+
+func TestRefusalOfLFSDownloadsFailsOnlyAFetchThatNeedsThem(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	client := startSyncClient(t, source.url)
+	source.setIntercept(func(response http.ResponseWriter, request *http.Request) bool {
+		isBatch := strings.HasSuffix(request.URL.Path, "/objects/batch")
+		if isBatch {
+			response.WriteHeader(http.StatusForbidden)
+		}
+		return isBatch
+	})
+	_, pointer := formatLFSPointer("a pointer without filter=lfs")
+	source.commitAndPush("fixture.txt", pointer)
+	body := source.newBody()
+	require.Equal(t, outcomes{"main": "updated"}, client.runTransfer("fetch", body))
+
+	commitLFSPointer(source.work, "model.bin", "content")
+	source.work.RunGit("push", "origin", "main")
+	client.requireTransferError(http.StatusFailedDependency, "status 403", "fetch", body)
+	body["push_options"] = []string{"allow-missing-lfs-objects"}
+	require.Equal(t, outcomes{"main": "updated"}, client.runTransfer("fetch", body))
+}
+
+func TestInvalidContentFromTheRemoteHasStatus424(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	client := startSyncClient(t, source.url)
+	oid, _ := formatLFSPointer("content")
+	commitLFSPointer(source.work, "model.bin", "content")
+	source.work.RunGit("push", "origin", "main")
+	for expectedMessage, responseByPath := range map[string]map[string]string{
+		"invalid pack": {"/app.git/git-upload-pack": "0008NAK\n0009\x01PACK0000"},
+		"invalid Git LFS object": {
+			"/app.git/info/lfs/objects/batch": fmt.Sprintf(`{"objects": [{"oid": %q, "actions": {"download": {"href": "%s/download"}}}]}`, oid, source.url),
+			"/app.git/download":               "damaged",
+		},
+	} {
+		source.setIntercept(func(response http.ResponseWriter, request *http.Request) bool {
+			text, found := responseByPath[request.URL.Path]
+			if found {
+				_, _ = fmt.Fprint(response, text)
+			}
+			return found
+		})
+		client.requireTransferError(http.StatusFailedDependency, expectedMessage, "fetch", source.newBody())
 	}
 }
 

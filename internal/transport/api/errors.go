@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/writelimit"
 	"github.com/veltrane/packlog/internal/transport/httperror"
+	"github.com/veltrane/packlog/internal/transport/remotesync"
 )
 
 // errorBody is the response to every failed request.
@@ -61,6 +62,9 @@ func writeError(response http.ResponseWriter, err error) {
 }
 
 func describeError(err error) (int, errorBody) {
+	if failure, found := errors.AsType[*remotesync.RetainedError](err); found {
+		return failure.Status, errorBody{failure.Code, failure.Error(), failure.Ref}
+	}
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
 		verdict := rejection.Verdict
 		return cmp.Or(statusByVerdict[verdict.Code], http.StatusConflict), errorBody{verdict.Code.String(), err.Error(), verdict.Ref}

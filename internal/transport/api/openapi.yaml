@@ -203,7 +203,7 @@ paths:
     parameters: *repository
     post:
       operationId: fetchFromRemote
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
+      parameters: [{ $ref: "#/components/parameters/observedSlot" }]
       summary: Copy refs, with their objects and Git LFS objects, from another git server
       description: >-
         Requires scope write. It is a push by the caller, so it can create the repository, and obeys its rules and the token's limits.
@@ -219,7 +219,6 @@ paths:
     parameters: *repository
     post:
       operationId: pushToRemote
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Copy refs, with their objects and Git LFS objects, to another git server
       description: Requires scope write, and refspecs. It continues if the connection closes; repeat the request for the results.
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Transfer" } } } }

@@ -28,7 +28,8 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 		for method, operation := range item.Operations() {
 			writesToLog := method != http.MethodGet && path != "/revocations" && path != repositoryPath+"/push" && path != namespacePath
 			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
-			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
+			isTransfer := path == repositoryPath+"/fetch" || path == repositoryPath+"/push" // Each copy lists the refs again.
+			require.Equal(t, method != http.MethodGet && !isTransfer, hasKey, "Idempotency-Key of %s %s", method, path)
 			hasSlot := operation.Parameters.GetByInAndName(openapi3.ParameterInQuery, observedSlotParameter) != nil
 			require.Equal(t, writesToLog, hasSlot, "%s of %s %s", observedSlotParameter, method, path)
 			var names []string

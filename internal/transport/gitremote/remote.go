@@ -80,6 +80,9 @@ func (c *Client) NewRemote(address, authorization string) (*Remote, error) {
 	return &Remote{client: c, baseURL: baseURL, origin: getOrigin(baseURL), authorization: authorization, secrets: listSecrets(authorization)}, nil
 }
 
+// GetURL returns the URL of the repository, without a credential.
+func (r *Remote) GetURL() string { return r.baseURL.String() }
+
 // listSecrets returns the credential in authorization and, for the scheme Basic, its password or else its user.
 func listSecrets(authorization string) []string {
 	scheme, credential, _ := strings.Cut(authorization, " ")
@@ -111,6 +114,11 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.message }
+
+// IsRefusal reports whether a repetition of the request would get the same status.
+func (e *Error) IsRefusal() bool {
+	return e.Status/100 == 4 && e.Status != http.StatusRequestTimeout && e.Status != http.StatusTooManyRequests
+}
 
 // wrapError returns an *Error with the text of cause, unless that is nil or reports a host which is not allowed.
 func (r *Remote) wrapError(action string, cause error) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
 // Copy is an upload whose content the server reads from another server. Its Grant has scope write on Repository.
@@ -41,6 +42,9 @@ func (h *Handler) CopyObject(ctx context.Context, copied Copy) error {
 	spool := pack.NewRequestSpool(ctx, h.options.SpoolDirectory)
 	defer spool.Close()
 	if err := h.copyVerified(spool, io.LimitReader(content, copied.Size), copied.OID, copied.Grant.Limits); err != nil {
+		if status, message := httperror.Describe(err); status == http.StatusBadRequest {
+			return httperror.Errorf(http.StatusFailedDependency, "the remote sent an invalid Git LFS object: %s", message)
+		}
 		return err
 	}
 	request := Request{Request: new(http.Request).WithContext(ctx), Repository: copied.Repository, Grant: copied.Grant, Revocations: copied.Revocations}

@@ -3,6 +3,7 @@ package remotesync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,6 +79,7 @@ func (f *fetch) planFetch(ctx context.Context) error {
 	if f.updates, err = planUpdates(f.refspecs, f.advertisement.Refs, destinations, f.Prunes); err != nil {
 		return err
 	}
+	f.updates.repeatRejections(f.earlierRejections)
 	pending := f.updates.listPending()
 	verdicts := make([]repostate.Verdict, len(pending))
 	err = f.repo.Log.ReadRefs(ctx, f.state, func(refs repostate.RefView) {
@@ -154,9 +156,21 @@ func (f *fetch) downloadPack(ctx context.Context) (*pack.Spool, error) {
 
 // commitUpdates decides the pending updates. A push is atomic, so it repeats the push without each ref that causes a rejection.
 func (f *fetch) commitUpdates(ctx context.Context, received *pack.Spool) error {
-	fetchLFSObjects := newLFSDownloader(f.options, f.remote, f.Request)
+	// The remote's refusal to serve Git LFS objects is an error only if the push is rejected without them.
+	var lfsRefusal error
+	fetchLFSObjects := f.newLFSDownloader(func(ctx context.Context, objects []gitremote.LFSObject) ([]gitremote.LFSTransfer, error) {
+		transfers, err := f.remote.PlanLFSDownloads(ctx, objects)
+		if remoteErr, found := errors.AsType[*gitremote.Error](err); found && remoteErr.IsRefusal() {
+			lfsRefusal, err = err, nil
+		}
+		return transfers, err
+	})
 	for pending := f.updates.listPending(); len(pending) > 0; pending = f.updates.listPending() {
-		result, err := f.options.Ingester.PushWithLFSObjects(ctx, f.repo, f.buildPush(ctx, pending, received), fetchLFSObjects)
+		push, lacksLFSObjects := f.buildPush(ctx, pending, received), false
+		push.OnMissingLFSObjects = func(oids []string) {
+			lacksLFSObjects = len(oids) > 0 && !slices.Contains(f.PushOptions, ingest.AllowMissingLFSOption)
+		}
+		result, err := f.options.Ingester.PushWithLFSObjects(ctx, f.repo, push, fetchLFSObjects)
 		if err != nil {
 			return err
 		}
@@ -166,6 +180,9 @@ func (f *fetch) commitUpdates(ctx context.Context, received *pack.Spool) error {
 				current.Status = Updated
 			}
 			return f.adoptDefaultBranch(ctx, result.State)
+		}
+		if lacksLFSObjects && lfsRefusal != nil {
+			return fmt.Errorf("%w; the push option %s omits the objects", lfsRefusal, ingest.AllowMissingLFSOption)
 		}
 		// The objects of a ref that exceeds a limit of the credential must not be stored with the other refs.
 		index := slices.IndexFunc(pending, func(current *update) bool { return current.Ref == verdict.Ref })
@@ -217,7 +234,7 @@ func (f *fetch) decideChangedRefs(ctx context.Context, pending plan) error {
 	for _, current := range pending {
 		switch value := values[current.Ref].ID; {
 		case value == current.target.ID:
-			current.Result = Result{Ref: current.Ref, Source: current.Source, Old: current.New, New: current.New, Status: UpToDate}
+			current.setUpToDate()
 		case value != current.oldID:
 			current.setRejected(repostate.Stale.String(), "the ref changed during the fetch; repeat the request")
 		}

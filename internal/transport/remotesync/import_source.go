@@ -64,5 +64,5 @@ func (s *ImportSource) WritePack(ctx context.Context, wants, haves []object.ID, 
 
 // FetchLFSObjects is an ingest.LFSFetcher.
 func (s *ImportSource) FetchLFSObjects(ctx context.Context, sizeByOID map[string]int64) error {
-	return newLFSDownloader(s.transfer.options, s.transfer.remote, s.transfer.Request)(ctx, sizeByOID)
+	return s.transfer.newLFSDownloader(s.transfer.remote.PlanLFSDownloads)(ctx, sizeByOID)
 }

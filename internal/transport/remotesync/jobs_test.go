@@ -3,16 +3,22 @@ package remotesync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
-const balancerTimeout = 90 * time.Second
+const (
+	balancerTimeout = 90 * time.Second
+	testRecordKey   = "record"
+)
 
 // slowJob takes duration in its first run, and no time in later ones.
 type slowJob struct {
@@ -21,59 +27,98 @@ type slowJob struct {
 	runCount int
 }
 
-func (j *slowJob) callWithTimeout(t *testing.T, table *jobTable) error {
+// startRunner returns a new instance.
+func startRunner(t *testing.T, store objstore.Store) *jobRunner {
+	runner := newJobRunner(recordStore{store, new(objstore.Clock)})
+	t.Cleanup(runner.close)
+	return runner
+}
+
+func (j *slowJob) callWithTimeout(t *testing.T, runner *jobRunner) error {
 	ctx, cancel := context.WithTimeout(t.Context(), balancerTimeout)
 	defer cancel()
-	_, err := table.runJob(ctx, jobKey{}, func(ctx context.Context, _ bool) ([]Result, error) {
-		if j.runCount++; j.runCount > 1 {
-			return nil, nil
-		}
-		ctxtime.Sleep(ctx, j.duration)
-		return nil, errors.Join(j.err, ctx.Err())
+	_, err := runner.runJob(ctx, job{
+		recordKey: testRecordKey, describeError: func(err error) *RetainedError { return &RetainedError{Message: err.Error()} },
+		run: func(ctx context.Context, _ earlierJob) ([]Result, error) {
+			if j.runCount++; j.runCount > 1 {
+				return nil, nil
+			}
+			ctxtime.Sleep(ctx, j.duration)
+			return nil, errors.Join(j.err, ctx.Err())
+		},
 	})
 	return err
 }
 
-func TestRepetitionOfAJobThatOutlastsItsCaller(t *testing.T) {
-	errRemote := errors.New("the remote failed")
+func requireNoRecord(t *testing.T, store objstore.Store) {
+	_, err := store.Get(t.Context(), testRecordKey, objstore.Range{})
+	require.ErrorIs(t, err, objstore.ErrNotFound)
+}
+
+func TestEachRepetitionOfAJobReachesAnotherInstance(t *testing.T) {
+	errRemote, errRevoked := errors.New("the remote failed"), fmt.Errorf("%w: revoked", auth.ErrUnauthenticated)
 	for name, test := range map[string]struct {
 		job              slowJob
 		delay            time.Duration
 		expectedErr      error
 		expectedRunCount int
 	}{
-		"runs again after a success":  {slowJob{duration: 10 * time.Minute}, 0, nil, 2},
-		"waits for the failure":       {slowJob{duration: 10 * time.Minute, err: errRemote}, 0, errRemote, 1},
-		"receives a retained failure": {slowJob{duration: 2 * time.Minute, err: errRemote}, 5 * time.Minute, errRemote, 1},
-		"ignores an expired failure":  {slowJob{duration: 2 * time.Minute, err: errRemote}, 2 * failureRetention, nil, 2},
-		"receives the timeout":        {slowJob{duration: 2 * jobTimeout}, time.Second, ErrTimeout, 1},
+		"runs again after a success":     {slowJob{duration: 10 * time.Minute}, 0, nil, 2},
+		"waits for the failure":          {slowJob{duration: 10 * time.Minute, err: errRemote}, 0, errRemote, 1},
+		"receives a retained failure":    {slowJob{duration: 2 * time.Minute, err: errRemote}, 5 * time.Minute, errRemote, 1},
+		"ignores an expired failure":     {slowJob{duration: 2 * time.Minute, err: errRemote}, 2 * outcomeLifetime, nil, 2},
+		"ignores the failure of a token": {slowJob{duration: 2 * time.Minute, err: errRevoked}, 0, nil, 2},
+		"receives the timeout":           {slowJob{duration: 2 * jobTimeout}, time.Second, ErrTimeout, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				table := newJobTable()
-				defer table.close()
-				err := test.job.callWithTimeout(t, table)
+				store := objstore.NewMemory()
+				err := test.job.callWithTimeout(t, startRunner(t, store))
 				require.ErrorIs(t, err, context.DeadlineExceeded)
 				for errors.Is(err, context.DeadlineExceeded) {
 					time.Sleep(test.delay)
-					err = test.job.callWithTimeout(t, table)
+					err = test.job.callWithTimeout(t, startRunner(t, store))
 				}
-				require.ErrorIs(t, err, test.expectedErr)
+				if test.expectedErr == nil {
+					require.NoError(t, err)
+				} else {
+					require.Equal(t, &RetainedError{Message: test.expectedErr.Error()}, err)
+					requireNoRecord(t, store)
+				}
 				require.Equal(t, test.expectedRunCount, test.job.runCount)
-				require.NoError(t, test.job.callWithTimeout(t, table), "a failure is delivered once")
-				synctest.Wait()
-				require.Empty(t, table.jobs)
+				require.NoError(t, test.job.callWithTimeout(t, startRunner(t, store)), "a failure is delivered once")
 			})
 		})
 	}
 }
 
+func TestFailureThatItsCallerReceivesIsNotRetained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, job := objstore.NewMemory(), slowJob{duration: balancerTimeout / 2, err: errors.New("the remote failed")}
+		require.ErrorIs(t, job.callWithTimeout(t, startRunner(t, store)), job.err)
+		requireNoRecord(t, store)
+	})
+}
+
 func TestCloseCancelsAbandonedJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table, job, startedAt := newJobTable(), slowJob{duration: jobTimeout / 2}, time.Now()
-		require.ErrorIs(t, job.callWithTimeout(t, table), context.DeadlineExceeded)
-		table.close()
+		store, job, startedAt := objstore.NewMemory(), slowJob{duration: jobTimeout / 2}, time.Now()
+		runner := startRunner(t, store)
+		require.ErrorIs(t, job.callWithTimeout(t, runner), context.DeadlineExceeded)
+		runner.close()
+		require.ErrorIs(t, job.callWithTimeout(t, runner), errClosed)
+		require.NoError(t, job.callWithTimeout(t, startRunner(t, store)))
 		require.Equal(t, balancerTimeout, time.Since(startedAt))
-		require.ErrorIs(t, job.callWithTimeout(t, table), errClosed)
 	})
+}
+
+func TestRecordOfACrashedInstanceDelaysAJobOnlyForItsLifetime(t *testing.T) {
+	for lifetime, expectedDelay := range map[time.Duration]time.Duration{runningLifetime: runningLifetime, 24 * time.Hour: 0} { // The second clock is wrong.
+		synctest.Test(t, func(t *testing.T) {
+			runner, startedAt := startRunner(t, objstore.NewMemory()), time.Now()
+			runner.records.writeRecord(t.Context(), testRecordKey, jobRecord{}, lifetime)
+			require.NoError(t, new(slowJob).callWithTimeout(t, runner))
+			require.Equal(t, expectedDelay, time.Since(startedAt))
+		})
+	}
 }

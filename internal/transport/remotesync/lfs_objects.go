@@ -28,11 +28,11 @@ const (
 	lookupBatchSize           = 1 << 16
 )
 
+// lfsPlanner sends one batch request to the remote.
+type lfsPlanner func(context.Context, []gitremote.LFSObject) ([]gitremote.LFSTransfer, error)
+
 // runLFSTransfers calls run for each transfer that planTransfers returns for a batch of objects.
-func runLFSTransfers(
-	ctx context.Context, objects []gitremote.LFSObject,
-	planTransfers func(context.Context, []gitremote.LFSObject) ([]gitremote.LFSTransfer, error), run func(context.Context, gitremote.LFSTransfer) error,
-) error {
+func runLFSTransfers(ctx context.Context, objects []gitremote.LFSObject, planTransfers lfsPlanner, run func(context.Context, gitremote.LFSTransfer) error) error {
 	for batch := range slices.Chunk(objects, gitremote.MaxLFSBatchSize) {
 		transfers, err := planTransfers(ctx, batch)
 		if err != nil {
@@ -57,8 +57,8 @@ func runLFSTransfers(
 	return nil
 }
 
-// newLFSDownloader returns a function that adds those of its objects that remote has to request.Repository. It requests each object once.
-func newLFSDownloader(options *Options, remote *gitremote.Remote, request Request) ingest.LFSFetcher {
+// newLFSDownloader returns a function that adds those of its objects that planDownloads offers to the repository. It requests each object once.
+func (t *transfer) newLFSDownloader(planDownloads lfsPlanner) ingest.LFSFetcher {
 	isRequested := map[string]bool{}
 	return func(ctx context.Context, sizeByOID map[string]int64) error {
 		var objects []gitremote.LFSObject
@@ -67,10 +67,10 @@ func newLFSDownloader(options *Options, remote *gitremote.Remote, request Reques
 				objects, isRequested[oid] = append(objects, gitremote.LFSObject{OID: oid, Size: sizeByOID[oid]}), true
 			}
 		}
-		return runLFSTransfers(ctx, objects, remote.PlanLFSDownloads, func(ctx context.Context, transfer gitremote.LFSTransfer) error {
-			return options.LFS.CopyObject(ctx, lfs.Copy{
-				Repository: request.Repository, Grant: request.Grant, Revocations: options.Revocations, Precondition: request.Precondition,
-				OID: transfer.OID, Size: transfer.Size, OpenContent: func() (io.ReadCloser, error) { return remote.OpenLFSObject(ctx, transfer) },
+		return runLFSTransfers(ctx, objects, planDownloads, func(ctx context.Context, transfer gitremote.LFSTransfer) error {
+			return t.options.LFS.CopyObject(ctx, lfs.Copy{
+				Repository: t.Repository, Grant: t.Grant, Revocations: t.options.Revocations, Precondition: t.Precondition,
+				OID: transfer.OID, Size: transfer.Size, OpenContent: func() (io.ReadCloser, error) { return t.remote.OpenLFSObject(ctx, transfer) },
 			})
 		})
 	}

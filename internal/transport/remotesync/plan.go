@@ -112,6 +112,24 @@ func (u *update) setOldValue(oldID object.ID) {
 	}
 }
 
+// repeatRejections gives each pending update the one of rejections that has its ref and both its values, which saves the transfer of its objects.
+func (p plan) repeatRejections(rejections []Result) {
+	rejectionByRef := map[string]Result{}
+	for _, rejection := range rejections {
+		rejectionByRef[rejection.Ref] = rejection
+	}
+	for _, current := range p.listPending() {
+		if rejection, found := rejectionByRef[current.Ref]; found && rejection.Old == current.Old && rejection.New == current.New {
+			current.setRejected(rejection.Code, rejection.Message)
+		}
+	}
+}
+
+// setUpToDate decides an update that a concurrent transfer has applied.
+func (u *update) setUpToDate() {
+	u.Result = Result{Ref: u.Ref, Source: u.Source, Old: u.New, New: u.New, Status: UpToDate}
+}
+
 // listPending returns the updates that are not decided.
 func (p plan) listPending() plan {
 	return slices.DeleteFunc(slices.Clone(p), func(current *update) bool { return current.Status != "" })

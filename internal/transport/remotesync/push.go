@@ -44,7 +44,7 @@ func runPush(ctx context.Context, t *transfer) ([]Result, error) {
 		return nil, err
 	}
 	updates, err := planUpdates(t.refspecs, sources, advertisement.Refs, t.Prunes)
-	if err == nil && len(updates.listPending()) > 0 {
+	if updates.repeatRejections(t.earlierRejections); err == nil && len(updates.listPending()) > 0 {
 		err = (&push{transfer: t, history: history{t.Repository, state}, advertisement: advertisement}).sendUpdates(ctx, updates.listPending())
 	}
 	if err != nil {
@@ -92,7 +92,24 @@ func (p *push) sendUpdates(ctx context.Context, pending plan) error {
 			current.setRejected(codeRemoteRejected, reasons[current.Ref])
 		}
 	}
+	if len(reasons) > 0 {
+		p.decideAppliedRefs(ctx, pending)
+	}
 	return err
+}
+
+// decideAppliedRefs corrects those of sent that the remote has rejected because a concurrent copy of the push had applied them. After a failure the rejections stay.
+func (p *push) decideAppliedRefs(ctx context.Context, sent plan) {
+	advertisement, err := p.readRemoteRefs(ctx, gitremote.ReceivePack, p.listPatterns(false))
+	if err != nil {
+		return
+	}
+	defer advertisement.Release()
+	for _, current := range sent {
+		if current.Status == Rejected && advertisement.Refs[current.Ref].ID == current.target.ID {
+			current.setUpToDate()
+		}
+	}
 }
 
 // negotiateHaves returns ancestors of wants that the remote has. Without them, a push to a remote whose branches have all moved would

@@ -4,14 +4,17 @@ package remotesync
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/refspec"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/httpclient"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/gitremote"
@@ -29,6 +32,8 @@ var defaultFetchRefspecs = []string{"refs/heads/*", "refs/tags/*"}
 
 // Options holds the dependencies of a Service.
 type Options struct {
+	Store        objstore.Store
+	Clock        *objstore.Clock
 	AllowedHosts httpclient.AllowedHosts
 	Ingester     *ingest.Service
 	LFS          *lfs.Handler
@@ -40,12 +45,12 @@ type Options struct {
 type Service struct {
 	options Options
 	client  *gitremote.Client
-	jobs    *jobTable
+	jobs    *jobRunner
 }
 
 // NewService returns a Service. The caller closes it.
 func NewService(options Options) *Service {
-	return &Service{options: options, client: gitremote.NewClient(options.AllowedHosts), jobs: newJobTable()}
+	return &Service{options: options, client: gitremote.NewClient(options.AllowedHosts), jobs: newJobRunner(recordStore{options.Store, options.Clock})}
 }
 
 // Close cancels the transfers, and waits for their end.
@@ -66,6 +71,8 @@ type Request struct {
 	// Prunes deletes each ref that matches the destination of a pattern, and has no source.
 	Prunes      bool
 	PushOptions []string
+	// DescribeError returns the form in which a repetition receives an error of Fetch or Push.
+	DescribeError func(error) *RetainedError
 }
 
 // transfer is the state of one run of a Request.
@@ -74,10 +81,12 @@ type transfer struct {
 	options  *Options
 	remote   *gitremote.Remote
 	refspecs []refspec.Refspec
+	// earlierRejections are results of an earlier run, which no caller has received.
+	earlierRejections []Result
 }
 
 // Fetch copies refs from the remote, with their objects and Git LFS objects, and returns a Result for each destination.
-// It may create the repository. It continues after the end of ctx, and a repetition of request waits for it.
+// It may create the repository. It continues after the end of ctx, and a repetition of request on any instance waits for it.
 func (s *Service) Fetch(ctx context.Context, request Request) ([]Result, error) {
 	if len(request.Refspecs) == 0 {
 		request.Refspecs = defaultFetchRefspecs
@@ -95,16 +104,14 @@ func (s *Service) runTransfer(ctx context.Context, service gitremote.Service, re
 	if err != nil {
 		return nil, err
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t",
-		[]string{string(service), string(request.Repository.Name), request.Grant.Subject, request.URL, request.Authorization}, request.Refspecs, request.PushOptions, request.Prunes))
-	return s.jobs.runJob(ctx, key, func(ctx context.Context, hasWaited bool) ([]Result, error) {
+	runAdmitted := func(ctx context.Context, earlier earlierJob) ([]Result, error) {
 		ctx, endRequest, err := admission.StartLowPriorityRequest(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer endRequest()
 		defer t.Repository.Account.AdmitWrite(ctx)()
-		if hasWaited { // The earlier run has changed refs since the arrival of this one.
+		if t.earlierRejections = earlier.rejections; earlier.exists { // The earlier run has changed refs since the arrival of this one.
 			t.Precondition = commit.Precondition{ObservedSlot: t.Precondition.ObservedSlot}
 		}
 		t.Precondition = t.Repository.Committer.BindPrecondition(ctx, t.Precondition)
@@ -112,7 +119,17 @@ func (s *Service) runTransfer(ctx context.Context, service gitremote.Service, re
 			return nil, err
 		}
 		return run(ctx, t)
+	}
+	return s.jobs.runJob(ctx, job{recordKey: t.getRecordKey(service), run: runAdmitted, describeError: request.DescribeError})
+}
+
+// getRecordKey covers all that decides the outcome, except the remote's credential: a guess could be tested against a stored hash.
+func (t *transfer) getRecordKey(service gitremote.Service) string {
+	grant := t.Grant
+	encoded, _ := json.Marshal([]any{ // Every field has an encoding.
+		service, t.remote.GetURL(), t.Refspecs, t.Prunes, t.PushOptions, t.Precondition.ObservedSlot, grant.Subject, grant.Refs, grant.MergeRefs, grant.Limits,
 	})
+	return keys.GetDerivedKey(t.Repository.Name, keys.RemoteTransfer, fmt.Sprintf("%x", sha256.Sum256(encoded)))
 }
 
 func (s *Service) newTransfer(request Request) (_ *transfer, err error) {
