@@ -63,22 +63,29 @@ func TestPushesAreNotDelayedUnlessMergesAreBehind(t *testing.T) {
 	const pushCount = 20
 	for name, test := range map[string]struct {
 		uploadCount   int
-		ageInSlots    int
 		expectsMerges bool
 		source        *repostate.Source
 	}{
-		"below the limit":    {repository.MaxOverdueUploadCount - pushCount, repository.MergeDelaySlots, true, nil},
-		"recent uploads":     {2 * repository.MaxOverdueUploadCount, 0, true, nil},
-		"without compaction": {2 * repository.MaxOverdueUploadCount, repository.MergeDelaySlots, false, nil},
-		"inherited uploads":  {2 * repository.MaxOverdueUploadCount, repository.MergeDelaySlots, true, &repostate.Source{Name: "test/source", PinID: 1}},
+		"below the limit":    {repository.MaxOverdueUploadCount - pushCount, true, nil},
+		"without compaction": {2 * repository.MaxOverdueUploadCount, false, nil},
+		"inherited uploads":  {2 * repository.MaxOverdueUploadCount, true, &repostate.Source{Name: "test/source", PinID: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
-				pusher, _ := startWithUploads(t, store, test.uploadCount, test.ageInSlots, test.expectsMerges, test.source)
+				pusher, _ := startWithUploads(t, store, test.uploadCount, repository.MergeDelaySlots, test.expectsMerges, test.source)
 				assert.Less(t, slices.Max(measurePushes(pusher, pushCount)), time.Second)
 			})
 		})
 	}
+}
+
+func TestRecentUploadsDelayNoPush(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		pusher, _ := startWithUploads(t, store, 2*repository.MaxOverdueUploadCount, 0, true, nil)
+
+		// Each push may take its own slot, so more pushes could make the uploads overdue.
+		assert.Less(t, slices.Max(measurePushes(pusher, repository.MergeDelaySlots-1)), time.Second)
+	})
 }
 
 func TestBacklogOfUploadsLimitsThePushRateAndRefusesNothing(t *testing.T) {
