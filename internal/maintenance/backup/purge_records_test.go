@@ -1,8 +1,13 @@
 package backup_test
 
 import (
+	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -10,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -63,6 +69,34 @@ func TestSnapshotAfterAnErasureLacksThePurgeRecordsThatItHasDeletedLast(t *testi
 		deletePrefix(t, f.source, keys.UploadsRoot)
 		eraser := maintenancetest.StartInstance(t, runBefore(f.source, keys.GetPrefix(keys.PurgesRoot, project), func() { f.createSnapshot() }))
 		require.NoError(t, eraser.EraseLog(t.Context(), project))
+		f.requireSameKeysAfterRestore(keys.PurgesRoot)
+	})
+}
+
+// A record is named by its content, so a later purge of the same objects stores the same key again.
+func TestPurgeRecordThatIsDeletedAndStoredAgainDuringASnapshotIsNoLoss(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		secret := f.pushBranch(project, "secret")
+		f.forkRepository(project, fork)
+		f.Push(project, "secret", secret, noCommit)
+		f.RequireCollect(project, purgePolicy)
+		var wasRewritten atomic.Bool
+		source := objstore.Intercept(f.source, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind != objstore.KindGet || !strings.HasPrefix(request.Key, keys.PurgesRoot) || wasRewritten.Swap(true) {
+				return send(ctx)
+			}
+			content := readObject(t, f.source, request.Key)
+			deletePrefix(t, f.source, request.Key)
+			response, err := send(ctx)
+			time.Sleep(time.Second)
+			assert.NoError(t, f.source.Put(ctx, request.Key, objstore.NewBody(content)))
+			return response, err
+		})
+
+		newFixture(t, source, f.backup).createSnapshot()
+
+		require.True(t, wasRewritten.Load())
 		f.requireSameKeysAfterRestore(keys.PurgesRoot)
 	})
 }

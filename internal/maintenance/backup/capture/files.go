@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
@@ -45,6 +46,8 @@ type fileSet struct {
 	lfsObjectSizes archive.LFSObjectSizes
 	// attachments has, by the key of its owner, each attachment list that has been read.
 	attachments map[string][]attachment.Attachment
+	// recordTimes has the last listed modification time of each purge record. Unlike other files, a deleted one may be stored again.
+	recordTimes map[string]time.Time
 	// required is the result of the last copyFiles.
 	required []archive.File
 
@@ -61,7 +64,7 @@ func newFileSet(
 	s := &fileSet{
 		engine: engine, source: source, writer: writer, name: name,
 		lfsObjectSizes: archive.LFSObjectSizes{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
-		attachments: map[string][]attachment.Attachment{},
+		attachments: map[string][]attachment.Attachment{}, recordTimes: map[string]time.Time{},
 	}
 	for _, file := range files {
 		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
@@ -74,8 +77,12 @@ func newFileSet(
 // copyFiles copies the files of state that the backup lacks. Unless isComplete, one of them was
 // absent or damaged, and the caller must call it again with a state that it reads afterwards.
 func (s *fileSet) copyFiles(ctx context.Context, state *repostate.State) (isComplete bool, _ error) {
+	recordSizes, err := s.listPurgeRecords(ctx, state)
+	if err != nil {
+		return false, err
+	}
 	lossCount := len(s.losses)
-	objects, err := s.listRequiredObjects(ctx, state)
+	objects, err := s.listRequiredObjects(ctx, state, recordSizes)
 	if err != nil {
 		return false, err
 	}
@@ -95,12 +102,8 @@ func (s *fileSet) copyFiles(ctx context.Context, state *repostate.State) (isComp
 	return len(s.losses) == lossCount, err
 }
 
-// listRequiredObjects returns the files of state, ordered by key.
-func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.State) (objects []transfer.Object, _ error) {
-	sizes, err := s.listPurgeRecords(ctx, state)
-	if err != nil {
-		return nil, err
-	}
+// listRequiredObjects returns the files of state and those of sizes, ordered by key.
+func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.State, sizes map[string]int64) (objects []transfer.Object, _ error) {
 	var packs []*repostate.Pack
 	for _, file := range s.lfsObjectSizes.ListProtectedFiles(state) {
 		if _, isKnown := s.blobs[file.Key]; isKnown || !s.isCapturedBySource(state, file.Pack) {
@@ -140,7 +143,10 @@ func (s *fileSet) listPurgeRecords(ctx context.Context, state *repostate.State) 
 		if err != nil {
 			return nil, err
 		}
-		sizes[info.Key] = info.Size
+		if !s.recordTimes[info.Key].Equal(info.ModifiedAt) {
+			delete(s.losses, info.Key)
+		}
+		sizes[info.Key], s.recordTimes[info.Key] = info.Size, info.ModifiedAt
 	}
 	return sizes, nil
 }
