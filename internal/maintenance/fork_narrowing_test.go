@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -158,4 +160,56 @@ func TestPausedNarrowingLosesNoPack(t *testing.T) {
 			assert.NotEmpty(t, c.Sync(project).Pins[0].KeptPacks)
 		})
 	}
+}
+
+// The first pruning copies the parent of an unreachable commit, which stays in an inherited pack, into a pack of the fork.
+func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
+	t.Parallel()
+	for name, policy := range map[string]maintenance.Policy{"whole": shortRetention, "partial": {Retention: time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			runOnForkingCluster(t, func(t *testing.T, c *cluster) {
+				commits := pushAgentBranches(c, 20)
+				c.mergeLivePacks(c.Instance, len(commits), repack.Detachment{})
+				landed, followUp := maintenancetest.NewCommit("landed", baseCommit), maintenancetest.NewCommit("follow-up", commits[0])
+				c.Push(project, "main", baseCommit, landed)
+				c.Push(project, "agent-0", commits[0], followUp)
+				c.mergeLivePacks(c.Instance, 2, repack.Detachment{})
+				forkRefs(c, project, fork, "main")
+				for round := range 3 {
+					discarded := maintenancetest.NewCommit(newRandomContent(100+round, 16<<10), landed)
+					c.Push(fork, "work", noCommit, discarded)
+					c.Push(fork, "work", discarded, noCommit)
+					for range 3 {
+						time.Sleep(time.Hour)
+						c.RequireCollect(fork, policy)
+					}
+					require.False(t, c.HasObject(fork, commits[1].ID))
+					require.False(t, c.HasObject(fork, discarded.ID))
+				}
+				c.Push(fork, "revived", noCommit, maintenancetest.Commit{ID: followUp.ID})
+				c.requireIntact(fork)
+			})
+		})
+	}
+}
+
+// The members of a cohort lose their pins together, so the source must dissolve it.
+func TestNarrowedPinKeepsNoOtherMemberOfACohortOfADeletedSource(t *testing.T) {
+	t.Parallel()
+	runOnForkingCluster(t, func(t *testing.T, c *cluster) {
+		pushSealedBranches(c)
+		forkRefs(c, project, fork, "main")
+		time.Sleep(time.Hour)
+		c.RequireCollect(fork, shortRetention)
+		require.Len(t, c.Sync(fork).Packs, 1)
+		deleteRepository(c, project)
+		request := purge.Request{ObjectIDs: []object.ID{newCoveredCommit(1).BlobID}, KeepsOtherObjects: true, DeletionSlots: []uint64{c.Sync(project).DeletedSlot}}
+
+		result := c.requirePurge(project, request)
+
+		assert.Empty(t, result.Holders)
+		assert.Equal(t, 1, c.RequireCollect(project, purgePolicy).Pinned.KeyCount)
+		c.requireIntact(project)
+		c.requireIntact(fork)
+	})
 }

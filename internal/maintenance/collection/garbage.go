@@ -81,6 +81,9 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if err := c.pins.releaseOrphanPins(ctx, c.GetState(), objects); err != nil {
 		return err
 	}
+	if err := c.pins.unsealNarrowedCohorts(ctx, c.GetState()); err != nil {
+		return err
+	}
 	if c.isReleasePostponed, err = c.pins.releaseUnusedSources(ctx, objects); err != nil {
 		return err
 	}

@@ -58,6 +58,24 @@ func (c *pinReleaser) narrowSourcePin(ctx context.Context, state *repostate.Stat
 	return err
 }
 
+// unsealNarrowedCohorts frees the sealed packs of a deleted or renamed repository that the narrowed pins of its forks omit.
+func (c *pinReleaser) unsealNarrowedCohorts(ctx context.Context, state *repostate.State) error {
+	placeholders := state.ListCohortsOfNarrowedPins()
+	if len(placeholders) == 0 || c.Policy.DryRun {
+		return nil
+	}
+	var pinIDs []uint64
+	for _, pin := range state.Pins {
+		if pin.KeptPacks != "" {
+			pinIDs = append(pinIDs, pin.ID)
+		}
+	}
+	if err := c.recordUnpinnedPacks(ctx, lineage.SyncedRepository{Repository: c.Repository, State: state}, pinIDs); err != nil {
+		return err
+	}
+	return job.UnsealCohorts(ctx, c.Repository, placeholders)
+}
+
 // coversOtherPacks reports whether pin covers more than used, a subset of its packs.
 func coversOtherPacks(origin *repostate.State, pin repostate.Pin, used repostate.PackSet) bool {
 	if pin.KeptPacks != "" {

@@ -28,7 +28,7 @@ func (c *collection) visitRecentRetirements(ctx context.Context, first, last uin
 			inputs = operation.Replace.Inputs
 		case operation.Retire != nil:
 			inputs = operation.Retire.Inputs
-		case operation.Unpin != nil:
+		case operation.Unpin != nil, operation.Unseal != nil: // An Unseal lets narrowed pins release the members of a cohort.
 			hasUnpin = true
 		}
 		for _, key := range inputs {

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -15,8 +16,24 @@ import (
 // It exceeds minDroppedRatio, because every fork makes its own copies.
 const minInheritedDropRatio = 16
 
-// chooseInheritedInputs returns the inherited packs to drop. If it keeps some, it adds all that those refer to to survey.Reachable.
-func (p *Pruner) chooseInheritedInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited []*repostate.Pack) ([]*repostate.Pack, error) {
+// chooseInheritedInputs returns the inherited packs to drop, and adds to survey.Reachable all that the remaining ones refer to.
+// An earlier pruning may have moved such an object from an inherited pack to one of own, and a push trusts that it is still stored.
+func (p *Pruner) chooseInheritedInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited, own []*repostate.Pack) ([]*repostate.Pack, error) {
+	inputs, err := p.selectDroppedInheritedPacks(ctx, state, survey, inherited)
+	_, remaining := job.SplitPacks(inherited, job.NewPackMatcher(inputs))
+	if err != nil || len(remaining) == 0 {
+		return inputs, err
+	}
+	if len(inputs) == 0 { // The walk is needed only if the pruning can drop an object.
+		if _, unreachable, err := survey.ReadObjects(ctx, own...); err != nil || unreachable.Len() == 0 {
+			return nil, err
+		}
+	}
+	return inputs, survey.AddClosures(ctx, remaining)
+}
+
+// selectDroppedInheritedPacks returns all, none, or those of inherited that hold few objects that the refs or the other packs need.
+func (p *Pruner) selectDroppedInheritedPacks(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited []*repostate.Pack) ([]*repostate.Pack, error) {
 	if dropsAll, err := p.shouldDropInherited(ctx, state, survey, inherited); err != nil || dropsAll {
 		return inherited, err
 	} else if len(inherited) < 2 || state.RenamedFrom != "" { // The pin of a rename is never narrowed.
@@ -44,8 +61,19 @@ func (p *Pruner) chooseInheritedInputs(ctx context.Context, state *repostate.Sta
 	if copied.Subtract(shared); dropped.Len() < minInheritedDropRatio*copied.Len() {
 		return nil, nil
 	}
-	survey.Reachable.AddSet(closed.Reachable)
+	survey.Reachable.AddSet(closed.Reachable) // It spares a second walk.
 	return inputs, nil
+}
+
+// countInheritedGarbage counts the objects of the inherited packs that plan keeps which are not in reachable.
+func (p *prunePlan) countInheritedGarbage(ctx context.Context, state *repostate.State, reachable *reach.Set) error {
+	inherited, _ := job.SplitPacks(state.Packs, state.IsInherited)
+	_, remaining := job.SplitPacks(inherited, job.NewPackMatcher(p.inputs))
+	_, unreachable, err := inventory.Survey{Objects: p.objects, Reachable: reachable}.ReadObjects(ctx, remaining...)
+	if err == nil {
+		p.inheritedObjectCount = unreachable.Len()
+	}
+	return err
 }
 
 // subtractInheritedCopies removes from the kept objects of plan, if that drops only some inherited packs, those that the others hold intact.

@@ -70,7 +70,7 @@ func (p *Pruner) planPartialPrune(ctx context.Context, s scope) (prunePlan, erro
 // choosePartialInputs sets the inputs and hasFurtherBatch of plan. It adds to survey.Reachable all that the remaining packs refer to.
 func (p *Pruner) choosePartialInputs(ctx context.Context, s scope, survey inventory.Survey, deferrableSlot uint64, plan *prunePlan) error {
 	inherited, own := job.SplitPacks(s.surveyed, s.state.IsInherited)
-	inheritedInputs, err := p.chooseInheritedInputs(ctx, s.state, survey, inherited)
+	inheritedInputs, err := p.chooseInheritedInputs(ctx, s.state, survey, inherited, own)
 	if err != nil {
 		return err
 	}

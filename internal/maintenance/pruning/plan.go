@@ -1,6 +1,7 @@
 package pruning
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,13 +69,14 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 		if plan.retainedIDs, err = p.addKeptObjects(ctx, state, survey, roots); err != nil {
 			return err
 		}
+		reachable := survey.Reachable.Clone() // The choice adds what the remaining inherited packs refer to.
 		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}
 		if err := plan.divideObjects(ctx, state, survey, p); err != nil {
 			return err
 		}
-		return p.subtractInheritedCopies(ctx, state, &plan)
+		return cmp.Or(p.subtractInheritedCopies(ctx, state, &plan), plan.countInheritedGarbage(ctx, state, reachable))
 	})
 	plan.inputs = append(plan.inputs, unreadablePacks...)
 	return plan, err
@@ -84,7 +86,7 @@ func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, 
 	inherited, own := job.SplitPacks(state.Packs, state.IsInherited)
 	inputs, err := inherited, error(nil)
 	if !mustDropInherited {
-		inputs, err = p.chooseInheritedInputs(ctx, state, survey, inherited)
+		inputs, err = p.chooseInheritedInputs(ctx, state, survey, inherited, own)
 	}
 	if err != nil {
 		return nil, err
@@ -113,7 +115,7 @@ const minSharedDivisor = 2
 // An older pack is typically too large to check for the few delta bases that it shares with an input.
 func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey inventory.Survey, run *Pruner) (err error) {
 	isInput := job.NewPackMatcher(p.inputs)
-	remaining, kept, pruned := reach.NewSet(survey.Objects), reach.NewSet(survey.Objects), reach.NewSet(survey.Objects)
+	kept, pruned := reach.NewSet(survey.Objects), reach.NewSet(survey.Objects)
 	for _, pack := range slices.SortedFunc(slices.Values(state.Packs), job.CompareAges) {
 		members, unreachable, err := survey.ReadObjects(ctx, pack)
 		if err != nil {
@@ -124,14 +126,11 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 			pruned.AddSet(unreachable)
 			continue
 		}
-		remaining.AddSet(members)
 		if attachment.GetContentSize(pack) <= buildqueue.MaxSmallRepackSize || kept.Intersect(members).Len() >= members.Len()/minSharedDivisor {
 			run.subtractIfIntact(ctx, state, pack, kept, members)
 		}
 	}
 	kept.Subtract(pruned)
-	remaining.Subtract(survey.Reachable)
-	p.inheritedObjectCount = remaining.Len()
 	p.keptObjects = kept
 	p.prunedObjects, err = listSortedIDs(ctx, pruned)
 	return err
