@@ -42,6 +42,9 @@ func (s PackSet) containsHash(hash string) bool {
 // ContainsPack reports whether s has pack.
 func (s PackSet) ContainsPack(pack *Pack) bool { return s.containsHash(hashPackKey(pack.Key)) }
 
+// ContainsSet reports whether s has every pack of other.
+func (s PackSet) ContainsSet(other PackSet) bool { return other.Intersect(s) == other }
+
 // Intersect returns the packs of s that other has too.
 func (s PackSet) Intersect(other PackSet) PackSet {
 	var common strings.Builder

@@ -62,7 +62,7 @@ func (p Pin) keepsPack(pack *Pack) bool {
 
 // KeepsPacks reports whether the pin has not been narrowed to exclude one of packs.
 func (p Pin) KeepsPacks(packs PackSet) bool {
-	return p.KeptPacks == "" || packs.Intersect(p.KeptPacks) == packs
+	return p.KeptPacks == "" || p.KeptPacks.ContainsSet(packs)
 }
 
 // GetPin returns the pin with the given ID.

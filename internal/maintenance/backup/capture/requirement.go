@@ -26,7 +26,7 @@ const (
 	hasPin
 	// hasRemovedPin: that pin is removed.
 	hasRemovedPin
-	// hasReleasedSource: nothing needs the pin with the ID Number in the log of Dependent.
+	// hasReleasedSource: nothing needs the pin with the ID Number in the log of Dependent, except for what that pin has kept.
 	hasReleasedSource
 	// hasOwnCopies: the manifest has the files that were inherited from Dependent through the pin with the ID Number.
 	hasOwnCopies
@@ -41,7 +41,7 @@ type requirement struct {
 	Number                uint64
 	// KeepsLFSPrefixes limits hasRemovedPin, hasReleasedSource and hasOwnCopies to the packs, and hasPin to the Git LFS objects.
 	KeepsLFSPrefixes bool
-	// InheritedPacks holds, with hasPin, the packs that a narrowed pin must have kept.
+	// InheritedPacks holds, with hasPin, the packs that a narrowed pin must have kept, and with hasReleasedSource those that it has kept.
 	InheritedPacks repostate.PackSet
 }
 
@@ -49,10 +49,14 @@ type requirement struct {
 func listRequirements(state *repostate.State, operation *repostate.Operation) (requirements []requirement) {
 	keepsLFSPrefixes := operation.Unpin != nil && operation.Unpin.KeepsLFSPrefixes ||
 		operation.ReleaseSource != nil && operation.ReleaseSource.KeepsLFSPrefixes
+	var keptPacks repostate.PackSet
+	if operation.Unpin != nil {
+		keptPacks = operation.Unpin.KeptPacks
+	}
 	require := func(name reponame.Name, condition condition, number uint64) {
 		if name != "" && (condition != hasSlot || number > 0) {
 			requirements = append(requirements,
-				requirement{Repository: name, Condition: condition, Number: number, KeepsLFSPrefixes: keepsLFSPrefixes})
+				requirement{Repository: name, Condition: condition, Number: number, KeepsLFSPrefixes: keepsLFSPrefixes, InheritedPacks: keptPacks})
 		}
 	}
 	switch {
@@ -71,9 +75,8 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 			pin, _ := state.GetPin(pinID)
 			if operation.Unpin.KeptPacks != "" {
 				require(pin.Holder, hasSlot, operation.Unpin.HolderSlot)
-			} else {
-				require(pin.Holder, hasReleasedSource, pinID)
 			}
+			require(pin.Holder, hasReleasedSource, pinID)
 		}
 	case operation.ReleaseSource != nil:
 		require(operation.ReleaseSource.Source.Name, hasRemovedPin, operation.ReleaseSource.Source.PinID)
@@ -89,15 +92,16 @@ func listRequirements(state *repostate.State, operation *repostate.Operation) (r
 	return requirements
 }
 
-// listVanishedPins returns a requirement on the holder of each pin of captured that current lacks or has limited to the Git LFS objects.
+// listVanishedPins returns a requirement on the holder of each pin of captured that current lacks or has narrowed.
 // A repair or a recovery does that without an Unpin, and the holder's own log need not change.
 func listVanishedPins(captured, current *repostate.State) (requirements []requirement) {
 	for _, pin := range captured.Pins {
-		kept, _ := current.GetPin(pin.ID)
-		if pin.KeptPacks = kept.KeptPacks; pin.Holder != "" && kept != pin {
-			pin.IsLFSOnly = true
-			requirements = append(requirements,
-				requirement{Repository: pin.Holder, Condition: hasReleasedSource, Number: pin.ID, KeepsLFSPrefixes: kept == pin})
+		if kept, _ := current.GetPin(pin.ID); pin.Holder != "" && kept != pin {
+			required := requirement{Repository: pin.Holder, Condition: hasReleasedSource, Number: pin.ID}
+			if pin.IsLFSOnly, pin.KeptPacks = kept.IsLFSOnly, kept.KeptPacks; kept == pin && (kept.IsLFSOnly || kept.KeptPacks != "") {
+				required.KeepsLFSPrefixes, required.InheritedPacks = true, kept.KeptPacks
+			}
+			requirements = append(requirements, required)
 		}
 	}
 	return requirements
@@ -129,7 +133,7 @@ func adjustPinRequirements(requirements []requirement, dependent reponame.Name, 
 func (r requirement) newCopyRequirement(state *repostate.State) (_ requirement, isNeeded bool) {
 	switch pin, _ := state.GetPin(r.Number); r.Condition {
 	case hasPin:
-		isNarrowed := pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && pin.IsLFSOnly
+		isNarrowed := pin.Holder == r.Dependent && pin.Kind == repostate.ForkPin && (pin.IsLFSOnly || pin.KeptPacks != "")
 		return requirement{Repository: r.Dependent, Dependent: r.Repository, Condition: hasOwnCopies, Number: r.Number, KeepsLFSPrefixes: isNarrowed}, true
 	case hasReleasedSource:
 		r.Condition = hasOwnCopies
@@ -158,7 +162,7 @@ func (r requirement) isMetBy(state *repostate.State) bool {
 	case hasReleasedSource:
 		return !slices.ContainsFunc(state.Sources, func(source repostate.Source) bool {
 			return source.Name == r.Dependent && source.PinID == r.Number && state.NeedsSource(source) &&
-				(!r.KeepsLFSPrefixes || !source.IsLFSOnly && !state.CanReleaseSource(source))
+				(!r.KeepsLFSPrefixes || !source.IsLFSOnly && !r.InheritedPacks.ContainsSet(state.GetInheritedPacks(source)))
 		})
 	default:
 		return false
