@@ -52,5 +52,5 @@ Its caller has the same subject and may write the same repository, and the messa
 
 - Copies of a request that start within 5 s of each other both transfer the pack. The first to commit wins, and the other reports `up_to_date`.
 - Each ref that only the downloaded commits can reject costs one more indexing of the pack.
-- The objects of a rejected ref are stored with those of the accepted refs, as `git fetch` does. A limit of the credential therefore fails the whole call.
+- After such a rejection the other refs are downloaded again. At first the one pack was stored, as by `git fetch`: a purged secret that the remote still had in a diverged branch became readable by its ID again.
 - An import from a URL is one batch, so its memory follows the object count.

@@ -55,7 +55,7 @@ func TestRemoteFetchDecidesEachRef(t *testing.T) {
 	source.commitAndPush("file", "other")
 	source.work.RunGit("push", "--force", "origin", "rewritten:kept", "main:checked", "main:refs/tags/v1", ":gone")
 
-	for range 2 { // The second fetch has the commits of the diverged refs.
+	for range 2 { // In the second fetch, main has the commit of the tag.
 		results := client.runTransfer("fetch", source.newBody("refs/heads/*", "tags/*", "absent"))
 		delete(results, "main")
 		require.Equal(t, outcomes{
@@ -449,4 +449,34 @@ func TestReadOnlyNamespaceAllowsARemotePushButNoDownload(t *testing.T) {
 	client.requireTransferError(http.StatusForbidden, "read-only", "fetch", other.newBody("main:copy"))
 	require.Less(t, other.sentSize.Load(), int64(5000))
 	require.Equal(t, outcomes{"copy": "updated"}, client.runTransfer("push", other.newBody("main:copy")))
+}
+
+// The remote still has a secret that was purged from the repository, in refs that have therefore diverged.
+func TestFetchStoresNoObjectOfARejectedRef(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	client := startSyncClient(t, source.url)
+	base := source.commitAndPush("file", "base")
+	client.runTransfer("fetch", source.newBody())
+	local := CloneRepository(t, client.remote)
+	local.CommitFile("file", "rewritten")
+	branches := []string{"main", "main:second", "main:third"}
+	local.RunGit(append([]string{"push", "origin"}, branches...)...)
+	rejectedIDs := []string{source.work.CommitFile("key", "secret"), source.work.RunGit("rev-parse", "HEAD:key")}
+	source.work.RunGit(append([]string{"push", "origin"}, branches...)...)
+	source.work.RunGit("checkout", "-b", "topic", base)
+	source.commitAndPush("topic", "content")
+	var requestCount atomic.Int64
+	source.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPost {
+			requestCount.Add(1)
+		}
+		return false
+	})
+
+	require.Equal(t, outcomes{"main": "non_fast_forward", "second": "non_fast_forward", "third": "non_fast_forward", "topic": "updated"}, client.runTransfer("fetch", source.newBody()))
+	for _, id := range rejectedIDs {
+		require.NotZero(t, InitRepository(t).TryGit("fetch", client.remote, id).ExitCode)
+	}
+	require.EqualValues(t, 4, requestCount.Load(), "two downloads with one negotiation each, whatever the number of rejected refs")
 }

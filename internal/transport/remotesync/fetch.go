@@ -18,7 +18,10 @@ import (
 	"github.com/veltrane/packlog/internal/transport/gitremote"
 )
 
-var errShallowRemote = fmt.Errorf("%w: the remote is a shallow repository", ErrInvalidRequest)
+var (
+	errShallowRemote = fmt.Errorf("%w: the remote is a shallow repository", ErrInvalidRequest)
+	errValidated     = errors.New("the push was only validated")
+)
 
 // fetch is a transfer from the remote.
 type fetch struct {
@@ -46,18 +49,10 @@ func runFetch(ctx context.Context, t *transfer) ([]Result, error) {
 	if err := f.planFetch(ctx); err != nil {
 		return nil, err
 	}
-	received, err := f.downloadPack(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if received != nil {
-		defer received.Close()
-		if err := f.decideChangedRefs(ctx, f.updates.listPending()); err != nil {
+	for len(f.updates.listPending()) > 0 {
+		if err := f.downloadAndCommit(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if err := f.commitUpdates(ctx, received); err != nil {
-		return nil, err
 	}
 	return f.updates.listResults(), nil
 }
@@ -107,11 +102,11 @@ func (u *update) getRefUpdate() repostate.RefUpdate {
 	return repostate.RefUpdate{Name: u.Ref, Old: u.oldID, New: u.target.ID}
 }
 
-// downloadPack returns the objects that the pending updates need and the repository lacks, or nil. The caller closes the result.
-func (f *fetch) downloadPack(ctx context.Context) (*pack.Spool, error) {
+// downloadPack returns the objects that the pending updates need and the repository lacks, or nil, and the sorted IDs that it has requested. The caller closes the pack.
+func (f *fetch) downloadPack(ctx context.Context) (_ *pack.Spool, wants []object.ID, _ error) {
 	pending := f.updates.listPending()
 	if len(pending.listTargets()) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	tips := []object.ID{f.state.GetHeadID()}
 	for _, current := range pending {
@@ -121,25 +116,25 @@ func (f *fetch) downloadPack(ctx context.Context) (*pack.Spool, error) {
 	advertisedIDs := listAdvertisedIDs(f.advertisement)
 	types, err := f.lookUpTypes(ctx, slices.Concat(advertisedIDs, tips))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isStored := func(id object.ID) bool { return types[id] != 0 }
-	// An earlier fetch may have stored the commits of a diverged ref. A push for each such ref would index the pack again.
+	// Another ref may have the commits of a diverged ref. A push for each such ref would index the pack again.
 	storedUpdates := slices.DeleteFunc(slices.Clone(pending), func(current *update) bool { return !isStored(current.target.ID) || !isStored(current.oldID) })
 	if err := f.rejectNonFastForwards(ctx, storedUpdates, types); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	wants := object.SortIDs(slices.DeleteFunc(pending.listTargets(), isStored))
+	wants = object.SortIDs(slices.DeleteFunc(pending.listTargets(), isStored))
 	if len(wants) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	verdict, err := f.repo.Committer.PreviewGate(ctx, &repostate.Operation{Push: &repostate.Push{}, Pack: &repostate.Pack{}})
 	if err = cmp.Or(err, repoadmin.CheckVerdict(f.repo.Name, verdict)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	haves, err := f.findCommonCommits(ctx, f.remote, f.advertisement, tips)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for id, objectType := range types {
 		if objectType == object.TypeCommit {
@@ -148,52 +143,76 @@ func (f *fetch) downloadPack(ctx context.Context) (*pack.Spool, error) {
 	}
 	input, err := f.remote.OpenPack(ctx, f.advertisement, wants, object.SortIDs(haves))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer input.Close()
-	return f.options.Ingester.ReceivePack(ctx, input)
+	received, err := f.options.Ingester.ReceivePack(ctx, input)
+	return received, wants, err
 }
 
-// commitUpdates decides the pending updates. A push is atomic, so it repeats the push without each ref that causes a rejection.
-func (f *fetch) commitUpdates(ctx context.Context, received *pack.Spool) error {
-	// The remote's refusal to serve Git LFS objects is an error only if the push is rejected without them.
-	var lfsRefusal error
+// downloadAndCommit decides at least one pending update. A push is atomic, so it repeats the push without each ref that causes a rejection.
+// The objects of a rejected ref must not be stored: a purge may have removed them. So a pack that has some only serves to find the other rejections.
+func (f *fetch) downloadAndCommit(ctx context.Context) error {
+	received, wants, err := f.downloadPack(ctx)
+	if received != nil {
+		defer received.Close()
+		err = f.decideChangedRefs(ctx, f.updates.listPending())
+	}
+	for pending := f.updates.listPending(); err == nil && len(pending) > 0; pending = f.updates.listPending() {
+		var result repolog.Result
+		if push := f.buildPush(ctx, pending, received); !f.updates.hasRejectedTarget(wants) {
+			result, err = f.commitPush(ctx, push)
+		} else if result, err = f.validatePush(ctx, push); errors.Is(err, errValidated) {
+			return nil
+		}
+		if err == nil {
+			err = f.applyResult(ctx, pending, result)
+		}
+	}
+	return err
+}
+
+// validatePush stores nothing. It returns a rejection, or errValidated.
+func (f *fetch) validatePush(ctx context.Context, push ingest.Request) (repolog.Result, error) {
+	push.RequiresLFSObjects, push.ConfirmAccess = false, func() error { return errValidated }
+	return f.options.Ingester.Push(ctx, f.repo, push)
+}
+
+// commitPush first downloads the Git LFS objects of push. The remote's refusal to serve those is an error only if push needs them.
+func (f *fetch) commitPush(ctx context.Context, push ingest.Request) (repolog.Result, error) {
+	var refusal error
 	fetchLFSObjects := f.newLFSDownloader(func(ctx context.Context, objects []gitremote.LFSObject) ([]gitremote.LFSTransfer, error) {
 		transfers, err := f.remote.PlanLFSDownloads(ctx, objects)
 		if remoteErr, found := errors.AsType[*gitremote.Error](err); found && remoteErr.IsRefusal() {
-			lfsRefusal, err = err, nil
+			refusal, err = err, nil
 		}
 		return transfers, err
 	})
-	for pending := f.updates.listPending(); len(pending) > 0; pending = f.updates.listPending() {
-		push, lacksLFSObjects := f.buildPush(ctx, pending, received), false
-		push.OnMissingLFSObjects = func(oids []string) {
-			lacksLFSObjects = len(oids) > 0 && !slices.Contains(f.PushOptions, ingest.AllowMissingLFSOption)
-		}
-		result, err := f.options.Ingester.PushWithLFSObjects(ctx, f.repo, push, fetchLFSObjects)
-		if err != nil {
-			return err
-		}
-		verdict := result.Verdict
-		if verdict.IsAccepted() {
-			for _, current := range pending {
-				current.Status = Updated
-			}
-			return f.adoptDefaultBranch(ctx, result.State)
-		}
-		if lacksLFSObjects && lfsRefusal != nil {
-			return fmt.Errorf("%w; the push option %s omits the objects", lfsRefusal, ingest.AllowMissingLFSOption)
-		}
-		// The objects of a ref that exceeds a limit of the credential must not be stored with the other refs.
-		index := slices.IndexFunc(pending, func(current *update) bool { return current.Ref == verdict.Ref })
-		if index < 0 || verdict.Code == repostate.Restricted {
-			return repoadmin.CheckVerdict(f.repo.Name, verdict)
-		}
-		if err := f.applyRejection(ctx, pending, pending[index], verdict); err != nil {
-			return err
-		}
+	lacksObjects := false
+	push.OnMissingLFSObjects = func(oids []string) {
+		lacksObjects = len(oids) > 0 && !slices.Contains(f.PushOptions, ingest.AllowMissingLFSOption)
 	}
-	return nil
+	result, err := f.options.Ingester.PushWithLFSObjects(ctx, f.repo, push, fetchLFSObjects)
+	if err == nil && lacksObjects && refusal != nil {
+		err = fmt.Errorf("%w; the push option %s omits the objects", refusal, ingest.AllowMissingLFSOption)
+	}
+	return result, err
+}
+
+// applyResult decides at least one of pending by the result of their push, or returns an error.
+func (f *fetch) applyResult(ctx context.Context, pending plan, result repolog.Result) error {
+	verdict := result.Verdict
+	if verdict.IsAccepted() {
+		for _, current := range pending {
+			current.Status = Updated
+		}
+		return f.adoptDefaultBranch(ctx, result.State)
+	}
+	index := slices.IndexFunc(pending, func(current *update) bool { return current.Ref == verdict.Ref })
+	if index < 0 || verdict.Code == repostate.Restricted { // A limit of the credential applies to the whole call, as to a push.
+		return repoadmin.CheckVerdict(f.repo.Name, verdict)
+	}
+	return f.applyRejection(ctx, pending, pending[index], verdict)
 }
 
 func (f *fetch) buildPush(ctx context.Context, pending plan, received *pack.Spool) ingest.Request {

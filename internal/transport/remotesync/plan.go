@@ -145,6 +145,15 @@ func (p plan) listTargets() (ids []object.ID) {
 	return ids
 }
 
+// hasRejectedTarget reports whether one of ids is the new value of rejected updates only.
+func (p plan) hasRejectedTarget(ids []object.ID) bool {
+	isAllowed := map[object.ID]bool{}
+	for _, current := range p {
+		isAllowed[current.target.ID] = isAllowed[current.target.ID] || current.Status != Rejected
+	}
+	return slices.ContainsFunc(ids, func(id object.ID) bool { return !isAllowed[id] })
+}
+
 func (p plan) listResults() []Result {
 	results := make([]Result, len(p))
 	for index, current := range p {
