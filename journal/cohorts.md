@@ -11,10 +11,10 @@ and each slot cost an instance time for all of them. A lookup also read every [r
 
 | Part | Choice | Instead of |
 |---|---|---|
-| The list of members | The `seal` operation in its slot, which is never deleted | A file of its own, as first designed. Collection, backups, both restores, `repair`, `recover`, purges and erasures would each have needed a rule for it. |
+| The list of members | The `seal` operation in its slot, which is never deleted, and [a redundant copy](#review) | Only a file of its own, as first designed. Collection, backups, both restores, `repair`, `recover`, purges and erasures would each have needed a rule for it. |
 | The entry in the state | A placeholder among the live packs, with the history and the route of the first member | A separate field. Pins, deletions, restores and merges of runs treat a placeholder as a pack. Code that forgets it fails to open it, where it would have silently missed 512 packs. |
 | Who sees what | Applying a `seal` only marks the members. The reader of a served log collapses them; maintenance and views expand them again. | Removing them in the state machine. Backups, `repair` and `recover` replay from the first slot, and so stay complete without a change. |
-| Inputs of an operation | The job submits `unseal` first. Nothing is sealed in the next 1,024 slots. | A bitmap of removed members. A partly pruned cohort is simply sealed again. |
+| Inputs of an operation | The job submits `unseal` first. Its packs are not sealed in the next 1,024 slots. | A bitmap of removed members. A partly pruned cohort is simply sealed again. |
 | An outdated `seal` | Is accepted without an effect | A rejection. A repair does not restore routing runs, and would then contradict the verdict. |
 | Forks and renames | Inherit the members | Inheriting placeholders, which would tie them to slots that a repair of the source may supersede |
 | Size | 512 packs, about 130 KB to read. The newest 768, which are 1-3 hours, stay unsealed. | |
@@ -72,6 +72,30 @@ One cohort was sealed, and dissolved by a pruning. Pruning took 4-9 of these tin
 - **A restore without one bundle of slots wrote a collapsed checkpoint,** whose cohorts could be in that bundle. It now dissolves them.
 - **Loading old packs lazily in the checkpoint,** like the blocks of the refs, was rejected on paper. Each of 150 loops over the live packs would have needed a context and an error.
 
+## Review
+
+A second reading followed every use of `State.Packs` and `State.Retained` back to the source of its state.
+
+| Fault | Change |
+|---|---|
+| A checkpoint no longer survived the loss of old slots | Each list has a copy under `cohorts/` |
+| A purge by a former name took the collapsed state of the new name, and failed on its placeholders. So could the second search for Git LFS pointers. | `SyncedRepository.LocateRepository` expands every state that it returns, and the search expands its own |
+| `Run.GetState` returned placeholders after a read error, and relied on each later step to fail | `LoadState` returns the error, and `GetCollapsedState` does no I/O. `ListLiveAndPinnedPacks` panics on a placeholder. |
+| `ClassifyReadError` took a placeholder for a replaced pack, and so reported damage as a superseded step | It expands the packs |
+| Any `unseal` stopped all sealing for 1,024 slots. With one pack a slot, a steady pruning unseals every 512, so nothing was sealed. | The delay is per pack: `Pack.UnsealedSlot` |
+| A delayed `unseal` dissolved a later cohort of the same packs. After a lost run, a collapsed state then got the old routes. | It ignores a cohort that is newer than its validation |
+| A delayed `seal_retained` was accepted after a deletion and a restore. The next merge of cohorts would have omitted its members, which forks need. | A deletion supersedes it |
+
+| Location of the copy | Result |
+|---|---|
+| A second slot | Needs no new key, but is lost with the first whenever a range of slots is |
+| Beside the checkpoints | 450 keys would push the newest slot out of the first page of the log's listing |
+| Under `derived/` | Is deleted after the grace period |
+| **Under `cohorts/`, named by slot and digest** | One GET and one PUT per seal, and one LIST per collection of a repository that has had a seal or a reset |
+
+The slot stays the authority, so backups, `recover` and the rules of deletion ignore the copy. The sealer stores it after the commit. Collection stores a missing one before it deletes the upload
+of the `seal`, which has the list too, and a restore stores them before its checkpoint. Deleting a copy needs no fence, because a cohort that has left the state never returns under the same slot.
+
 ## What remains
 
 - **Segments are not sealed.** They follow the size of the default branch, not the retention period. The target adds about 700 a day, or 0.2 MB (computed), so its whole checkpoint passes 1 MB on the third day.
@@ -79,6 +103,5 @@ One cohort was sealed, and dissolved by a pruning. Pruning took 4-9 of these tin
 - A fork, a rename and `restore --as` list every pack, and seal none of those.
 - Collection and pruning expand every cohort: 150-450 reads and 20-60 MB per run (computed). A backup, `repair` and `recover` apply each slot to all packs.
 - `recover` and the backup commands still hold every attachment key. The first keeps a listing and the verdict of every upload, and a backup has one manifest per repository, so both need a redesign.
-- Unseals that are less than 1,024 slots apart delay every seal.
-- The loss of a slot with a `seal` makes its packs unreadable until `repair`. If an earlier slot is lost too, only a backup of one of them helps.
+- If both a slot with a `seal` and the copy of its list are lost, its packs are unreadable until `repair`, which then needs every earlier slot.
 - A lost run, a restore and a reset dissolve their cohorts. The checkpoint is large until the next load has covered and sealed them.

@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/repository/cohortlist"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -69,6 +70,7 @@ func TestSealedPacksLeaveTheCheckpointAndStayReadable(t *testing.T) {
 
 		c.runSweeps(4 * maintenance.DefaultGrace)
 		assert.Empty(t, c.Sync(project).ListCollapsedCohorts())
+		assert.Empty(t, c.listKeys(keys.CohortsRoot))
 		c.assertSettled(project)
 	})
 }
@@ -199,7 +201,7 @@ func (c *cluster) pushBranchAfter(parent maintenancetest.Commit) {
 	c.Push(project, "child", noCommit, maintenancetest.NewCommit("child", parent))
 }
 
-// loseSeal deletes the slot of the first cohort, after a checkpoint, and returns that cohort.
+// loseSeal deletes the slot of the first cohort and the copy of its list, after a checkpoint, and returns that cohort.
 func (c *cluster) loseSeal(keepsUpload bool) *repostate.Cohort {
 	pushSealedBranches(c)
 	if !keepsUpload {
@@ -209,7 +211,7 @@ func (c *cluster) loseSeal(keepsUpload bool) *repostate.Cohort {
 	require.NoError(c.t, c.Open(project).Log.Settle(c.t.Context()))
 	cohort := c.Sync(project).ListCollapsedCohorts()[0].Cohort
 	c.Stop()
-	require.NoError(c.t, c.store.Delete(c.t.Context(), keys.GetSlotKey(project, cohort.Slot), keys.GetTailKey(project)))
+	require.NoError(c.t, c.store.Delete(c.t.Context(), keys.GetSlotKey(project, cohort.Slot), cohortlist.GetCopyKey(cohort), keys.GetTailKey(project)))
 	c.Instance = c.startInstance()
 	return cohort
 }
@@ -227,7 +229,7 @@ func (c *cluster) repairLog() error {
 	return plan.Execute(c.t.Context())
 }
 
-func TestLostSlotOfASealStopsCollectionUntilItIsRepaired(t *testing.T) {
+func TestLostSlotAndCopyOfASealStopCollectionUntilARepair(t *testing.T) {
 	t.Parallel()
 	for _, keepsUpload := range []bool{true, false} {
 		runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -258,7 +260,7 @@ func TestRepairChangesNothingIfTheMembersOfACohortAreUnknown(t *testing.T) {
 		}
 		storedKeys := c.listKeys("")
 
-		assert.ErrorContains(t, c.repairLog(), "Restore one of them from a backup")
+		assert.ErrorContains(t, c.repairLog(), "Restore one of those slots from a backup")
 		assert.Equal(t, storedKeys, c.listKeys(""))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/cohortlist"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -94,17 +95,18 @@ func TestSealedPackIsDeletedWithItsLastFork(t *testing.T) {
 		}
 		assert.Empty(t, c.Sync(project).RetainedCohorts)
 		assert.Empty(t, c.Sync(project).Retained)
+		assert.Empty(t, c.listKeys(keys.CohortsRoot))
 	})
 }
 
-func TestLostSlotOfARetainedCohortStopsCollectionUntilItIsRepaired(t *testing.T) {
+func TestLostSlotAndCopyOfARetainedCohortStopCollectionUntilARepair(t *testing.T) {
 	t.Parallel()
 	const forkCount = 100
 	runWithForksOfAMovingSource(t, forkCount, 2, func(t *testing.T, c *cluster) {
 		cohort := c.Sync(project).RetainedCohorts[0]
 		require.Greater(t, int(cohort.PackCount), 16, "it has replaced earlier cohorts")
 		c.Stop()
-		require.NoError(t, c.store.Delete(t.Context(), keys.GetSlotKey(project, cohort.Slot)))
+		require.NoError(t, c.store.Delete(t.Context(), keys.GetSlotKey(project, cohort.Slot), cohortlist.GetCopyKey(cohort)))
 		storedKeys := c.listKeys(keys.UploadsRoot)
 		_, err := c.startInstance().TryCollect(t.Context(), project, zeroGrace)
 		require.ErrorIs(t, err, repostate.ErrDamaged)
@@ -135,7 +137,7 @@ func TestDelayedUnsealKeepsARetainedCohortOfTheSamePacks(t *testing.T) {
 		for _, pack := range unseal.Packs {
 			pack.RemovedAt = 0
 		}
-		c.Submit(project, repostate.Operation{Unseal: unseal})
+		c.Submit(project, repostate.Operation{ValidatedAt: c.Sync(project).Slot, Unseal: unseal})
 		c.RequireCollect(project, zeroGrace)
 		c.requireIntact(formatForkName(0))
 	})

@@ -15,7 +15,7 @@ func (r *Repository) DeleteLateLFSObjects(ctx context.Context, store objstore.St
 		return err
 	}
 	var storeKeys []string
-	isProtected := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
+	isProtected := repostate.NewKeySet(state.ListPackEntries())
 	for _, lfsObject := range lfsObjects {
 		if !isProtected[lfsObject.GetDirectory()] {
 			storeKeys = append(storeKeys, lfsObject.LFSPrefix+lfsObject.OID)

@@ -63,7 +63,7 @@ func (l Links) ListMissing(originState *repostate.State, holder reponame.Name, h
 		return nil
 	}
 	owners := map[reponame.Name]bool{source.Name: true}
-	for _, protected := range holderState.ListLiveAndPinnedPacks() {
+	for _, protected := range holderState.ListPackEntries() {
 		if owner, ok := keys.ParseRepository(protected.Key); ok && protected.AddedAt == source.AddedAt {
 			owners[owner] = true
 		}

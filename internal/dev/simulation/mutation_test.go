@@ -155,7 +155,7 @@ var mutations = []struct {
 	{"base-in-name", []patch{
 		{"repository/logwriter/submission.go", "keys.GetPackKey(w.name, base, hash)", "keys.GetPackKey(w.name, 0, hash)"},
 		{"maintenance/collection/listing.go", "listed = append(listed, stored)", `if !stored.isUpload {
-				stored.base = l.GetState().Slot
+				stored.base = l.GetCollapsedState().Slot
 			}
 			listed = append(listed, stored)`},
 	}},

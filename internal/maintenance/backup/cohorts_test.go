@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -35,6 +36,7 @@ func TestRestoredBucketHasTheSealedPacksAndACollapsedCheckpoint(t *testing.T) {
 		restored := newFixture(t, f.restoreSnapshot(0), nil)
 
 		assert.Equal(t, f.Sync(project).Packs, restored.Sync(project).Packs)
+		assert.Equal(t, maintenancetest.ListKeys(t, f.source, keys.CohortsRoot), maintenancetest.ListKeys(t, restored.source, keys.CohortsRoot))
 		for _, commit := range commits {
 			require.True(t, restored.HasObject(project, commit.BlobID))
 		}

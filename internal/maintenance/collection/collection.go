@@ -69,9 +69,14 @@ func (c *collection) runSteps(ctx context.Context) error {
 		return err
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
-	rewriteErr := c.rewritePacks(ctx, c.settlement.ShouldSettle(ctx, isQuiet))
+	if state, err = c.LoadState(ctx); err != nil {
+		return err
+	}
+	rewriteErr := c.rewritePacks(ctx, c.settlement.ShouldSettle(ctx, state, isQuiet))
 	if rewriteErr == nil && c.Observer.OnPruned != nil {
-		c.Observer.OnPruned(c.GetState())
+		if state, rewriteErr = c.LoadState(ctx); rewriteErr == nil {
+			c.Observer.OnPruned(state)
+		}
 	}
 	if rewriteErr == nil && !c.Policy.IsPurge() {
 		rewriteErr = treecache.MaintainTreeCache(ctx, c.Run, isQuiet || c.Policy.Exhaustive)

@@ -158,7 +158,7 @@ func (c *consistencyChecker) checkAsDescendant(ctx context.Context) ([]reponame.
 // listUploadedHolders returns the holder of each pin that has an upload among objects, and that the state lacks.
 func (c *consistencyChecker) listUploadedHolders(ctx context.Context, objects []storedObject) (holders []reponame.Name, _ error) {
 	var uploadKeys []string
-	state := c.GetState()
+	state := c.GetCollapsedState()
 	for _, stored := range objects {
 		upload, _ := keys.ParseUploadKey(stored.key)
 		isDecided := upload.Expiry > state.Slot && !needsDecision(state, upload)

@@ -12,7 +12,7 @@ import (
 // markHeadBeforeDeletion stores a head marker if storeKeys has an upload, which
 // may be all that shows a backup that the log has changed. See journal/backup.md.
 func (c *collection) markHeadBeforeDeletion(ctx context.Context, storeKeys []string) error {
-	state := c.GetState()
+	state := c.GetCollapsedState()
 	isUploadKey := func(key string) bool { return strings.HasPrefix(key, keys.UploadsRoot) }
 	if state.Slot == c.markedSlot || !slices.ContainsFunc(storeKeys, isUploadKey) {
 		return nil

@@ -13,9 +13,9 @@ func (c *collection) deliverAfterFailure(ctx context.Context) {
 	}
 	c.LogFailure(ctx, "delivery failed", c.Repository.Name, panicguard.Wrap(func() error {
 		if len(c.DueMarkers) == 0 {
-			return c.DeliverEvents(ctx, c.Repository, c.GetState().Slot, c.scheduler.nextSweepAt)
+			return c.DeliverEvents(ctx, c.Repository, c.GetCollapsedState().Slot, c.scheduler.nextSweepAt)
 		}
-		_, err := c.Deliverer.CatchUp(ctx, c.Repository, c.GetState().Slot) // The markers remain, and cause the next attempt.
+		_, err := c.Deliverer.CatchUp(ctx, c.Repository, c.GetCollapsedState().Slot) // The markers remain, and cause the next attempt.
 		return err
 	})())
 }

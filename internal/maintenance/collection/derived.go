@@ -63,7 +63,7 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy job.Policy, now time.T
 // deleteHints deletes the fixed keys if they may hold objects that the repository no longer has.
 // It precedes deletions, whose packs lead the next collection here again after a crash.
 func (c *garbageRemover) deleteHints(ctx context.Context, deletions []storedObject) error {
-	state := c.GetState()
+	state := c.GetCollapsedState()
 	mayHoldPrunedObjects := func(stored storedObject) bool { return !stored.isManifest && stored.base < state.ValidationFloor }
 	if state.Exists() && !c.Policy.IsPurge() && !slices.ContainsFunc(deletions, mayHoldPrunedObjects) {
 		return nil

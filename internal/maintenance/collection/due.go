@@ -26,7 +26,11 @@ const minDueDelay = time.Minute
 
 // writeDueMarker records when the earliest remaining work is due, if any remains.
 func (c *dueScheduler) writeDueMarker(ctx context.Context, roundTime func(time.Time) time.Time) error {
-	dueTimes, err := c.listDueTimes(ctx, c.GetState())
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	dueTimes, err := c.listDueTimes(ctx, state)
 	if err != nil || len(dueTimes) == 0 {
 		return err
 	}
@@ -76,7 +80,7 @@ func (c *dueScheduler) listDueTimes(ctx context.Context, state *repostate.State)
 // collection with an older state may delete. See journal/due-markers.md.
 func (c *dueScheduler) replaceMarks(ctx context.Context, objects []storedObject, plan garbagePlan) error {
 	if !c.Policy.DryRun {
-		if err := c.DeliverEvents(ctx, c.Repository, c.GetState().Slot, c.nextSweepAt); err != nil {
+		if err := c.DeliverEvents(ctx, c.Repository, c.GetCollapsedState().Slot, c.nextSweepAt); err != nil {
 			return err
 		}
 	}
@@ -85,7 +89,7 @@ func (c *dueScheduler) replaceMarks(ctx context.Context, objects []storedObject,
 		return nil
 	}
 	return c.writeDueMarker(ctx, func(dueAt time.Time) time.Time {
-		if len(c.GetState().Queues) > 0 { // The next sweep must cover a crash of the instances that advance them.
+		if len(c.GetCollapsedState().Queues) > 0 { // The next sweep must cover a crash of the instances that advance them.
 			return dueAt
 		}
 		return alignDueTime(dueAt, objects, c.Policy.Grace)

@@ -8,7 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -44,7 +43,11 @@ func (c *garbageRemover) collectGarbage(ctx context.Context) error {
 		if err := c.collectListedObjects(ctx, listing.objects); err != nil {
 			return err
 		}
-		if listing.hasReleasedOmissions(c.GetState()) && !c.Policy.DryRun {
+		state, err := c.LoadState(ctx)
+		if err != nil {
+			return err
+		}
+		if listing.hasReleasedOmissions(state) && !c.Policy.DryRun {
 			continue
 		}
 		if !listing.isTruncated && !c.isReleasePostponed || c.Policy.DryRun || c.Report.Deleted.KeyCount == deletedCount {
@@ -60,10 +63,10 @@ func isNotYoungUpload(stored storedObject) bool { return !isYoungUpload(stored) 
 // collectListedObjects deletes an upload only after it has done or recorded the
 // work that the upload marks. That needs a state that is newer than the listing.
 func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []storedObject) error {
-	if _, err := c.Repository.Log.ReadState(ctx, repolog.Fresh); err != nil {
+	state, err := c.ReadState(ctx)
+	if err != nil {
 		return err
 	}
-	state := c.GetState()
 	if err := c.consistency.checkConsistency(ctx, state, objects); err != nil {
 		return err
 	}
@@ -78,10 +81,13 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if err := c.closeUploadWindows(ctx, objects); err != nil {
 		return err
 	}
-	if err := c.pins.releaseOrphanPins(ctx, c.GetState(), objects); err != nil {
+	if state, err = c.LoadState(ctx); err != nil {
 		return err
 	}
-	if err := c.pins.unsealNarrowedCohorts(ctx, c.GetState()); err != nil {
+	if err := c.pins.releaseOrphanPins(ctx, state, objects); err != nil {
+		return err
+	}
+	if err := c.pins.unsealNarrowedCohorts(ctx); err != nil {
 		return err
 	}
 	if c.isReleasePostponed, err = c.pins.releaseUnusedSources(ctx, objects); err != nil {
@@ -100,10 +106,16 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 	if err := c.scheduler.replaceMarks(ctx, objects, plan); err != nil {
 		return err
 	}
+	if err := c.reconcileCohortCopies(ctx); err != nil { // It precedes the deletion of the uploads of seals.
+		return err
+	}
 	if err := c.executeDeletions(ctx, plan); err != nil {
 		return err
 	}
-	if c.recordUsage(c.GetState()); c.isReleasePostponed && plan.deferred.KeyCount == 0 && c.scheduler.markerKey != "" {
+	if state, err = c.LoadState(ctx); err != nil {
+		return err
+	}
+	if c.recordUsage(state); c.isReleasePostponed && plan.deferred.KeyCount == 0 && c.scheduler.markerKey != "" {
 		c.ObsoleteManifestKeys = append(c.ObsoleteManifestKeys, c.scheduler.markerKey) // The next pass replaces it.
 	}
 	if c.Policy.DryRun || (c.hasExpiredDetachedRefs || slices.ContainsFunc(objects, isYoungUpload)) && !c.Policy.Exhaustive {
@@ -113,7 +125,10 @@ func (c *garbageRemover) collectListedObjects(ctx context.Context, objects []sto
 }
 
 func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObject) (garbagePlan, error) {
-	state := c.GetState()
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return garbagePlan{}, err
+	}
 	unprotected, err := listUnprotected(ctx, c.matcher, objects, state)
 	if err != nil {
 		return garbagePlan{}, err
@@ -139,12 +154,16 @@ func (c *garbageRemover) planDeletions(ctx context.Context, objects []storedObje
 func (c *garbageRemover) executeDeletions(ctx context.Context, plan garbagePlan) (err error) {
 	deletions := plan.deletions
 	if !c.Policy.DryRun {
-		if plan.floor > c.GetState().Floor {
+		if plan.floor > c.GetCollapsedState().Floor {
 			if err := c.SubmitFinal(ctx, c.Repository, repostate.Operation{Fence: &repostate.Fence{Floor: plan.floor}}); err != nil {
 				return err
 			}
 		}
-		if deletions, err = listDeletable(ctx, c.matcher, deletions, c.GetState()); err != nil {
+		state, err := c.LoadState(ctx)
+		if err != nil {
+			return err
+		}
+		if deletions, err = listDeletable(ctx, c.matcher, deletions, state); err != nil {
 			return err
 		}
 	}

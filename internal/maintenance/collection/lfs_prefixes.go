@@ -15,7 +15,7 @@ import (
 // deleteLFSPrefixes deletes the Git LFS objects of the repositories that held the
 // name before, unless a pin covers them or has within the grace period. It returns the count of the prefixes that a grace period keeps.
 func (c *garbageRemover) deleteLFSPrefixes(ctx context.Context, isLinked map[string]bool) (deferredCount int, _ error) {
-	state := c.GetState()
+	state := c.GetCollapsedState()
 	if (state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1) && !c.ownsLinks() {
 		return 0, nil
 	}
@@ -47,7 +47,7 @@ func (c *garbageRemover) deleteLFSPrefixes(ctx context.Context, isLinked map[str
 // deletePrefixOfLoggedCreation fails for the prefix of a creation that the log lacks, unless links lead to its forks.
 func (c *garbageRemover) deletePrefixOfLoggedCreation(ctx context.Context, prefix string) (isDeferred bool, _ error) {
 	createdSlot, _ := keys.ParseLFSKey(prefix)
-	if createdSlot != c.GetState().CreatedSlot && !c.ownsLinks() {
+	if createdSlot != c.GetCollapsedState().CreatedSlot && !c.ownsLinks() {
 		record, err := c.Repository.Log.History.ReadRecord(ctx, createdSlot)
 		switch {
 		case errors.Is(err, repostate.ErrDamaged):
@@ -74,7 +74,7 @@ func mayCreateRepository(decision repostate.Decision) bool {
 func isLFSPrefixGarbage(prefix string, state *repostate.State) bool {
 	createdSlot, ok := keys.ParseLFSKey(prefix)
 	isDeleted := createdSlot <= state.Slot && (createdSlot != state.CreatedSlot || !state.Exists())
-	return ok && isDeleted && !repostate.NewKeySet(state.ListLiveAndPinnedPacks())[prefix]
+	return ok && isDeleted && !repostate.NewKeySet(state.ListPackEntries())[prefix]
 }
 
 // deletePrefix keeps the objects that were written within the grace period, since a repair may restore their lost registration.

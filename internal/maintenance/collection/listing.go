@@ -38,7 +38,11 @@ type packListing struct {
 
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
 func (c *garbageRemover) listStoredObjects(ctx context.Context) (*packListing, error) {
-	state, prefixes := c.GetState(), c.listPackPrefixes()
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	prefixes := c.listPackPrefixes()
 	listing := &packListing{garbageRemover: c, state: state, attachmentCounts: map[string]int64{}, isNamed: getNamedKeys(state)}
 	for _, prefix := range prefixes {
 		cursor := &listingCursor{query: objstore.ListQuery{Prefix: prefix}, limit: len(listing.objects) + maxListedKeys/len(prefixes)}
@@ -55,7 +59,7 @@ func (c *garbageRemover) listStoredObjects(ctx context.Context) (*packListing, e
 func (c *garbageRemover) listPackPrefixes() []string {
 	prefixes := []string{keys.GetPrefix(keys.PacksRoot, c.Repository.Name)}
 	for shard := range keys.UploadShardCount {
-		if shard == 0 || c.hasShards || c.GetState().HasUploadShards {
+		if shard == 0 || c.hasShards || c.GetCollapsedState().HasUploadShards {
 			prefixes = append(prefixes, keys.GetUploadsPrefix(c.Repository.Name, shard))
 		}
 	}

@@ -59,7 +59,11 @@ func (c *pinReleaser) narrowSourcePin(ctx context.Context, state *repostate.Stat
 }
 
 // unsealNarrowedCohorts frees the sealed packs of a deleted or renamed repository that the narrowed pins of its forks omit.
-func (c *pinReleaser) unsealNarrowedCohorts(ctx context.Context, state *repostate.State) error {
+func (c *pinReleaser) unsealNarrowedCohorts(ctx context.Context) error {
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return err
+	}
 	placeholders := state.ListCohortsOfNarrowedPins()
 	if len(placeholders) == 0 || c.Policy.DryRun {
 		return nil
@@ -73,7 +77,7 @@ func (c *pinReleaser) unsealNarrowedCohorts(ctx context.Context, state *repostat
 	if err := c.recordUnpinnedPacks(ctx, lineage.SyncedRepository{Repository: c.Repository, State: state}, pinIDs); err != nil {
 		return err
 	}
-	return job.UnsealCohorts(ctx, c.Repository, placeholders)
+	return job.UnsealCohorts(ctx, c.Repository, state.Slot, placeholders)
 }
 
 // coversOtherPacks reports whether pin covers more than used, a subset of its packs.

@@ -141,7 +141,11 @@ func (c *pinReleaser) releasePins(ctx context.Context, pinIDs []uint64) error {
 		return nil
 	}
 	c.Report.ReleasedPinCount += len(pinIDs)
-	state, operation := c.GetState(), repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}}
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	operation := repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}}
 	// Under a free name, no repository of a running backup needs the packs. But its
 	// copy of this log may still have the pins, and the upload leads a sweep to them.
 	if !state.Exists() && c.Policy.Grace > 0 && !c.Policy.DryRun {

@@ -21,12 +21,16 @@ func (c *garbageRemover) omitUnselectedUploads(ctx context.Context, objects []st
 	if err != nil {
 		return nil, err
 	}
-	unprotected, err := listUnprotected(ctx, c.matcher, objects, c.GetState())
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	unprotected, err := listUnprotected(ctx, c.matcher, objects, state)
 	if err != nil {
 		return nil, err
 	}
 	recent := slices.DeleteFunc(unprotected, func(stored storedObject) bool {
-		isOfEarlierRepository := !stored.isManifest && stored.base < c.GetState().DeletedSlot
+		isOfEarlierRepository := !stored.isManifest && stored.base < state.DeletedSlot
 		return !stored.isUpload || !stored.isExpired || isOfEarlierRepository || stored.size == 0 && !stored.isManifest || job.HasElapsed(defaults.Grace, stored.modifiedAt, c.Clock.ReadTime())
 	})
 	selections, err := job.MapConcurrently(ctx, c.CollectionConcurrency, recent, func(ctx context.Context, stored storedObject) (bool, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // rewritePacks prunes, and then settles if shouldSettle is set. When an exhaustive run finds a live pack lost or
@@ -22,8 +23,12 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 				err = job.IgnoreSuperseded(err)
 			}
 		}
+		var state *repostate.State
 		if err == nil {
-			isRewritten, err = true, c.pruner.CheckUnmergedPacks(ctx, c.GetState())
+			state, err = c.LoadState(ctx)
+		}
+		if err == nil {
+			isRewritten, err = true, c.pruner.CheckUnmergedPacks(ctx, state)
 		}
 		if isRewritten && errors.Is(err, odb.ErrNotFound) {
 			c.Logger.WarnContext(ctx, "a pack is damaged, and the other packs lack an object that a ref needs", "repository", c.Repository.Name, "error", readErrors)

@@ -17,7 +17,10 @@ import (
 // sources whose packs it stopped using at least a grace period ago.
 // Only a pin leads a purge of the source here, so it stays while objects has a pack of a deleted repository.
 func (c *pinReleaser) releaseUnusedSources(ctx context.Context, objects []storedObject) (isPostponed bool, _ error) {
-	state := c.GetState()
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return false, err
+	}
 	if err := c.narrowSourcePins(ctx, state); err != nil {
 		return false, err
 	}
@@ -81,7 +84,10 @@ func (c *pinReleaser) releaseSource(ctx context.Context, source repostate.Source
 	if err := c.checkReportedSlots(source.Name); err != nil || c.Policy.DryRun {
 		return err
 	}
-	holderState := c.GetState()
+	holderState, err := c.LoadState(ctx)
+	if err != nil {
+		return err
+	}
 	if err := inventory.RecordTransfer(ctx, c.Environment, lineage.SyncedRepository{Repository: c.Repository, State: holderState}, source); err != nil {
 		return err
 	}

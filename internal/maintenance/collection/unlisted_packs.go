@@ -18,7 +18,11 @@ func (c *garbageRemover) addUnlistedPacks(ctx context.Context, listed []storedOb
 	if c.InitialState == nil || !c.Policy.IsPartOfPurge() || !c.Store.GetProfile().MayOmitKeys {
 		return listed, nil
 	}
-	isKnown := repostate.NewKeySet(c.GetState().ListLiveAndPinnedPacks())
+	state, err := c.LoadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isKnown := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
 	packs := slices.DeleteFunc(c.InitialState.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool {
 		owner, _ := keys.ParseRepository(pack.Key)
 		return isKnown[pack.Key] || owner != c.Repository.Name || pack.IsLFSPrefix()

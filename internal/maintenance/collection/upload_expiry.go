@@ -27,10 +27,10 @@ func (c *garbageRemover) closeUploadWindows(ctx context.Context, objects []store
 	fenceCount := 0
 	for index, stored := range objects {
 		upload, _ := keys.ParseUploadKey(stored.key)
-		if !stored.isManifest || !stored.isExpired || !needsDecision(c.GetState(), upload) {
+		if !stored.isManifest || !stored.isExpired || !needsDecision(c.GetCollapsedState(), upload) {
 			continue
 		}
-		if upload.Expiry > c.GetState().Slot+maxClosedWindowLength {
+		if upload.Expiry > c.GetCollapsedState().Slot+maxClosedWindowLength {
 			operation, err := c.Repository.Log.Writer.ReadUploadedOperation(ctx, stored.key)
 			if err != nil {
 				return err
@@ -39,7 +39,7 @@ func (c *garbageRemover) closeUploadWindows(ctx context.Context, objects []store
 				continue
 			}
 		}
-		for ; needsDecision(c.GetState(), upload); fenceCount++ {
+		for ; needsDecision(c.GetCollapsedState(), upload); fenceCount++ {
 			if fenceCount >= maxAdvancedSlotCount && !c.Policy.IsPartOfPurge() {
 				objects[index].isExpired = false
 				break

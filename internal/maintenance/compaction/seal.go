@@ -12,10 +12,10 @@ import (
 
 // planCohort returns the packs to seal, or nil. Those are the longest range among the old packs, once all of them would fill a cohort.
 func planCohort(state *repostate.State, policy job.CohortPolicy) (members []*repostate.Pack) {
-	if len(state.Packs) < policy.UnsealedPackCount+policy.PackCount || state.UnsealedSlot > 0 && state.Slot < state.UnsealedSlot+policy.ResealDelay {
+	if len(state.Packs) < policy.UnsealedPackCount+policy.PackCount {
 		return nil
 	}
-	ranges := state.ListSealableRanges()
+	ranges := omitRecentlyUnsealed(state.ListSealableRanges(), state.Slot, policy.ResealDelay)
 	sealable := slices.SortedFunc(slices.Values(slices.Concat(ranges...)), job.CompareAges)
 	if len(sealable) < policy.UnsealedPackCount+policy.PackCount {
 		return nil
@@ -30,6 +30,20 @@ func planCohort(state *repostate.State, policy job.CohortPolicy) (members []*rep
 	return members
 }
 
+// omitRecentlyUnsealed splits ranges at the packs that were unsealed fewer than delay slots before currentSlot.
+func omitRecentlyUnsealed(ranges [][]*repostate.Pack, currentSlot, delay uint64) (remaining [][]*repostate.Pack) {
+	for _, packs := range ranges {
+		start := 0
+		for index, pack := range packs {
+			if pack.UnsealedSlot > 0 && currentSlot < pack.UnsealedSlot+delay {
+				remaining, start = append(remaining, packs[start:index]), index+1
+			}
+		}
+		remaining = append(remaining, packs[start:])
+	}
+	return remaining
+}
+
 // listUncoveredCohorts returns the placeholders whose routing run has been dropped. Every search must expand those.
 func listUncoveredCohorts(state *repostate.State) []*repostate.Pack {
 	placeholders, _ := job.SplitPacks(state.Packs, func(pack *repostate.Pack) bool {
@@ -42,7 +56,7 @@ func listUncoveredCohorts(state *repostate.State) []*repostate.Pack {
 func (j *routingJob) updateCohorts(ctx context.Context) error {
 	ctx = trace.WithCause(ctx, trace.CauseRouting)
 	if uncovered := listUncoveredCohorts(j.state); len(uncovered) > 0 {
-		if err := job.UnsealCohorts(ctx, j.repo, uncovered); err != nil {
+		if err := job.UnsealCohorts(ctx, j.repo, j.state.Slot, uncovered); err != nil {
 			return err
 		}
 		j.state = j.repo.Log.NewCursor().State
@@ -52,7 +66,7 @@ func (j *routingJob) updateCohorts(ctx context.Context) error {
 		for _, member := range members {
 			seal.StoredSize += attachment.GetStoredSize(member)
 		}
-		if _, err := job.SubmitUpload(ctx, j.repo, repostate.Operation{ValidatedAt: j.state.Slot, Seal: seal}, nil); err != nil {
+		if err := j.SubmitSeal(ctx, j.repo, repostate.Operation{ValidatedAt: j.state.Slot, Seal: seal}); err != nil {
 			return err
 		}
 		j.state = j.repo.Log.NewCursor().State

@@ -47,7 +47,7 @@ func (c *Compactor) SealRetainedPacks(ctx context.Context, repo *repository.Repo
 			}
 		}
 		seal.Packs = cutAfterRemoval(state.ListSealableRetained(seal.FirstRemovedAt, math.MaxUint64), getSealedRetainedSequence(state), retainedCohortFanIn*c.Forks.RetainedCohortSize)
-		if _, err := job.SubmitUpload(ctx, repo, repostate.Operation{ValidatedAt: state.Slot, SealRetained: seal}, nil); err != nil {
+		if err := c.SubmitSeal(ctx, repo, repostate.Operation{ValidatedAt: state.Slot, SealRetained: seal}); err != nil {
 			return job.IgnoreSuperseded(err)
 		}
 	}

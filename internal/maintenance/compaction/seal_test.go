@@ -111,6 +111,27 @@ func TestCheckpointOfFourteenDaysAtTheTargetIsBelowOneMegabyte(t *testing.T) {
 }
 
 // BenchmarkSlotAfterDaysAtTheTarget measures what an instance computes for a slot with one push, and for the first request on it.
+func TestConstantUnsealsDelayOnlyTheSealOfTheirOwnPacks(t *testing.T) {
+	t.Parallel()
+	const packCount = 8
+	log := newSyntheticLog(slotsPerDay, job.CohortPolicy{UnsealedPackCount: packCount, PackCount: packCount, ResealDelay: 1024})
+	log.addCoveredPacks(packCount)
+	oldest := log.state.Packs[:packCount]
+	log.addCoveredPacks(packCount)
+	require.True(t, log.state.Packs[0].IsCohort())
+	unseal := &repostate.Operation{ValidatedAt: log.state.Slot, Unseal: repostate.NewUnseal(oldest)}
+
+	for range 4 {
+		log.applyOperations(unseal)
+		log.addCoveredPacks(packCount)
+	}
+	assert.Len(t, log.state.ListCohorts(), 4)
+	assert.Equal(t, job.ListKeys(oldest), job.ListKeys(log.state.Packs[:packCount]))
+
+	log.addCoveredPacks(1024)
+	assert.True(t, log.state.Packs[0].IsCohort())
+}
+
 func BenchmarkSlotAfterDaysAtTheTarget(b *testing.B) {
 	policies := map[string]job.CohortPolicy{"sealed": job.NewEnvironment(job.Options{}).Cohorts, "unsealed": {PackCount: 1 << 30}}
 	for _, name := range []string{"unsealed", "sealed"} {

@@ -46,7 +46,11 @@ func (c *Compactor) IsSettled(state *repostate.State) bool {
 
 // SettlePacks moves the repository's packs out of uploads/ and optimizes them.
 func (s *Settlement) SettlePacks(ctx context.Context) error {
-	if err := job.IgnoreSuperseded(s.repackRenamed(ctx, s.GetState())); err != nil {
+	state, err := s.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	if err := job.IgnoreSuperseded(s.repackRenamed(ctx, state)); err != nil {
 		return err
 	}
 	if err := s.repackLivePacks(ctx); err != nil {
@@ -63,10 +67,13 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 	if s.Policy.DryRun || s.Policy.IsPurge() {
 		return nil
 	}
-	if err := s.Pruner.ResumePruning(ctx, s.GetState()); err != nil { // A repack may have shared its slot with the Condemn of a crashed instance.
+	if err := s.Pruner.ResumePruning(ctx, s.GetCollapsedState()); err != nil { // A repack may have shared its slot with the Condemn of a crashed instance.
 		return err
 	}
-	state := s.GetState()
+	state, err := s.LoadState(ctx)
+	if err != nil {
+		return err
+	}
 	plan, isDue := regroup.NewPlan(job.ListMergeablePacks(state), state.RegroupedSequence, s.compactor.queues.MaxSize)
 	if !isDue || state.HasCondemnedPacks() {
 		return nil
@@ -81,7 +88,7 @@ func (s *Settlement) regroupBlobs(ctx context.Context) error {
 }
 
 func (s *Settlement) executeRegrouping(ctx context.Context, plan regroup.Plan, state *repostate.State) error {
-	yield := func() error { return cmp.Or(s.yieldToBacklog(), s.yieldToPruning(ctx)) }
+	yield := func() error { return cmp.Or(s.yieldToBacklog(ctx), s.yieldToPruning(ctx)) }
 	if err := yield(); err != nil {
 		return err
 	}
@@ -90,17 +97,22 @@ func (s *Settlement) executeRegrouping(ctx context.Context, plan regroup.Plan, s
 }
 
 // yieldToBacklog returns ErrSuperseded if the repository has a backlog. Each step of a regrouping would reject the promotion in progress.
-func (s *Settlement) yieldToBacklog() error {
-	if s.compactor.planCompaction(s.GetState()).hasBacklog {
+func (s *Settlement) yieldToBacklog(ctx context.Context) error {
+	state, err := s.LoadState(ctx)
+	if err == nil && s.compactor.planCompaction(state).hasBacklog {
 		return job.ErrSuperseded
 	}
-	return nil
+	return err
 }
 
 // mergeSmallSegments repeats the merges of the segments that are not full, until those fit one segment. Each merge lowers their number.
 func (s *Settlement) mergeSmallSegments(ctx context.Context) error {
 	for maxSize := s.compactor.queues.MaxSize; !s.Policy.DryRun; {
-		_, segments := job.SplitPacks(job.ListMergeablePacks(s.GetState()), func(pack *repostate.Pack) bool { return isUnsettled(pack) || maxSize.IsFull(pack) })
+		state, err := s.LoadState(ctx)
+		if err != nil {
+			return err
+		}
+		_, segments := job.SplitPacks(job.ListMergeablePacks(state), func(pack *repostate.Pack) bool { return isUnsettled(pack) || maxSize.IsFull(pack) })
 		if buildqueue.MeasurePacks(segments).IsWithin(maxSize) || len(planSettlement(segments, false, maxSize)) == 0 {
 			break
 		}
@@ -113,14 +125,21 @@ func (s *Settlement) mergeSmallSegments(ctx context.Context) error {
 
 // repackLivePacks may lose small inputs to background merges, so a repeated attempt takes only those that are still live.
 func (s *Settlement) repackLivePacks(ctx context.Context) error {
-	wasLive := job.NewPackMatcher(s.GetState().Packs)
+	initial, err := s.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	wasLive := job.NewPackMatcher(initial.Packs)
 	for range job.MaxStepAttempts {
-		state := s.GetState()
+		state, err := s.LoadState(ctx)
+		if err != nil {
+			return err
+		}
 		packs, _ := job.SplitPacks(job.ListMergeablePacks(state), wasLive)
 		if err := s.mergeGroups(ctx, packs); !errors.Is(err, job.ErrSuperseded) {
 			return err
 		}
-		if s.GetState().StagedSegmentCount > state.StagedSegmentCount { // Another split may be ahead, and would win each segment.
+		if s.GetCollapsedState().StagedSegmentCount > state.StagedSegmentCount { // Another split may be ahead, and would win each segment.
 			if err := s.compactor.getRepackClaim(s.Repository.Name).waitUntilAcquired(ctx); err != nil {
 				return err
 			}
@@ -141,7 +160,11 @@ func (s *Settlement) mergeGroups(ctx context.Context, packs []*repostate.Pack) e
 		if !s.Policy.DryRun {
 			err = s.replaceGroup(ctx, group)
 		}
-		isFinished := s.newFinishedGroupMatcher()
+		state, loadErr := s.LoadState(ctx)
+		if loadErr != nil {
+			return cmp.Or(err, loadErr)
+		}
+		isFinished := newFinishedGroupMatcher(state)
 		if err == nil {
 			s.Report.MergedPackCount += len(group.packs)
 		} else if !errors.Is(err, job.ErrSuperseded) || !isFinished(group) {
@@ -164,8 +187,8 @@ func (s *Settlement) chooseNextGroup(ctx context.Context, groups []mergeGroup) (
 }
 
 // newFinishedGroupMatcher returns a predicate that is true of a shared group whose packs have all been replaced.
-func (s *Settlement) newFinishedGroupMatcher() func(mergeGroup) bool {
-	isLive := job.NewPackMatcher(s.GetState().Packs)
+func newFinishedGroupMatcher(state *repostate.State) func(mergeGroup) bool {
+	isLive := job.NewPackMatcher(state.Packs)
 	return func(group mergeGroup) bool { return group.isShared && !slices.ContainsFunc(group.packs, isLive) }
 }
 
@@ -216,8 +239,7 @@ func (c *Compactor) RequestFirstRepack(ctx context.Context, name reponame.Name) 
 }
 
 // ShouldSettle reports whether the run repacks. A sweep leaves a large repack to the instance that has claimed it, and the backlog of a busy repository as it is.
-func (s *Settlement) ShouldSettle(ctx context.Context, isQuiet bool) bool {
-	state := s.GetState()
+func (s *Settlement) ShouldSettle(ctx context.Context, state *repostate.State, isQuiet bool) bool {
 	if s.Observer.OnBacklog != nil && !s.Policy.DryRun && len(planBacklogRepacks(job.ListMergeablePacks(state), s.compactor.queues.MaxSize)) > 1 {
 		s.Observer.OnBacklog(s.Repository.Name)
 	}

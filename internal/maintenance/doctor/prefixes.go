@@ -13,7 +13,7 @@ import (
 
 // checkedPrefixes holds the top-level prefixes that no other check uses.
 var checkedPrefixes = []string{
-	keys.DerivedRoot, keys.DueRoot, keys.RelatedLogsRoot, keys.HeadsRoot, keys.HintsRoot, keys.LFSRoot, keys.LinksRoot, keys.LocationRoot, keys.LogRoot, keys.LostRoot,
+	keys.CohortsRoot, keys.DerivedRoot, keys.DueRoot, keys.RelatedLogsRoot, keys.HeadsRoot, keys.HintsRoot, keys.LFSRoot, keys.LinksRoot, keys.LocationRoot, keys.LogRoot, keys.LostRoot,
 	keys.PacksRoot, keys.PeriodsRoot, keys.PurgesRoot, keys.RatesRoot, keys.RestoreRoot, keys.RevocationsRoot, path.Dir(keys.WebhookSubscriptionKey) + "/",
 	keys.SettingsRoot, keys.SweepsRoot, keys.UploadsRoot, keys.UsageRoot, keys.WebhooksRoot,
 }

@@ -13,7 +13,7 @@ import (
 type CohortPolicy struct {
 	// UnsealedPackCount is the number of the newest sealable packs that stay in the checkpoint, and PackCount the largest size of a cohort.
 	UnsealedPackCount, PackCount int
-	// ResealDelay is the number of slots after an Unseal in which nothing is sealed, so that the operation that needs it can follow.
+	// ResealDelay is the number of slots after an Unseal in which its packs are not sealed, so that the operation that needs it can follow.
 	ResealDelay uint64
 }
 
@@ -21,15 +21,16 @@ var defaultCohortPolicy = CohortPolicy{UnsealedPackCount: 768, PackCount: 512, R
 
 // UnsealPacks dissolves the cohorts that may have one of packKeys. It sends no request if the cached state has none.
 func UnsealPacks(ctx context.Context, repo *repository.Repository, packKeys []string) error {
-	return UnsealCohorts(ctx, repo, repo.Log.NewCursor().State.ListCohortsOfKeys(packKeys))
+	state := repo.Log.NewCursor().State
+	return UnsealCohorts(ctx, repo, state.Slot, state.ListCohortsOfKeys(packKeys))
 }
 
-// UnsealCohorts dissolves the cohorts of placeholders, one in each slot.
-func UnsealCohorts(ctx context.Context, repo *repository.Repository, placeholders []*repostate.Pack) error {
+// UnsealCohorts dissolves the cohorts of placeholders, which are in the state of stateSlot. Each takes one slot.
+func UnsealCohorts(ctx context.Context, repo *repository.Repository, stateSlot uint64, placeholders []*repostate.Pack) error {
 	members, err := repo.LoadCohorts(ctx, placeholders)
 	for index := 0; err == nil && index < len(placeholders); index++ {
 		unseal := repostate.NewUnseal(members[placeholders[index]])
-		_, err = SubmitUpload(ctx, repo, repostate.Operation{ValidatedAt: repo.Log.NewCursor().State.Slot, Unseal: unseal}, nil)
+		_, err = SubmitUpload(ctx, repo, repostate.Operation{ValidatedAt: stateSlot, Unseal: unseal}, nil)
 	}
 	return err
 }
@@ -41,29 +42,41 @@ type stateExpander struct {
 	members             repostate.CohortMembers
 }
 
-// expandState returns state with the cohorts expanded. After an error, the result has the placeholders of those that were not loaded.
+// expandState returns state with the cohorts expanded.
 func (e *stateExpander) expandState(ctx context.Context, repo *repository.Repository, state *repostate.State) (*repostate.State, error) {
 	e.mutex.Lock()
 	collapsed, expanded, known := e.collapsed, e.expanded, e.members
 	e.mutex.Unlock()
-	if state == collapsed {
+	if state == collapsed || state == expanded {
 		return expanded, nil
 	}
 	placeholders := state.ListCollapsedCohorts()
 	_, unknown := SplitPacks(placeholders, func(placeholder *repostate.Pack) bool { return known[placeholder] != nil })
 	loaded, err := repo.LoadCohorts(ctx, unknown)
+	if err != nil {
+		return nil, err
+	}
 	members := repostate.CohortMembers{}
 	for _, placeholder := range placeholders {
 		if members[placeholder] = known[placeholder]; members[placeholder] == nil {
 			members[placeholder] = loaded[placeholder]
 		}
 	}
-	if expanded = state.ExpandCohorts(members); err == nil {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.collapsed, e.expanded, e.members = state, expanded, members
-	}
-	return expanded, err
+	expanded = state.ExpandCohorts(members)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.collapsed, e.expanded, e.members = state, expanded, members
+	return expanded, nil
+}
+
+// LoadState is GetCollapsedState with every live and pinned pack. It reads only the cohorts that the run has not seen.
+func (r *Run) LoadState(ctx context.Context) (*repostate.State, error) {
+	return r.ExpandState(ctx, r.GetCollapsedState())
+}
+
+// ExpandState returns state, a state of r.Repository, with every live and pinned pack.
+func (r *Run) ExpandState(ctx context.Context, state *repostate.State) (*repostate.State, error) {
+	return r.expander.expandState(ctx, r.Repository, state)
 }
 
 // ReadState returns a fresh state with every live and pinned pack.
@@ -72,5 +85,5 @@ func (r *Run) ReadState(ctx context.Context) (*repostate.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.expander.expandState(ctx, r.Repository, state)
+	return r.ExpandState(ctx, state)
 }

@@ -16,7 +16,7 @@ const adjacentSampleCount = 32
 
 // AreSuccessorsExpired reports whether the slots that follow a damaged slot show it to be older than period.
 func (r *Run) AreSuccessorsExpired(ctx context.Context, damagedSlot uint64, period time.Duration) bool {
-	if damagedSlot+oldRecordRunLength > r.GetState().Slot {
+	if damagedSlot+oldRecordRunLength > r.GetCollapsedState().Slot {
 		return false
 	}
 	record, err := r.Repository.Log.History.ReadRecord(ctx, damagedSlot+oldRecordRunLength)

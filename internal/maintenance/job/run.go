@@ -26,12 +26,9 @@ type Run struct {
 	expander stateExpander
 }
 
-// GetState returns the newest state that this process knows. Every step may start from a stale one. If it cannot
-// read a cohort, the state keeps the placeholder, on which each step that needs those packs fails.
-func (r *Run) GetState() *repostate.State {
-	state, _ := r.expander.expandState(r.backgroundContext, r.Repository, r.Repository.Log.NewCursor().State)
-	return state
-}
+// GetCollapsedState returns the newest state that this process knows. Every step may start from a stale one.
+// It has a placeholder for each cohort, so a step that needs all packs calls LoadState or ReadState.
+func (r *Run) GetCollapsedState() *repostate.State { return r.Repository.Log.NewCursor().State }
 
 func (r *Run) ReportProgress(format string, arguments ...any) {
 	if r.Observer.OnProgress != nil {

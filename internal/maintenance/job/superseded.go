@@ -23,6 +23,9 @@ func IgnoreSuperseded(err error) error {
 // are live in state, have since been replaced or pruned: their absence is then no damage.
 func ClassifyReadError(ctx context.Context, repo *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
 	current, err := repo.ReadExpandedState(ctx)
+	if err == nil { // A placeholder is not among the expanded packs, and would make all damage look superseded.
+		packs, err = repo.ExpandPacks(ctx, packs)
+	}
 	if err == nil && (current.ValidationFloor > state.Slot || !AreLive(packs, current.Packs) ||
 		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
 		return ErrSuperseded

@@ -13,7 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// SyncedRepository is a repository name and a fresh state of it.
+// SyncedRepository is a repository name and a fresh state of it, whose cohorts are expanded.
 type SyncedRepository struct {
 	*repository.Repository
 	State *repostate.State
@@ -32,6 +32,19 @@ func SyncRepositories(ctx context.Context, env *job.Environment, names []reponam
 		func(ctx context.Context, name reponame.Name) (SyncedRepository, error) {
 			return SyncRepository(ctx, env, name)
 		})
+}
+
+// LocateRepository is Repository.LocateRepository with the cohorts of every state in the result expanded.
+func (r SyncedRepository) LocateRepository(ctx context.Context, createdSlot uint64) (repository.Successor, error) {
+	successor, err := r.Repository.LocateRepository(ctx, r.State, createdSlot)
+	if err == nil && successor.Repository != nil {
+		successor.State, err = successor.Repository.ExpandCohorts(ctx, successor.State)
+	}
+	for index := 0; err == nil && index < len(successor.Targets); index++ {
+		target := &successor.Targets[index]
+		target.State, err = target.Repository.ExpandCohorts(ctx, target.State)
+	}
+	return successor, err
 }
 
 // findSourceAt returns the source of the repository that held the name at sequence, such as the ID of a pin.
@@ -82,36 +95,36 @@ func (r SyncedRepository) mayHoldCopies(ctx context.Context, source repostate.So
 	return found == source, err
 }
 
-// ancestor is a name from which a repository descends by forks and renames.
-type ancestor struct {
+// Ancestor is a name from which a repository descends by forks and renames.
+type Ancestor struct {
 	SyncedRepository
 	// Pin is that of the next descendant, or zero if the log lacks it.
 	Pin repostate.Pin
 }
 
-func (a ancestor) HasPin() bool { return a.Pin.ID != 0 }
+func (a Ancestor) HasPin() bool { return a.Pin.ID != 0 }
 
-// exists reports whether the name still holds the repository that was pinned.
-func (a ancestor) Exists() bool {
+// Exists reports whether the name still holds the repository that was pinned.
+func (a Ancestor) Exists() bool {
 	return a.HasPin() && a.State.Exists() && a.State.CreatedSlot <= a.Pin.Slot
 }
 
 // LoadAncestor returns the ancestor in which holder holds the pin of source.
-func LoadAncestor(ctx context.Context, env *job.Environment, cache StateCache, holder SyncedRepository, source repostate.Source) (ancestor, error) {
+func LoadAncestor(ctx context.Context, env *job.Environment, cache StateCache, holder SyncedRepository, source repostate.Source) (Ancestor, error) {
 	synced, err := SyncRepositoryOnce(ctx, env, cache, source.Name)
 	if err != nil {
-		return ancestor{}, err
+		return Ancestor{}, err
 	}
 	pins := repository.ListPinsOfSource(synced.State, holder.Name, holder.State, source)
 	if len(pins) == 0 {
-		return ancestor{SyncedRepository: synced}, nil
+		return Ancestor{SyncedRepository: synced}, nil
 	}
-	return ancestor{synced, pins[0]}, nil
+	return Ancestor{synced, pins[0]}, nil
 }
 
 // ListAncestors returns source of holder, the source of that, and so on. Only the last may have lost its pin.
-func ListAncestors(ctx context.Context, env *job.Environment, cache StateCache, holder SyncedRepository, source repostate.Source) ([]ancestor, error) {
-	var ancestors []ancestor
+func ListAncestors(ctx context.Context, env *job.Environment, cache StateCache, holder SyncedRepository, source repostate.Source) ([]Ancestor, error) {
+	var ancestors []Ancestor
 	for found := true; found; {
 		next, err := LoadAncestor(ctx, env, cache, holder, source)
 		if err != nil {

@@ -36,7 +36,7 @@ func (s LogSegment) ListProtectedPacks() []*repostate.Pack {
 }
 
 func (s LogSegment) LocateSuccessor(ctx context.Context) (repository.Successor, error) {
-	return s.LocateRepository(ctx, s.State, s.Incarnation.CreatedSlot)
+	return s.LocateRepository(ctx, s.Incarnation.CreatedSlot)
 }
 
 // AppendUnpinnedRenames appends to segments, the names of a deleted repository in order, the later ones that LocateSuccessor

@@ -17,7 +17,7 @@ func LocateLastRepository(ctx context.Context, env *job.Environment, name repona
 	if err != nil {
 		return SyncedRepository{}, err
 	}
-	successor, err := repo.LocateRepository(ctx, repo.State, repo.State.FirstSlot)
+	successor, err := repo.LocateRepository(ctx, repo.State.FirstSlot)
 	return SyncedRepository{Repository: successor.Repository, State: successor.State}, err
 }
 
@@ -98,6 +98,6 @@ func (r SyncedRepository) hasRepository(ctx context.Context, slot uint64, includ
 	if _, isRestorable := r.State.GetPin(incarnation.DeletedSequence); isRestorable && includesRestorable {
 		return true, nil
 	}
-	successor, err := r.LocateRepository(ctx, r.State, incarnation.CreatedSlot)
+	successor, err := r.LocateRepository(ctx, incarnation.CreatedSlot)
 	return successor.Repository != nil, err
 }

@@ -48,7 +48,7 @@ func (s *discardScan) readToHead(ctx context.Context, state *repostate.State) (_
 	for previousCount := uint64(math.MaxUint64); ; {
 		unscannedCount := state.LastDiscardSlot - min(state.LastDiscardSlot, s.getNextSlot(state)-1)
 		if unscannedCount <= maxUnscannedSlotCount || unscannedCount >= previousCount { // The log may grow faster than it is read.
-			return s.run.Repository.ExpandCohorts(ctx, state)
+			return s.run.ExpandState(ctx, state)
 		}
 		previousCount = unscannedCount
 		if err = s.readSlots(ctx, state); err != nil {

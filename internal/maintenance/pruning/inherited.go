@@ -111,7 +111,11 @@ func (p *Pruner) shouldDropInherited(ctx context.Context, state *repostate.State
 // isSoleUser reports whether the packs that came from source are stored for
 // this repository alone, as they are after a rename. Copying them then stores nothing twice.
 func (p *Pruner) isSoleUser(ctx context.Context, source repostate.Source) (bool, error) {
-	return p.isSoleHolder(ctx, lineage.SyncedRepository{Repository: p.Repository, State: p.GetState()}, source)
+	state, err := p.LoadState(ctx)
+	if err != nil {
+		return false, err
+	}
+	return p.isSoleHolder(ctx, lineage.SyncedRepository{Repository: p.Repository, State: state}, source)
 }
 
 func (p *Pruner) isSoleHolder(ctx context.Context, holder lineage.SyncedRepository, source repostate.Source) (bool, error) {

@@ -61,7 +61,7 @@ func (p *Pruner) tryStageGroup(ctx context.Context, state *repostate.State, plan
 	if !odb.NeedsOtherPack(err) && !errors.Is(err, job.ErrSuperseded) {
 		return output, err
 	}
-	if p.GetState().ValidationFloor > state.Slot {
+	if p.GetCollapsedState().ValidationFloor > state.Slot {
 		return nil, job.ErrSuperseded
 	}
 	return nil, nil //nolint:nilnil // The caller falls back.

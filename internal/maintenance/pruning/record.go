@@ -25,7 +25,7 @@ func (r *recorder) recordDroppedObjects(ctx context.Context, state *repostate.St
 	record := inventory.Record{ObjectIDs: object.SortIDs(ids), Slot: slot}
 	cache := lineage.StateCache{}
 	for _, source := range state.Sources {
-		ancestors, err := lineage.ListAncestors(ctx, r.Environment, cache, lineage.SyncedRepository{Repository: r.Repository, State: r.GetState()}, source)
+		ancestors, err := r.listAncestors(ctx, cache, source)
 		if err != nil {
 			return err
 		}
@@ -72,12 +72,20 @@ func (r *recorder) RecordDeletedObjects(ctx context.Context, state *repostate.St
 	return nil
 }
 
+func (r *recorder) listAncestors(ctx context.Context, cache lineage.StateCache, source repostate.Source) ([]lineage.Ancestor, error) {
+	current, err := r.LoadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return lineage.ListAncestors(ctx, r.Environment, cache, lineage.SyncedRepository{Repository: r.Repository, State: current}, source)
+}
+
 // hasForks reports whether a repository of the name has a fork, which may be of a former name.
 func (r *recorder) hasForks(ctx context.Context, state *repostate.State) (bool, error) {
 	hasForks := hasForkBefore(state, state.Sequence+1)
 	cache := lineage.StateCache{}
 	for _, source := range state.Sources {
-		ancestors, err := lineage.ListAncestors(ctx, r.Environment, cache, lineage.SyncedRepository{Repository: r.Repository, State: r.GetState()}, source)
+		ancestors, err := r.listAncestors(ctx, cache, source)
 		if err != nil {
 			return false, err
 		}

@@ -26,7 +26,11 @@ func (p *Pruner) AddSegment(ctx context.Context, state *repostate.State, stagedC
 // among blobSegments. Like a split, it is a pruning that drops no object from the repository.
 // It keeps a segment without a role if that would lose nothing.
 func (p *Pruner) RemoveCopies(ctx context.Context, input *repostate.Pack, blobSegments []*repostate.Pack) (isKept bool, _ error) {
-	state, inputs := p.GetState(), []*repostate.Pack{input}
+	state, err := p.LoadState(ctx)
+	if err != nil {
+		return false, err
+	}
+	inputs := []*repostate.Pack{input}
 	if !job.AreLive(slices.Concat(inputs, blobSegments), job.ListMergeablePacks(state)) {
 		return false, job.ErrSuperseded
 	}

@@ -19,7 +19,7 @@ import (
 // retireCondemnedPacks copies what is still needed out of the condemned packs of
 // state, and retires them. The packs in closed are known to need nothing from them.
 func (p *Pruner) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack, unchecked uncheckedObjects) error {
-	state, err := p.Repository.ExpandCohorts(ctx, state)
+	state, err := p.ExpandState(ctx, state)
 	if err != nil {
 		return err
 	}

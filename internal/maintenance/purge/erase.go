@@ -118,9 +118,9 @@ func (p *Purger) replaceSlot(ctx context.Context, repo lineage.SyncedRepository,
 	return p.Store.Put(ctx, keys.GetSlotKey(repo.Name, slot), objstore.NewBody(repo.State.EraseRecord(record).Encode()))
 }
 
-// deleteCopiesOfSlots deletes the checkpoints, manifests, derived keys and purge records that may repeat the slots through lastSlot.
+// deleteCopiesOfSlots deletes the checkpoints, member lists, manifests, derived keys and purge records that may repeat the slots through lastSlot.
 func (p *Purger) deleteCopiesOfSlots(ctx context.Context, name reponame.Name, lastSlot uint64) error {
-	prefixes := []string{keys.GetCheckpointsPrefix(name), keys.GetPrefix(keys.DerivedRoot, name), keys.GetPrefix(keys.PurgesRoot, name)}
+	prefixes := []string{keys.GetCheckpointsPrefix(name), keys.GetPrefix(keys.DerivedRoot, name), keys.GetPrefix(keys.PurgesRoot, name), keys.GetPrefix(keys.CohortsRoot, name)}
 	for shard := range keys.UploadShardCount {
 		prefixes = append(prefixes, keys.GetUploadsPrefix(name, shard))
 	}
@@ -156,6 +156,8 @@ func parseKnownSlot(key string) uint64 {
 	} else if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
 		return checkpoint.Slot
 	} else if slot, ok := keys.ParseRefTableKey(key); ok {
+		return slot
+	} else if slot, ok := keys.ParseCohortKey(key); ok {
 		return slot
 	}
 	return 0

@@ -172,7 +172,10 @@ func (p *purgeRun) retireLFSObjects(ctx context.Context, surveyed lineage.Synced
 	}
 
 	// 2. Keep the objects of the pointers and uploads that have arrived before that slot.
-	repo := lineage.SyncedRepository{Repository: surveyed.Repository, State: condemned.State}
+	repo := surveyed
+	if repo.State, err = repo.ExpandCohorts(ctx, condemned.State); err != nil {
+		return nil, err
+	}
 	_, newPacks := job.SplitPacks(repo.State.Packs, job.NewPackMatcher(surveyed.State.Packs))
 	candidates = slices.DeleteFunc(candidates, func(candidate repostate.LFSObject) bool {
 		registered, _ := repo.State.LFSObjects.Get(candidate.OID)

@@ -209,7 +209,7 @@ func (r Request) checkName(repo lineage.SyncedRepository) error {
 
 // checkNotRenamedWithinNamespace returns ErrNameInUse if the last repository of repo exists under another name of its namespace.
 func checkNotRenamedWithinNamespace(ctx context.Context, repo lineage.SyncedRepository) error {
-	successor, err := repo.LocateRepository(ctx, repo.State, repo.State.FirstSlot)
+	successor, err := repo.LocateRepository(ctx, repo.State.FirstSlot)
 	if err == nil && successor.Repository != nil && isInSameNamespace(successor.Repository.Name, repo.Name) {
 		return fmt.Errorf("%w; its name is now %s", ErrNameInUse, successor.Repository.Name)
 	}

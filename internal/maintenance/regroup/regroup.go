@@ -91,7 +91,7 @@ func (p Plan) removeCopies(ctx context.Context, pruner *pruning.Pruner, beforeRe
 			if !isLast { // The segments of a restored backup share one AddedAt.
 				progress.Sequence = inputs[index+1].AddedAt
 			}
-			keptCount, err = 0, pruner.SubmitFinal(ctx, pruner.Repository, repostate.Operation{ValidatedAt: pruner.GetState().Slot, AdvanceRegrouping: progress})
+			keptCount, err = 0, pruner.SubmitFinal(ctx, pruner.Repository, repostate.Operation{ValidatedAt: pruner.GetCollapsedState().Slot, AdvanceRegrouping: progress})
 		}
 		if err != nil {
 			return err

@@ -7,11 +7,12 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/cohortlist"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// expandCohorts returns state with every pack, except those of a cohort whose slot and the state before that are both lost.
+// expandCohorts returns state with every pack, except those of a cohort whose slot, the copy of its list and the state before that slot are all lost.
 func expandCohorts(ctx context.Context, log *repolog.Log, state *repostate.State) (*repostate.State, error) {
 	members := repostate.CohortMembers{}
 	for _, placeholder := range state.ListCollapsedCohorts() {
@@ -25,12 +26,15 @@ func expandCohorts(ctx context.Context, log *repolog.Log, state *repostate.State
 	return state.ExpandCohorts(members), nil
 }
 
-// readMembers returns the members of cohort as its Seal had them, or nil. If it cannot read that slot, it replays the earlier ones.
+// readMembers returns the members of cohort as its Seal had them, or nil. If it can read neither that slot nor the copy, it replays the earlier slots.
 func readMembers(ctx context.Context, log *repolog.Log, cohort *repostate.Cohort) ([]*repostate.Pack, error) {
 	if record, err := log.History.ReadRecord(ctx, cohort.Slot); err == nil {
 		if members := cohort.FindMembers(record); members != nil {
 			return members, nil
 		}
+	}
+	if members, err := cohortlist.ReadCopy(ctx, log.Store.Bucket, cohort); !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, repostate.ErrDamaged) {
+		return members, err
 	}
 	previous, err := log.History.LoadPartialStateAt(ctx, cohort.Slot-1, func(repostate.RefView) {})
 	if err == nil && cohort.IsRetained() { // It may have replaced earlier cohorts.
@@ -55,7 +59,7 @@ func (p *Plan) expandState(ctx context.Context) (err error) {
 		return err
 	}
 	if lost := p.state.ListCollapsedCohorts(); lost != nil {
-		return fmt.Errorf("%w of %s: slot %d listed %d live packs, and an earlier slot is lost too; nothing was changed. Restore one of them from a backup",
+		return fmt.Errorf("%w of %s: slot %d listed %d packs, and the copy of that list and an earlier slot are lost too; nothing was changed. Restore one of those slots from a backup",
 			ErrUnrepairable, p.name, lost[0].Cohort.Slot, lost[0].Cohort.PackCount)
 	}
 	return nil

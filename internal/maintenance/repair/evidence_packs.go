@@ -36,7 +36,7 @@ func newPackEvidence(t *tail) *packEvidence {
 		}
 	}
 	for slot, checkpoint := range t.checkpoints {
-		for _, pack := range checkpoint.state.ListLiveAndPinnedPacks() {
+		for _, pack := range checkpoint.state.ListPackEntries() {
 			e.addSeenPack(keys.GetIdentity(pack.Key), slot)
 		}
 	}
@@ -80,7 +80,7 @@ func (e *packEvidence) drawConclusions() {
 		}
 	}
 	for slot, checkpoint := range e.checkpoints {
-		e.postponeOtherPacks(e.listOrigins(checkpoint.state.ListLiveAndPinnedPacks()), slot+1)
+		e.postponeOtherPacks(e.listOrigins(checkpoint.state.ListPackEntries()), slot+1)
 	}
 	for _, holder := range e.forks {
 		e.applyFork(holder)

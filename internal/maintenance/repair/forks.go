@@ -70,7 +70,7 @@ func (t *tail) addFork(ctx context.Context, logs *repolog.Client, source, name r
 }
 
 func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, state *repostate.State, held repostate.Source) (fork, error) {
-	inherited := slices.DeleteFunc(state.ListLiveAndPinnedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
+	inherited := slices.DeleteFunc(state.ListPackEntries(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
 	holder := fork{name: name, pinID: held.PinID, inheritedKeys: repostate.NewKeySet(inherited)}
 	for record, err := range logs.Open(name).History.ReadRecords(ctx, state.FirstSlot, state.FirstSlot) {
 		if err == nil {

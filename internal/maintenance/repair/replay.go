@@ -60,7 +60,7 @@ func (t *tail) countFinalContradictions(state *repostate.State, result outcome) 
 	for _, holder := range t.forks {
 		count += holder.countContradictions(state)
 	}
-	isProtected := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
+	isProtected := repostate.NewKeySet(state.ListPackEntries())
 	for _, key := range t.absentPackKeys {
 		if isProtected[key] {
 			count++
@@ -141,7 +141,7 @@ func (o *outcome) evaluateAfter(state *repostate.State, accepted []repostate.Pro
 // describeContent returns the facts about state that a repair must keep. Of the order of the
 // operations only the pin IDs matter, because forks have stored them.
 func describeContent(state *repostate.State) map[string]bool {
-	facts := repostate.NewKeySet(state.ListLiveAndPinnedPacks())
+	facts := repostate.NewKeySet(state.ListPackEntries())
 	settings := state.Settings
 	settings.RefRulesChangedAt = 0 // A rebuilt slot has lost its time.
 	facts[fmt.Sprint("settings ", state.Status, settings)] = true

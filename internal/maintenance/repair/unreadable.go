@@ -62,7 +62,7 @@ func (p *Plan) explainReadError(ctx context.Context, err error) error {
 	if failed, isFound := errors.AsType[*logwriter.UploadReadError](err); isFound {
 		uploadKeys = append(uploadKeys, failed.Key)
 	} else if p.state != nil {
-		uploadKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(repostate.NewKeySet(p.state.ListLiveAndPinnedPacks()))), func(key string) bool {
+		uploadKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(repostate.NewKeySet(p.state.ListPackEntries()))), func(key string) bool {
 			return !p.hasPackDecision(func(decision repostate.Decision) bool { return decision.Operation.Pack.Key == key })
 		})
 	}
@@ -75,7 +75,7 @@ func (p *Plan) explainReadError(ctx context.Context, err error) error {
 
 // checkUnreadPacks takes the errors of failed reads by pack key, and returns an error if the repaired log needs one of those packs.
 func (p *Plan) checkUnreadPacks(ctx context.Context, readErrors map[string]error) error {
-	isProtected := repostate.NewKeySet(p.state.ListLiveAndPinnedPacks())
+	isProtected := repostate.NewKeySet(p.state.ListPackEntries())
 	for _, key := range slices.Sorted(maps.Keys(readErrors)) {
 		if !isProtected[key] {
 			continue

@@ -140,14 +140,15 @@ func (r *Refresher) newRefresh(repo *repository.Repository, unreadableKey string
 
 // MaintainTreeCache also replaces lost layers, and removes a tree cache that a quiet repository should not store.
 func MaintainTreeCache(ctx context.Context, run *job.Run, isQuiet bool) error {
-	refresh := cacheRefresh{Environment: run.Environment, repo: run.Repository, state: run.GetState(), isQuiet: isQuiet, checksPacks: true}
-	if run.Policy.DryRun {
-		return nil
+	state, err := run.LoadState(ctx)
+	if err != nil || run.Policy.DryRun {
+		return err
 	}
+	refresh := cacheRefresh{Environment: run.Environment, repo: run.Repository, state: state, isQuiet: isQuiet, checksPacks: true}
 	refresh.submit = func(ctx context.Context, operation repostate.Operation) error {
 		return run.SubmitFinal(ctx, run.Repository, operation)
 	}
-	err := job.IgnoreSuperseded(refresh.updateLayers(ctx))
+	err = job.IgnoreSuperseded(refresh.updateLayers(ctx))
 	if odb.NeedsOtherPack(err) || errors.Is(err, odb.ErrDamaged) { // The other steps report damage.
 		return nil
 	}

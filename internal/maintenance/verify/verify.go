@@ -98,7 +98,7 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 		err = c.checkCurrentContent(ctx)
 	}
 	if err == nil && isReplayed && !c.Quick {
-		err = c.checkClonePacks(ctx)
+		err = cmp.Or(c.checkCohortCopies(ctx), c.checkClonePacks(ctx))
 	}
 	if err == nil && isReplayed {
 		err = c.checkPurgeRecords(ctx)

@@ -4,6 +4,7 @@
 //	log/<repository>/latest
 //	log/<repository>/repair-<nonce>
 //	log/<repository>/slots/<inverted slot>
+//	cohorts/<repository>/<slot>-<digest>
 //	uploads/<repository>[~<shard>]/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack
 //	lfs/<repository>/<created slot>/[<floor>-]<sha256>

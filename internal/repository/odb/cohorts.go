@@ -2,14 +2,11 @@ package odb
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
-	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/cohortlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -37,7 +34,7 @@ func (c *Cache) ExpandCohorts(ctx context.Context, state *repostate.State) (*rep
 	return state.ExpandCohorts(members), nil
 }
 
-// LoadCohorts returns the members of placeholders. It fails with repostate.ErrDamaged if the slot of one is lost.
+// LoadCohorts returns the members of placeholders. It fails with repostate.ErrDamaged if both the slot of one and the copy of its list are lost.
 func (c *Cache) LoadCohorts(ctx context.Context, placeholders []*repostate.Pack) (repostate.CohortMembers, error) {
 	if len(placeholders) == 0 {
 		return nil, nil
@@ -56,19 +53,9 @@ func (c *Cache) loadCohort(ctx context.Context, placeholder *repostate.Pack) ([]
 	if members, isCached := packreader.GetDerived[[]*repostate.Pack](c.derived, cacheKey); isCached {
 		return members, nil
 	}
-	var stored []*repostate.Pack
-	var record *repostate.SlotRecord
-	frame, err := c.store.Get(ctx, keys.GetSlotKey(cohort.Repository, cohort.Slot), objstore.Range{})
-	if err == nil {
-		record, err = repostate.DecodeRecord(frame, cohort.Slot)
-	}
-	if err == nil {
-		stored = cohort.FindMembers(record)
-	} else if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, repostate.ErrDamaged) {
-		return nil, fmt.Errorf("read the sealed packs in slot %d of %s: %w", cohort.Slot, cohort.Repository, err)
-	}
-	if stored == nil {
-		return nil, fmt.Errorf("%w: slot %d of %s, which lists %d packs, is lost (run 'packlog repair')", repostate.ErrDamaged, cohort.Slot, cohort.Repository, cohort.PackCount)
+	stored, err := cohortlist.ReadMembers(ctx, c.store, cohort)
+	if err != nil {
+		return nil, err
 	}
 	members, byteCount := placeholder.UpdateMembers(stored), 0
 	for _, member := range members {

@@ -251,7 +251,7 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 func (p *Pack) hasEqualHistory(other *Pack) bool {
 	return p.Condemned == other.Condemned && p.Slot == other.Slot && p.AddedAt == other.AddedAt && p.RestoredAt == other.RestoredAt &&
 		p.Contents == other.Contents && p.FirstSlot == other.FirstSlot && p.IsPromoted == other.IsPromoted && p.Route == other.Route &&
-		(p.Cohort == other.Cohort || p.Cohort != nil && other.Cohort != nil && *p.Cohort == *other.Cohort)
+		p.UnsealedSlot == other.UnsealedSlot && (p.Cohort == other.Cohort || p.Cohort != nil && other.Cohort != nil && *p.Cohort == *other.Cohort)
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.

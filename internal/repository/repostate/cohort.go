@@ -17,7 +17,10 @@ import (
 // one placeholder instead. Every rule and effect gives the same result in both forms. State.Apply leaves a new cohort expanded,
 // so a replay from the first slot is complete. Served states and their checkpoints are collapsed. See journal/cohorts.md.
 
-const cohortKeyPrefix = "cohort:"
+const (
+	cohortKeyPrefix = "cohort:"
+	memberListMagic = "PLCO"
+)
 
 // ErrCollapsed reports the placeholder of a cohort where every pack is needed.
 var ErrCollapsed = errors.New("the packs of a cohort have not been loaded")
@@ -74,6 +77,27 @@ func (c *Cohort) FindMembers(record *SlotRecord) []*Pack {
 		}
 	}
 	return nil
+}
+
+// memberList is the stored copy of the Packs of a Seal or a SealRetained.
+type memberList struct {
+	Packs []*Pack `cbor:"1,keyasint"`
+}
+
+// EncodeMembers returns the stored form of a result of Cohort.FindMembers.
+func EncodeMembers(members []*Pack) []byte {
+	return encodeFrame(memberListMagic, &memberList{Packs: members})
+}
+
+// DecodeMembers is the inverse of EncodeMembers. It fails with ErrDamaged unless data lists the members of c.
+func (c *Cohort) DecodeMembers(data []byte) ([]*Pack, error) {
+	list, err := decodeFrame(memberListMagic, data, func(list *memberList) bool {
+		return areMembersWellFormed(list.Packs) && computeCohortDigest(list.Packs) == c.Digest
+	})
+	if err != nil {
+		return nil, err
+	}
+	return list.Packs, nil
 }
 
 // RebuildMembers is FindMembers for a lost slot. previous is the state before that slot, with its retained cohorts expanded.
@@ -161,6 +185,14 @@ func (s *State) ListCollapsedCohorts() (placeholders []*Pack) {
 		}
 	}
 	return placeholders
+}
+
+// ListCohorts returns the live and the pinned cohorts, in either form. A restored one may repeat.
+func (s *State) ListCohorts() (cohorts []*Cohort) {
+	for _, placeholder := range s.CollapseCohorts().ListCollapsedCohorts() {
+		cohorts = append(cohorts, placeholder.Cohort)
+	}
+	return cohorts
 }
 
 // ExpandCohorts returns s with the cohorts of members expanded.

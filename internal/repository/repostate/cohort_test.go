@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -34,7 +36,7 @@ func (m *cohortMachine) newPack() *Pack {
 
 // submit requires that both forms give operation the same verdict and the same effect.
 func (m *cohortMachine) submit(operation Operation) Verdict {
-	operation.ValidatedAt = m.state.Slot
+	operation.ValidatedAt = cmp.Or(operation.ValidatedAt, m.state.Slot)
 	expectedVerdict := m.collapsed.EvaluateOperation(&operation)
 	record := m.commit(Proposal{UploadWindow: newWindow(m.state, 0), Operation: &operation})
 	verdict := record.Decisions[0].Verdict
@@ -63,8 +65,17 @@ func (m *cohortMachine) loadMembers(placeholder *Pack) []*Pack {
 	return placeholder.UpdateMembers(placeholder.Cohort.FindMembers(m.records[placeholder.Cohort.Slot]))
 }
 
+// describePacks omits Pack.UnsealedSlot, which a state without seals lacks.
 func describePacks(state *State) []byte {
-	return encodeValue(Metadata{Packs: state.Packs, Retained: state.Retained, RoutingRuns: state.RoutingRuns})
+	described := Metadata{RoutingRuns: state.RoutingRuns}
+	clearUnsealedSlot := func(pack Pack) *Pack { pack.UnsealedSlot = 0; return &pack }
+	for _, pack := range state.Packs {
+		described.Packs = append(described.Packs, clearUnsealedSlot(*pack))
+	}
+	for _, retained := range state.Retained {
+		described.Retained = append(described.Retained, RetainedPack{Pack: clearUnsealedSlot(*retained.Pack), RemovedAt: retained.RemovedAt})
+	}
+	return encodeValue(described)
 }
 
 func (m *cohortMachine) addPacks(count int) {
@@ -199,4 +210,53 @@ func TestOnlyASealAddsAPlaceholder(t *testing.T) {
 		_, err := DecodeManifest((&Manifest{Operation: &operation}).Encode())
 		assert.ErrorIs(t, err, ErrDamaged)
 	}
+}
+
+// The routes in the Unseal would send the lookups of a collapsed state to the wrong packs.
+func TestDelayedUnsealKeepsALaterCohortOfTheSamePacks(t *testing.T) {
+	m := newSealedMachine(t)
+	delayed := Operation{ValidatedAt: m.state.Slot, Unseal: NewUnseal(m.state.Packs[:2])}
+	m.unsealRandomCohort()
+	m.submit(Operation{ReplaceRuns: &ReplaceRuns{Inputs: []RunInput{{RunID: 1}}}})
+	m.submit(Operation{ReplaceRuns: &ReplaceRuns{
+		Run:    &RoutingRun{ID: 2, ObjectCount: 30, Parts: []*Pack{m.newPack()}},
+		Inputs: []RunInput{{PackKey: m.state.Packs[0].Key}, {PackKey: m.state.Packs[1].Key, Offset: 5}},
+	}})
+	m.submit(Operation{Seal: &Seal{Packs: m.state.Packs[:2]}})
+
+	m.submit(delayed)
+
+	assert.Len(t, m.collapsed.ListCollapsedCohorts(), 1)
+}
+
+// After the restore, ListSealableRetained omits the members of that cohort, so the next merge of cohorts would drop them.
+func TestSealRetainedThatPrecedesADeletionIsRejected(t *testing.T) {
+	m := newCohortMachine(t, 0)
+	m.addPacks(1)
+	m.submit(Operation{AddPin: &AddPin{Holder: "team/fork"}})
+	m.submit(Operation{Replace: NewReplace(m.state.Packs), Pack: m.newPack()})
+	delayed := Operation{ValidatedAt: m.state.Slot, SealRetained: &SealRetained{FirstRemovedAt: 1, Packs: m.state.ListSealableRetained(1, m.state.Sequence)}}
+	require.True(t, m.state.EvaluateOperation(&delayed).IsAccepted())
+	m.deleteAndRestore()
+
+	assert.Equal(t, Superseded, m.state.EvaluateOperation(&delayed).Code)
+}
+
+func TestListOfAllPacksRefusesACollapsedState(t *testing.T) {
+	m := newSealedMachine(t)
+	assert.Len(t, m.state.ListLiveAndPinnedPacks(), 3)
+	assert.PanicsWithValue(t, ErrCollapsed, func() { m.collapsed.ListLiveAndPinnedPacks() })
+}
+
+func FuzzDecodeMembers(f *testing.F) {
+	members := []*Pack{{Key: "packs/team/project/1-00.pack"}}
+	cohort := &Cohort{Digest: computeCohortDigest(members)}
+	f.Add(encodeValue(&memberList{Packs: members}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if decoded, err := cohort.DecodeMembers(frame.Encode(memberListMagic, FormatVersion, body)); err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+		} else {
+			require.Equal(t, cohort.Digest, computeCohortDigest(decoded))
+		}
+	})
 }

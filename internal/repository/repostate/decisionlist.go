@@ -88,7 +88,8 @@ func (o *Operation) fitsPushForm() bool {
 			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID, IsFromSlowInstance: o.IsFromSlowInstance,
 		} &&
 		!pack.Condemned && !pack.IsPromoted && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0 &&
-		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil && pack.Route == Route{} && pack.Cohort == nil && pack.RemovedAt == 0
+		pack.FirstSlot == 0 && pack.Contents == SequenceRange{} && pack.Sections == nil && pack.Route == Route{} && pack.Cohort == nil &&
+		pack.UnsealedSlot == 0 && pack.RemovedAt == 0
 }
 
 func (w *fieldWriter) writeAcceptedPush(decision *Decision) {

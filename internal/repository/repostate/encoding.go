@@ -155,7 +155,7 @@ func (c *Checkpoint) openRefs() error {
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return c.unpackPins() && !slices.ContainsFunc(metadata.RetainedCohorts, func(cohort *Cohort) bool { return !cohort.IsRetained() }) &&
-		metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListLiveAndPinnedPacks(), nil) &&
+		metadata.HeadHistory.isWellFormed(metadata.Format) && metadata.RoutingRuns.isWellFormed() && !slices.Contains(metadata.ListPackEntries(), nil) &&
 		(c.RefFile == nil || c.BaseSlot == 0 && !c.Refs.IsDetached() && c.Metadata.CreatedSlot > 0) && c.RefFile.openTable() &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && c.hasValidDeletions() && !slices.Contains(c.LFSObjects, nil) &&
 		areQueuesWellFormed(metadata.Queues) && !slices.Contains(c.Checks, nil) && !slices.Contains(c.RequestIndex, nil) &&

@@ -44,7 +44,7 @@ func (s *State) HasLFSKey(key keys.LFSKey) bool {
 
 // ListProtectedLFSPrefixes returns the keys of the LFS prefixes that are live or pinned. One may repeat.
 func (s *State) ListProtectedLFSPrefixes() (prefixes []string) {
-	for _, protected := range s.ListLiveAndPinnedPacks() {
+	for _, protected := range s.ListPackEntries() {
 		if protected.IsLFSPrefix() {
 			prefixes = append(prefixes, protected.Key)
 		}

@@ -36,6 +36,8 @@ type Pack struct {
 	Route Route `cbor:"130,keyasint,omitzero"`
 	// Cohort is set in a sealed pack, and in the placeholder of such packs: see IsCohort.
 	Cohort *Cohort `cbor:"230,keyasint,omitempty"`
+	// UnsealedSlot is the slot of the last Unseal of the pack, or 0.
+	UnsealedSlot uint64 `cbor:"231,keyasint,omitempty"`
 	// RemovedAt is that of the RetainedPack. It is set only in the Packs of a SealRetained.
 	RemovedAt uint64 `cbor:"215,keyasint,omitempty"`
 	// Sections is set only in the packs of a Layer.
@@ -54,7 +56,17 @@ func isCondemned(pack *Pack) bool { return pack.Condemned }
 
 // ListLiveAndPinnedPacks returns those packs and LFS prefixes. They are not all the stored files
 // that the state needs: whoever deletes, copies or checks keys must use package protection.
+// It panics if a cohort of s is collapsed, because the result would omit its members.
 func (s *State) ListLiveAndPinnedPacks() []*Pack {
+	packs := s.ListPackEntries()
+	if slices.ContainsFunc(packs, (*Pack).IsCohort) {
+		panic(ErrCollapsed)
+	}
+	return packs
+}
+
+// ListPackEntries is ListLiveAndPinnedPacks with a placeholder for each collapsed cohort. It has every inherited pack and LFS prefix, since those are never sealed.
+func (s *State) ListPackEntries() []*Pack {
 	packs := slices.Concat(s.Packs, s.LFSPrefixes)
 	for _, retained := range s.Retained {
 		packs = append(packs, retained.Pack)
@@ -78,7 +90,8 @@ func (s draftState) addPack(pack *Pack, addedAt uint64) *Pack {
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
 	} else {
-		added.Contents, added.FirstSlot, added.IsPromoted, added.Cohort = SequenceRange{}, 0, false, nil // Those of an inherited pack refer to another log.
+		added.Contents, added.FirstSlot, added.IsPromoted = SequenceRange{}, 0, false // These fields of an inherited pack refer to another log.
+		added.Cohort, added.UnsealedSlot = nil, 0
 	}
 	if added.IsLFSPrefix() {
 		s.LFSPrefixes = append(s.LFSPrefixes, &added)

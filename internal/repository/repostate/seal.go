@@ -20,7 +20,7 @@ type Seal struct {
 	StoredSize int64 `cbor:"3,keyasint"`
 }
 
-// Unseal dissolves the live or pinned cohort of Packs, if there is one. It is valid in every Status.
+// Unseal dissolves the live or pinned cohort of Packs, if one existed at Operation.ValidatedAt. It is valid in every Status.
 type Unseal struct {
 	// Packs holds the expanded members, so that a reader of a collapsed state needs no other slot.
 	Packs []*Pack `cbor:"1,keyasint"`
@@ -100,7 +100,7 @@ func (l *Seal) apply(state draftState, _ *Operation) {
 		Digest: computeCohortDigest(members), Repository: l.Repository, Slot: state.Slot, StoredSize: l.StoredSize, MinBase: math.MaxUint64,
 		PackCount: uint32(len(members)), PositionCount: last.Route.Offset + last.ObjectCount - first.Route.Offset,
 	}
-	state.Packs = slices.Clone(state.Packs)
+	state.Packs, state.SealSlot = slices.Clone(state.Packs), state.Slot
 	for index, pack := range state.Packs {
 		if len(members) > 0 && pack == members[0] {
 			cohort.MinBase, cohort.MaxBase = min(cohort.MinBase, pack.Base), max(cohort.MaxBase, pack.Base)
@@ -111,11 +111,13 @@ func (l *Seal) apply(state draftState, _ *Operation) {
 
 func (*Unseal) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (u *Unseal) apply(state draftState, _ *Operation) {
+func (u *Unseal) apply(state draftState, operation *Operation) {
 	digest, members := computeCohortDigest(u.Packs), CohortMembers{}
 	// A restored cohort may also be pinned as it was before the deletion, with other values in its members.
+	// A later cohort of the same packs may have other routes.
 	matches := func(sealed *Pack) bool {
-		return !sealed.Cohort.IsRetained() && sealed.Cohort.Digest == digest && sealed.RestoredAt == u.Packs[0].RestoredAt
+		return !sealed.Cohort.IsRetained() && sealed.Cohort.Digest == digest && sealed.Cohort.Slot <= operation.ValidatedAt &&
+			sealed.RestoredAt == u.Packs[0].RestoredAt
 	}
 	for _, placeholder := range state.ListCollapsedCohorts() {
 		if matches(placeholder) {
@@ -123,8 +125,8 @@ func (u *Unseal) apply(state draftState, _ *Operation) {
 		}
 	}
 	expanded := state.ExpandCohorts(members)
-	state.Packs, state.Retained, state.UnsealedSlot = expanded.Packs, expanded.Retained, state.Slot
-	state.releaseMembers(matches)
+	state.Packs, state.Retained = expanded.Packs, expanded.Retained
+	state.releaseMembers(matches, state.Slot)
 }
 
 // DissolveCohorts returns s, whose cohorts must be expanded, without any. Its checkpoint differs from that of the log, but needs no earlier slot.
@@ -136,15 +138,16 @@ func (s *State) DissolveCohorts() *State {
 
 func (s draftState) dissolveCohorts() {
 	s.RetainedCohorts = nil
-	s.releaseMembers(isSealed)
+	s.releaseMembers(isSealed, 0)
 }
 
-// releaseMembers turns the members that match into ordinary packs.
-func (s draftState) releaseMembers(matches func(member *Pack) bool) {
+// releaseMembers turns the members that match into ordinary packs with unsealedSlot.
+func (s draftState) releaseMembers(matches func(member *Pack) bool, unsealedSlot uint64) {
 	s.Packs, s.Retained = slices.Clone(s.Packs), slices.Clone(s.Retained)
 	dissolve := func(pack **Pack) {
 		if isMember(*pack) && matches(*pack) {
 			*pack = (*pack).withCohort(nil)
+			(*pack).UnsealedSlot = unsealedSlot
 		}
 	}
 	for index := range s.Packs {

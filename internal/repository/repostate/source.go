@@ -25,18 +25,18 @@ func (s *State) IsInherited(pack *Pack) bool {
 // NeedsSource reports whether anything that came from source is live or pinned.
 // Once it is false it stays false, and the pin in the source can be removed.
 func (s *State) NeedsSource(source Source) bool {
-	return slices.ContainsFunc(s.ListLiveAndPinnedPacks(), func(pack *Pack) bool { return pack.AddedAt == source.AddedAt })
+	return slices.ContainsFunc(s.ListPackEntries(), func(pack *Pack) bool { return pack.AddedAt == source.AddedAt })
 }
 
 // GetInheritedPacks returns the packs from source that are live or pinned. That set only shrinks.
 func (s *State) GetInheritedPacks(source Source) PackSet {
-	return NewPackSet(slices.DeleteFunc(s.ListLiveAndPinnedPacks(), func(pack *Pack) bool { return pack.AddedAt != source.AddedAt }))
+	return NewPackSet(slices.DeleteFunc(s.ListPackEntries(), func(pack *Pack) bool { return pack.AddedAt != source.AddedAt }))
 }
 
 // CanReleaseSource reports whether the pin of source protects packs or LFS prefixes
 // that this repository no longer needs. If NeedsSource is true, those are the packs.
 func (s *State) CanReleaseSource(source Source) bool {
-	return !slices.ContainsFunc(s.ListLiveAndPinnedPacks(), func(pack *Pack) bool {
+	return !slices.ContainsFunc(s.ListPackEntries(), func(pack *Pack) bool {
 		return pack.AddedAt == source.AddedAt && (source.IsLFSOnly || !pack.IsLFSPrefix())
 	})
 }

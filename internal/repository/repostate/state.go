@@ -86,8 +86,8 @@ type Metadata struct {
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
 	// RoutingRuns is the index of the packs that no merge will rewrite.
 	RoutingRuns RoutingRuns `cbor:"130,keyasint,omitempty"`
-	// UnsealedSlot is the slot of the last Unseal. No rule reads it.
-	UnsealedSlot uint64 `cbor:"230,keyasint,omitempty"`
+	// SealSlot is the slot of the last Seal that has formed a cohort. No rule reads it.
+	SealSlot uint64 `cbor:"230,keyasint,omitempty"`
 	// LFSPrefixes holds the key prefixes under which LFSObjects are stored. They
 	// have no Base, Size or Summary. Pins protect an LFS prefix as they protect a pack.
 	LFSPrefixes []*Pack `cbor:"11,keyasint,omitempty"`

@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
 	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/cohortlist"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -147,6 +148,11 @@ func (w *worker) writeSlots(ctx context.Context, name reponame.Name, firstSlot u
 func (w *worker) writeCheckpoints(ctx context.Context, name reponame.Name, state *repostate.State, isWhole bool) error {
 	if isWhole && isLegacyLog(state) {
 		return createRecord(ctx, w.target, keys.GetRestoredLogKey(name), state.Slot)
+	}
+	for _, cohort := range state.ListCohorts() {
+		if err := cohortlist.StoreCopy(ctx, w.target, cohort, ctx.Err); err != nil {
+			return err
+		}
 	}
 	checkpoint := state.CollapseCohorts().NewCheckpoint(0)
 	if state.Refs.Len() > maxInlineRefCount {
