@@ -37,7 +37,8 @@ This command rebuilds missing and damaged slots from the uploads of their pushes
 bucket, and prints their operations. Run it within the grace period, before collection deletes those.
 
 It changes no stored slot: it appends one with the repaired state, so instances may keep running.
-It protects each fork whose pin was lost, and then runs the check of 'packlog verify'.
+It protects each fork whose pin was lost, rebuilds a fork's lost ref file from the log of its source, and then
+runs the check of 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
 changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
@@ -71,8 +72,12 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer bucket.Close()
+	refFileKeys, err := repair.RebuildRefFiles(ctx, bucket.Store, bucket.Logs, c.Name, c.DryRun)
+	if err != nil {
+		return err
+	}
 	for attemptCount := 1; ; attemptCount++ {
-		if err := c.repairLog(ctx, bucket, output); !errors.Is(err, repair.ErrPlanOutdated) {
+		if err := c.repairLog(ctx, bucket, output, refFileKeys); !errors.Is(err, repair.ErrPlanOutdated) {
 			return err
 		} else if attemptCount == maxRepairAttemptCount {
 			return fmt.Errorf("%w; run repair again", err)
@@ -104,7 +109,7 @@ func (c *repairCommand) planRepair(ctx context.Context, bucket *node.Node) (*rep
 	return plan, err
 }
 
-func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output *console) error {
+func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output *console, refFileKeys []string) error {
 	plan, err := c.planRepair(ctx, bucket)
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
@@ -121,7 +126,7 @@ func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output
 	}
 	isAmbiguous := plan.IsAmbiguous() && !c.Force
 	report := newRepairReport(c.Name, plan, c.DryRun || isAmbiguous)
-	if !report.DryRun {
+	if report.RefFiles = refFileKeys; !report.DryRun {
 		if err := plan.Execute(ctx); err != nil {
 			return err
 		}
@@ -181,6 +186,8 @@ type repairReport struct {
 	UnreadableSlots []uint64        `json:"unreadable_slots,omitempty"`
 	// Discarded holds the accepted operations that --discard drops.
 	Discarded []logevent.Event `json:"discarded,omitempty"`
+	// RefFiles holds the keys of the rebuilt ref files.
+	RefFiles []string `json:"ref_files,omitempty"`
 	// ResetSlot is the slot that the repair appended.
 	ResetSlot uint64 `json:"reset_slot,omitempty"`
 }
@@ -207,10 +214,13 @@ func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repai
 }
 
 func (r repairReport) formatText() string {
-	if len(r.Slots) == 0 {
-		return fmt.Sprintf("%s: the log has no gap\n", r.Repository)
-	}
 	var text strings.Builder
+	for _, key := range r.RefFiles {
+		fmt.Fprintf(&text, "the log of the fork's source replaces the lost initial refs in %s\n", key)
+	}
+	if len(r.Slots) == 0 {
+		return text.String() + fmt.Sprintf("%s: the log has no gap\n", r.Repository)
+	}
 	for _, event := range r.Events {
 		text.WriteString(event.FormatText())
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -67,5 +69,45 @@ func TestRepairOrdersThePinOfAForkOfSomeRefs(t *testing.T) {
 		f.loseSlots(2, 3)
 		require.Equal(t, expectedID, f.requireRepaired(2).Pins[0].ID)
 		f.requireIntactAfterCollection()
+	})
+}
+
+func TestLostRefFileIsRebuiltFromTheLogOfTheSource(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runOnFixture(t, fmt.Sprint(isDeleted), func(t *testing.T, f *fixture) {
+			refFileKey := f.forkWithRefFile()
+			expected := f.ListRefs(forkName)
+			f.pushCommits(2)
+			f.Push(project, "kept", f.commits[1], maintenancetest.Commit{})
+			if isDeleted {
+				require.NoError(t, f.store.Delete(t.Context(), refFileKey))
+			} else {
+				require.NoError(t, f.store.Put(t.Context(), refFileKey, objstore.NewBody([]byte("damaged"))))
+			}
+			for _, isDryRun := range []bool{true, false} {
+				rebuiltKeys, err := repair.RebuildRefFiles(t.Context(), f.store, maintenancetest.StartInstance(t, f.store).Node.Logs, forkName, isDryRun)
+				require.NoError(t, err)
+				require.Equal(t, []string{refFileKey}, rebuiltKeys)
+			}
+			require.Equal(t, expected, maintenancetest.StartInstance(t, f.store).ListRefs(forkName))
+			maintenancetest.RequireIntact(t, f.store, forkName)
+		})
+	}
+}
+
+// The fork has outgrown its file, so its ref table is the last copy of its refs.
+func TestRepairKeepsTheCheckpointsOfAForkWhoseRefFileCannotBeRebuilt(t *testing.T) {
+	runOnFixture(t, "outgrown", func(t *testing.T, f *fixture) {
+		refFileKey := f.forkWithRefFile()
+		f.CreateRefs(forkName, f.commits[1], maintenancetest.ListIdleBranches(17_000)...)
+		time.Sleep(time.Minute)
+		expected := f.ListRefs(forkName)
+		f.Stop()
+		require.NoError(t, f.store.Delete(t.Context(), refFileKey, keys.GetSlotKey(project, 3)))
+		rebuiltKeys, err := repair.RebuildRefFiles(t.Context(), f.store, maintenancetest.StartInstance(t, f.store).Node.Logs, forkName, false)
+		require.NoError(t, err)
+		require.Empty(t, rebuiltKeys)
+		require.NoError(t, f.executeRepair(f.store, forkName))
+		require.Len(t, maintenancetest.StartInstance(t, f.store).ListRefs(forkName), len(expected))
 	})
 }

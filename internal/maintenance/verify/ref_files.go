@@ -9,7 +9,7 @@ func (c *checker) checkRefFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if problem != "" {
-			c.addProblem("pack", file.Key, "the initial refs of the fork: %s", problem)
+			c.addProblem("pack", file.Key, "the initial refs of the fork: %s; run 'packlog repair'", problem)
 		}
 	}
 	return nil

@@ -103,7 +103,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	updateCount, textBytes := 0, 0
 	for record, err := range log.History.ReadCachedRecords(ctx, firstSlot, lastSlot) {
 		if err == nil {
-			err = log.History.LoadRefFiles(ctx, record)
+			err = loadRefFiles(ctx, log, record, state)
 		}
 		if err != nil {
 			return Page{}, err
@@ -122,6 +122,19 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 		}
 	}
 	return page, nil
+}
+
+// loadRefFiles fails for a lost file that state protects, instead of omitting refs. A reset ends that protection, and makes consumers read all refs.
+func loadRefFiles(ctx context.Context, log *repolog.Log, record *repostate.SlotRecord, state *repostate.State) error {
+	if err := log.History.LoadRefFiles(ctx, record); err != nil {
+		return err
+	}
+	for _, file := range record.ListRefFiles() {
+		if !file.IsLoaded() && repostate.NewKeySet(state.DescribeRefFiles())[file.Key] {
+			return fmt.Errorf("the initial refs in slot %d are %w: %s is absent or fails its checksum (run 'packlog repair')", record.Slot, repostate.ErrDamaged, file.Key)
+		}
+	}
+	return nil
 }
 
 // ListFeedEvents returns the user changes of record, in order.

@@ -35,10 +35,10 @@ func (c *Checkpoints) attachRefFile(ctx context.Context, file *repostate.RefFile
 	return fmt.Errorf("ref file %s: %w", file.Key, objstore.ErrNotFound)
 }
 
-// describeRefFileError reports the failed read of a block of the ref file with key. No replay can replace that file.
+// describeRefFileError reports the failed read of a block of the ref file with key. No replay of this log can replace that file.
 func (c *Checkpoints) describeRefFileError(key string, err error) error {
 	if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, repostate.ErrDamaged) {
 		return fmt.Errorf("read ref file %s: %w", key, err)
 	}
-	return fmt.Errorf("the initial refs of %s are %w: %s is absent or fails its checksum (run 'packlog verify')", c.store.Name, repostate.ErrDamaged, key)
+	return fmt.Errorf("the initial refs of %s are %w: %s is absent or fails its checksum (run 'packlog repair')", c.store.Name, repostate.ErrDamaged, key)
 }

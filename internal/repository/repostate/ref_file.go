@@ -3,6 +3,7 @@ package repostate
 import (
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -21,8 +22,8 @@ type RefFile struct {
 	// Head is the default branch, if it exists, encoded as a block.
 	Head []byte `cbor:"4,keyasint,omitempty"`
 
-	// isLost means that Load has found the file absent or damaged.
-	isLost bool
+	// isLost means that Load has found the file absent or damaged. Concurrent requests share a cached record.
+	isLost *atomic.Bool
 }
 
 // RefFileReader returns the content of the ref file with key, or nil if that is absent or damaged.
@@ -58,6 +59,7 @@ func (f *RefFile) openTable() (isWellFormed bool) {
 	for _, block := range f.Table.Blocks {
 		block.FileKey = f.Key
 	}
+	f.isLost = new(atomic.Bool)
 	return true
 }
 
@@ -68,13 +70,18 @@ func (f *RefFile) Load(read RefFileReader) error {
 	}
 	content, err := read(f.Key)
 	if err == nil {
-		f.isLost = LoadBlocks(f.Table.Blocks, content, 0) != nil
+		f.isLost.Store(LoadBlocks(f.Table.Blocks, content, 0) != nil)
 	}
 	return err
 }
 
 // IsLost reports whether Load has found f, which may be nil, absent or damaged.
-func (f *RefFile) IsLost() bool { return f != nil && f.isLost }
+func (f *RefFile) IsLost() bool { return f != nil && f.isLost.Load() }
+
+// IsLoaded reports whether every block of f is in memory.
+func (f *RefFile) IsLoaded() bool {
+	return !slices.ContainsFunc(f.Table.Blocks, func(block *RefBlock) bool { return !block.IsLoaded() })
+}
 
 // IsLost reports whether the refs derive from a lost file. Outside State.ReadRefs, the map then shows only the later changes.
 func (m *RefMap) IsLost() bool { return m.file.IsLost() }
@@ -112,7 +119,7 @@ func (c *Create) ListRefs() []Ref {
 	if c.RefFile == nil {
 		return c.Refs
 	}
-	if blocks := c.RefFile.Table.Blocks; !slices.ContainsFunc(blocks, func(block *RefBlock) bool { return !block.IsLoaded() }) {
+	if c.RefFile.IsLoaded() {
 		return slices.Collect(c.RefFile.Table.iterateRefs())
 	}
 	if head := c.RefFile.getHead(0); !head.ID.IsZero() {

@@ -87,6 +87,9 @@ func (s *Service) ForkWithOptions(ctx context.Context, actor string, source, tar
 	if err := pair.target.write.CheckOrder(ctx, creation); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
+	if err := pair.previewGate(ctx, creation, refCount); err != nil {
+		return s.describeWrite(ctx, actor, target, nil, err)
+	}
 	state, err := pair.createCopy(ctx, copyPlan{
 		freeSlot: pair.target.observedSlot, refCount: refCount, commitPin: pair.source.commitFirstStep,
 		buildCreation: func(ctx context.Context, pinned *repostate.State) (*repostate.Create, error) {
@@ -94,6 +97,18 @@ func (s *Service) ForkWithOptions(ctx context.Context, actor string, source, tar
 		},
 	})
 	return s.describeWrite(ctx, actor, target, state, err)
+}
+
+// previewGate keeps a client's fork of refCount refs from storing a ref file in a namespace that refuses every creation.
+func (p *repositoryPair) previewGate(ctx context.Context, creation *repostate.Operation, refCount int) error {
+	if p.checkCreationAccess == nil || !p.target.Log.NeedsRefFile(refCount) {
+		return nil
+	}
+	verdict, err := p.target.Committer.PreviewGate(ctx, creation)
+	if err != nil {
+		return err
+	}
+	return CheckVerdict(p.target.Name, verdict)
 }
 
 // buildFork returns the Create of a fork of pinned. If it stores a ref file, a due marker leads a sweep to that after a crash.

@@ -179,6 +179,8 @@ func TestLostRefFileIsReportedAndNeverServedAsEmpty(t *testing.T) {
 			require.ErrorIs(t, err, repostate.ErrDamaged, name)
 			_, err = cold.Open(targetName).Log.History.LoadStateAt(t.Context(), 1)
 			require.ErrorIs(t, err, repostate.ErrDamaged, name)
+			_, err = logevent.ReadPage(t.Context(), cold.Open(targetName).Log, logevent.GetEndOfSlot(0), cold.Sync(targetName), 10)
+			require.ErrorIs(t, err, repostate.ErrDamaged, name)
 			report, err := cold.Verify(targetName)
 			require.NoError(t, err)
 			require.Len(t, report.Problems, 1, name)

@@ -88,6 +88,19 @@ func TestReadOnlyAppliesWithinMaxAgeAndAllowsForksAndCommands(t *testing.T) {
 	})
 }
 
+func TestRefusedForkStoresNoRefFile(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		s, commit := f.startServer(), f.newCommit(10)
+		s.Push("globex/app", "main", maintenancetest.Commit{}, commit)
+		s.CreateRefs("globex/app", commit, maintenancetest.ListIdleBranches(1100)...)
+		s.setSettings("acme", tenant.Settings{ReadOnly: true})
+		_, err := s.getClientAdmin().Fork(t.Context(), "tester", "globex/app", "acme/new")
+		require.ErrorContains(t, err, "namespace acme is read-only")
+		assert.Empty(t, maintenancetest.ListKeys(t, f.store, keys.GetPrefix(keys.PacksRoot, "acme/new")))
+		s.requireSuccess(s.getClientAdmin().Fork(t.Context(), "tester", "globex/app", "globex/new"))
+	})
+}
+
 func TestFullQuotaAllowsDeletionsWhichFreeIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		s, ctx, branch := f.startServer(), t.Context(), f.newCommit(10)

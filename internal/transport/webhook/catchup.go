@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -145,8 +146,11 @@ func (c catchUpRun) deliverSlot(ctx context.Context, slot uint64) slotOutcome {
 	if c.precedesSubscription(record) {
 		return slotBeforeSubscription
 	}
-	posted := newMessage(c.repo.Name, record)
+	posted, err := loadMessage(c.repo.Name, record, logstore.NewRefFileReader(ctx, c.store))
 	switch {
+	case err != nil:
+		c.failureLog.Do(func() { c.options.Logger.Warn("webhook delivery cannot read a ref file", "error", err) })
+		return slotUndelivered
 	case posted == nil:
 		return slotWithoutEvents
 	case !c.postsMessages:

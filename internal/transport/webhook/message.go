@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/logevent"
@@ -32,11 +33,22 @@ type payload struct {
 	Repository reponame.Name        `json:"repository"`
 	Slot       uint64               `json:"slot"`
 	Events     []logevent.FeedEvent `json:"events"`
-	// Truncated means that Events is empty because it would exceed maxBodySize, or need a ref file.
+	// Truncated means that Events is empty because it would exceed maxBodySize, or need a ref file that is lost.
 	Truncated bool `json:"truncated,omitempty"`
 }
 
-// newMessage returns nil if record has no event for users.
+// loadMessage returns nil if record has no event for users. It reads the ref file of a fork whose refs may fit.
+func loadMessage(name reponame.Name, record *repostate.SlotRecord, readRefFile repostate.RefFileReader) (*message, error) {
+	for _, file := range record.ListRefFiles() {
+		if file.Table.Len()*minUpdateSize > maxBodySize {
+			continue
+		} else if err := file.Load(readRefFile); err != nil {
+			return nil, err
+		}
+	}
+	return newMessage(name, record), nil
+}
+
 func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
 	events := logevent.ListFeedEvents(record)
 	if len(events) == 0 {
@@ -48,7 +60,8 @@ func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
 		updateCount += len(event.Updates)
 	}
 	var body []byte
-	if updateCount*minUpdateSize <= maxBodySize && len(record.ListRefFiles()) == 0 {
+	lacksRefs := slices.ContainsFunc(record.ListRefFiles(), func(file *repostate.RefFile) bool { return !file.IsLoaded() })
+	if updateCount*minUpdateSize <= maxBodySize && !lacksRefs {
 		body, _ = json.Marshal(content) // Every field has an encoding.
 	}
 	if body == nil || len(body) > maxBodySize {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/logstore"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -44,7 +45,8 @@ func (r *receiver) deliverPromptly(name reponame.Name, record *repostate.SlotRec
 	if r.store.GetProfile().MayOverwrite && r.options.OpenRepository(name).Log.Verdicts.AwaitFinalSlot(r.taskContext, record.Slot, record.Stamp) != nil {
 		return
 	}
-	if slot, posted := record.Slot, newMessage(name, record); posted == nil || r.postWithRetries(posted) {
+	posted, err := loadMessage(name, record, logstore.NewRefFileReader(r.taskContext, r.store))
+	if slot := record.Slot; err == nil && (posted == nil || r.postWithRetries(posted)) {
 		r.storeReceipt(name, slot)
 	}
 }

@@ -2,6 +2,8 @@ package webhook
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +12,52 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestMessageOfAForkWithARefFileIsTruncated(t *testing.T) {
-	id := object.SHA1.HashObject(object.TypeCommit, nil)
-	create := &repostate.Create{Settings: repostate.Settings{Head: "refs/heads/main"}, Refs: []repostate.Ref{{Name: "refs/heads/main", ID: id}, {Name: "refs/tags/v1", ID: id}}}
-	create.DetachRefs("acme/fork", 0)
-	record := &repostate.SlotRecord{Slot: 1, Decisions: repostate.DecisionList{{Operation: &repostate.Operation{Create: create}}}}
-	var content payload
-	require.NoError(t, json.Unmarshal(newMessage("acme/fork", record).body, &content))
-	require.True(t, content.Truncated)
-	require.Empty(t, content.Events)
+// newForkRecord returns the first slot of a fork with refCount refs, and the content of its ref file.
+func newForkRecord(refCount int) (*repostate.SlotRecord, []byte) {
+	create := &repostate.Create{Settings: repostate.Settings{Head: "refs/heads/00000"}}
+	for index := range refCount {
+		create.Refs = append(create.Refs, repostate.Ref{Name: fmt.Sprintf("refs/heads/%05d", index), ID: object.SHA1.HashObject(object.TypeCommit, nil)})
+	}
+	content := create.DetachRefs("acme/fork", 0)
+	return &repostate.SlotRecord{Slot: 1, Decisions: repostate.DecisionList{{Operation: &repostate.Operation{Create: create}}}}, content
+}
+
+func TestMessageOfAForkHasAllItsRefsOrIsTruncated(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		refCount, expectedReadCount int
+		isLost, isTruncated         bool
+	}{
+		"fits":      {refCount: 5000, expectedReadCount: 1},
+		"lost":      {refCount: 5000, expectedReadCount: 1, isLost: true, isTruncated: true},
+		"too large": {refCount: 20_000, isTruncated: true},
+	} {
+		record, content := newForkRecord(scenario.refCount)
+		if scenario.isLost {
+			content = nil
+		}
+		readCount := 0
+		posted, err := loadMessage("acme/fork", record, func(string) ([]byte, error) {
+			readCount++
+			return content, nil
+		})
+		require.NoError(t, err)
+		var body struct {
+			Events    []struct{ Updates []json.RawMessage }
+			Truncated bool
+		}
+		require.NoError(t, json.Unmarshal(posted.body, &body))
+		require.Equal(t, scenario.expectedReadCount, readCount, name)
+		if require.Equal(t, scenario.isTruncated, body.Truncated, name); body.Truncated {
+			require.Empty(t, body.Events, name)
+		} else {
+			require.Len(t, body.Events[0].Updates, scenario.refCount)
+		}
+	}
+}
+
+func TestFailedReadOfARefFileYieldsNoMessage(t *testing.T) {
+	record, _ := newForkRecord(2)
+	readErr := errors.New("the store is unavailable")
+	_, err := loadMessage("acme/fork", record, func(string) ([]byte, error) { return nil, readErr })
+	require.ErrorIs(t, err, readErr)
 }
