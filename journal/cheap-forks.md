@@ -42,7 +42,7 @@ A repository without a tree cache has a hint, which a fork lacks. In one run its
 | **A file under `packs/`, with a list of its own** | Every replay that reads refs must load it |
 
 - Its key has a base, so the floor fences a paused fork as it does a push. A due marker covers a crash before the `create`.
-- Loading the file in every read of a slot would have been the safe default, but pushes scan recent slots. So `verify`, `repair`, `recover`, backups and the event feed load it, and a replay that forgets to do so panics.
+- Loading the file in every read of a slot would have been the safe default, but pushes scan recent slots. So `verify`, `repair`, `recover`, backups, webhooks and the event feed load it, and a replay that forgets to do so panics.
 - A lost file must not read as "no refs". A served state fails each read of its blocks. A replay goes on, because the file of an expired fork is gone, and marks the state. `repair` and backups refuse a marked state, and `recover` treats the file as a missing pack.
 - The slot of the `create` is unknown when the file is written. Its refs have slot 0, and readers substitute that of the creation.
 - A `reset` holds all refs, and ends the use of the file: a collector with the lost state might delete it.
@@ -95,6 +95,19 @@ Letting each fork copy its small packs only moves more bytes into the forks.
 
 The aim needs forks that share the source's later segment, and see only a part of it. That takes a mask in every lookup by ID, abbreviation, bitmap and copy of a whole pack, where one omission serves another tenant's object.
 It also takes three operations per fork to move it, and purges and backups of a fork that know of the masked objects. It was not built.
+
+## Faults that a second reading found
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| A push could point a ref to a commit without its parent | A pruning that drops some inherited packs copies what the others refer to into a pack of the fork. The next pruning assumed, as before, that inherited packs refer only to each other, and dropped those copies. The first test never made a copy. | Every pruning that can drop an object keeps the closure of the remaining inherited packs. Keeping those packs closed among themselves would spare that walk, but would keep every merged pack with a commit of the default branch. |
+| A snapshot lost packs of a fork whose log was damaged | A narrowing required only a later slot of the fork, which a damaged log cannot supply, while the source's manifest dropped the packs | It has the requirement of a release, so the last captured state gets its own copies |
+| A purge of a deleted source could not remove an object that no fork had | A narrowed pin covers every member of a live cohort, and nothing unsealed the cohort of a deleted repository | Its collection unseals such a cohort |
+| One lost key lost the refs of a fork, and the event feed then omitted them silently | The ref file is their only copy | `repair` repeats the fork on the source's state at the pin, and stores the result if its hash is that in the key. The feed fails until then. |
+| The webhook of a fork with 1,024 to about 7,000 refs had no events | Delivery did not read the file | It does, if the refs may fit |
+
+The model has no references between objects, and the seeded tests rarely reach the ratio of 16, so only `TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo` covers the first fault.
+`recover` takes the ref file of a fork that crashed before its creation for a sign of a missing log, as it does the upload of an unfinished first push.
 
 ## Checks
 
