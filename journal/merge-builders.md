@@ -22,7 +22,7 @@ A stalled builder and a slow store look alike, so a lease cannot exclude others 
 | Cancel a losing attempt, and nothing else ([patch](fleet-bottlenecks-cancel.patch)) | No timeouts up to 6 s per attempt, and 119 of 120 at 7 s. It leaves cause 2. The two tests that it failed assumed that a lost attempt runs to its end. |
 | A lease before every attempt | Not built. It adds a commit to every batch. |
 | A lease that the log rejects beside another | Not built. Its verdict would depend on the time of a slot. |
-| An attempt that outlives its call | Not built. Its memory and its spool belong to the request. |
+| An attempt that outlives its call | Added [later](#builders-that-their-clients-abandon) |
 | **Election by the order of the leases, and the newest call after a failure** | Below |
 
 In the model of a saturated store (`runOnSaturatedStore`), 120 calls arrive in 30 s, and the running attempts share the store equally.
@@ -48,6 +48,28 @@ Every waiter took that for a failure. A call now ignores the lease of a decided 
 | 20 calls a second that change nothing starve a merge into another branch | One real merge made them skip their trial. Each then found an earlier one pending, and each of their batches superseded every other attempt. | Every call makes its trial for 1,024 slots after such a batch. That leaves about two of them in that time. |
 | An attempt of 80 s took 177 s | Its lease expires after 55 s, and four later leases then counted as preceding. | An attempt that has seen its own lease is not preempted. |
 | Six calls on slow instances wrote two leases and two releases | The lease's delay counted from before the reads of the requests. | A slow instance waits 1.5 s longer for both leases, and writes none. |
+
+## Builders that their clients abandon
+
+On separate machines with saturated instances, merges stopped after 90 s: 20 batches in 6 minutes, 632 lease writes, and 504 for nearly every later call. An attempt took 3-6 s, and over 20 s on a slow instance.
+The clients' timeout was 30 s, and HAProxy aborted about 3% of the running requests each second. A builder had usually waited for 20 s, so its attempt ended with its call. Each lease that ended also restarted the wait of every other call.
+
+1. **An attempt with requests of other calls continues for up to 60 s after its call is canceled.** The handler returns only then, so the memory and the spool stay those of the request.
+2. **The holder of the first lease builds at once,** and the end of a lease postpones no holder of another.
+
+The model `overloadedFleet` has those aborts and that timeout, 250 ms per store request, and 480 calls in 120 s. Each cell is the calls that timed out; the sources that were merged, in two runs.
+
+| Duration of an attempt | Before | 1 alone | 2 alone* | Both |
+|---|--:|--:|--:|--:|
+| 4 s, and 20 s for a quarter | 3-4; 478 | 1-3; 479-480 | 0-4; 478-480 | 1-2; 479-480 |
+| 10 s | 73-96; 460-462 | 6; 480 | 95-431; 49-434 | 6-7; 479-480 |
+| 20 s | 451-452; 114 | 323-342; 467-471 | 480; 0 | 315-336; 466-471 |
+| 8 s, after a stall of 35 s | 63-283; 315-458 | 74-119; 410-474 | 219-480; 0-299 | 60-133; 444-476 |
+
+The first change is the gain. The second alone does harm, because the holder of the first lease is an old call, and beside the first its gain is within the noise. It stays because it bounds the idle time after a lease.
+\* Without the rule that the newest call takes over. That rule stays too: without it, `TestCallsRecoverFromAStallThatExceedsTheirTimeout` fails.
+
+A call must still live until its attempt starts. With real servers, 550 ms per store request and 80 calls, a timeout of 7 s merged 32 sources instead of 11, and one of 5.5 s merged 5 instead of 1. Nothing was measured again on separate machines.
 
 ## Merge bases
 

@@ -10,17 +10,27 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// orphanedAttemptTimeout bounds an attempt for the requests of other calls after its own call has been canceled.
+const orphanedAttemptTimeout = time.Minute
+
 // mergePending returns nil if it lost to another update of the ref, so that the call tries again.
 func (c *queuedCall) mergePending(ctx context.Context) error {
 	requests, err := c.selectRequests(ctx)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	if c.lease == nil {
 		c.lease = c.target.startLease(ctx, c.target.refName, c.own.ID, leaseDelay)
 	}
 	basisSlot, startedAt := c.target.state.Slot, time.Now()
-	attemptContext, watch := c.watchAttempt(ctx)
+	attemptContext := ctx
+	if slices.ContainsFunc(requests, func(request *repostate.MergeRequest) bool { return request != c.own }) {
+		// A builder has often waited for most of its client's timeout. If its attempt ended with it, no long batch would ever finish.
+		var cancel context.CancelFunc
+		attemptContext, cancel = delayCancellation(ctx, orphanedAttemptTimeout)
+		defer cancel()
+	}
+	attemptContext, watch := c.watchAttempt(attemptContext)
 	merges, slot, err := c.target.commitRequests(attemptContext, c.history, requests, c.selectLeases, watch.markAccepted)
 	cause := watch.stop()
 	switch refusal := getRefusal(err); {

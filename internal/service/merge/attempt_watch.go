@@ -3,7 +3,6 @@ package merge
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,6 @@ func (c *queuedCall) watchAttempt(ctx context.Context) (context.Context, *attemp
 	ctx, cancel := context.WithCancelCause(ctx)
 	watch := &attemptWatch{cancel: cancel, getCause: func() error { return context.Cause(ctx) }}
 	basis, schedule, isPreemptible, startedAt := *c.target, c.schedule, !c.isUnbatched, time.Now()
-	isOwn := func(lease repostate.RefLease) bool { return lease.Ref == basis.refName && lease.Holder == c.own.ID }
 	watch.watching.Go(func() {
 		panicguard.RunPrefetch(func() {
 			for ctxtime.Sleep(ctx, max(minWatchInterval, time.Since(startedAt)/watchCountPerDoubling)) && !watch.isAccepted.Load() {
@@ -52,7 +50,7 @@ func (c *queuedCall) watchAttempt(ctx context.Context) (context.Context, *attemp
 					watch.cancelUnlessAccepted(errAttemptLost)
 				case isPreemptible && !schedule.isDue(time.Now(), c.countPrecedingLeases(state)):
 					watch.cancelUnlessAccepted(errAttemptPreempted)
-				case slices.ContainsFunc(state.RefLeases, isOwn): // Every other lease follows it, also once it has expired.
+				case c.holdsLease(state): // Every other lease follows it, also once it has expired.
 					isPreemptible = false
 				}
 			}

@@ -154,11 +154,7 @@ func (q *queue) deleteRequests(ctx context.Context, requests ...*repostate.Merge
 
 // deleteKeys outlasts ctx, because an abandoned request or notice would delay other calls. Collection deletes what it leaves.
 func deleteKeys(ctx context.Context, store objstore.Store, storeKeys ...string) {
-	deletionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	deletionContext, cancel := delayCancellation(ctx, canceledDeletionTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		ctxtime.Sleep(deletionContext, canceledDeletionTimeout)
-		cancel()
-	})()
 	_ = store.Delete(deletionContext, storeKeys...)
 }

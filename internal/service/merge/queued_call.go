@@ -154,7 +154,7 @@ func (c *queuedCall) runStep(ctx context.Context) error {
 func (c *queuedCall) tryBecomeBuilder(ctx context.Context) bool {
 	c.history.readLastBatch(ctx)
 	now, leaseCount := time.Now(), c.countPrecedingLeases(c.target.state)
-	c.schedule.setLeaseCount(now, leaseCount, now.Sub(c.queuedAt))
+	c.schedule.setLeases(now, leaseCount, c.lease != nil && c.holdsLease(c.target.state), now.Sub(c.queuedAt))
 	isDue, isOldest := c.schedule.isDue(now, leaseCount), c.schedule.rank == 0
 	switch {
 	case c.lease != nil:

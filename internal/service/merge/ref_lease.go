@@ -69,6 +69,11 @@ func (c *queuedCall) countPrecedingLeases(state *repostate.State) (leaseCount in
 	return leaseCount
 }
 
+// holdsLease reports whether the call, or a copy with its key, has reserved the ref in state. It may run during an attempt.
+func (c *queuedCall) holdsLease(state *repostate.State) bool {
+	return slices.ContainsFunc(state.RefLeases, func(lease repostate.RefLease) bool { return lease.Ref == c.target.refName && lease.Holder == c.own.ID })
+}
+
 // recordLoss reports that an update of refName, which may be "", has defeated the attempt that began at startedAt. From
 // the second loss to a source, the call reserves each such source too, since forced updates could defeat every attempt.
 func (c *queuedCall) recordLoss(ctx context.Context, refName string, startedAt time.Time) {
@@ -109,7 +114,7 @@ type refLease struct {
 // startLease keeps refName reserved for holder from the end of delay until stop. The push that decides holder
 // ends the lease by itself. Errors are ignored, because no answer depends on a lease.
 func (t *target) startLease(ctx context.Context, refName string, holder repostate.MergeRequestID, delay time.Duration) *refLease {
-	renewalContext, cancel := context.WithCancel(ctx)
+	renewalContext, cancel := context.WithCancel(context.WithoutCancel(ctx)) // An attempt may outlast its call.
 	// A canceled write can still apply, and would reserve the ref after its release.
 	writeContext, cancelWrites := context.WithCancel(context.WithoutCancel(ctx))
 	untilLoss, markContested := context.WithCancel(renewalContext)

@@ -27,11 +27,13 @@ const (
 type buildSchedule struct {
 	// rank is the number of older pending requests. A call with rank 0 builds before it has a lease, and any other after.
 	rank int
-	// startedAt is the time of the call's last ranking, of the first preceding lease, or of the last end of one.
+	// startedAt is the time of the call's last ranking, of the first preceding lease, or of the end of the last one.
 	startedAt time.Time
 	// delay applies while no lease precedes the call's, and baseDelay is the base of the backoff otherwise.
 	delay, baseDelay time.Duration
 	leaseCount       int
+	// holdsLease makes the call due at once if no lease precedes its own, because every other call then waits for it.
+	holdsLease bool
 }
 
 // newBuildSchedule returns the schedule of the request with id. extraDelay postpones the first attempt, and then the lease for it.
@@ -46,21 +48,21 @@ func newBuildSchedule(now time.Time, id repostate.MergeRequestID, rank int, extr
 	return buildSchedule{rank: rank, startedAt: now, delay: delay, baseDelay: max(delay, takeoverDelay)}
 }
 
-// setLeaseCount records the number of leases that precede the call's. If one has ended without a batch, its call has probably timed
-// out, and the other old calls are about to. The newest call, which has the lowest callAge, then takes over first.
-func (s *buildSchedule) setLeaseCount(now time.Time, leaseCount int, callAge time.Duration) {
-	if leaseCount < s.leaseCount {
+// setLeases records the number of leases that precede the call's, and whether the log has that of the call. If the last one has ended without
+// a batch, the old calls are probably about to time out, so the one with the lowest callAge takes over first. The end of any other lease postpones nothing.
+func (s *buildSchedule) setLeases(now time.Time, leaseCount int, holdsLease bool, callAge time.Duration) {
+	if s.leaseCount > 0 && leaseCount == 0 {
 		s.startedAt, s.delay = now, min(s.delay, callAge)
 	} else if s.leaseCount == 0 && leaseCount > 0 {
 		s.startedAt = now
 	}
-	s.leaseCount = leaseCount
+	s.leaseCount, s.holdsLease = leaseCount, holdsLease
 }
 
 // isDue reports whether the call may build while leaseCount leases precede its own.
 func (s buildSchedule) isDue(now time.Time, leaseCount int) bool {
 	if leaseCount == 0 {
-		return now.Sub(s.startedAt) >= s.delay
+		return s.holdsLease || now.Sub(s.startedAt) >= s.delay
 	}
 	return now.Sub(s.startedAt) >= time.Duration(float64(s.baseDelay)*math.Pow(backoffFactor, float64(min(leaseCount, maxBackoffExponent))))
 }

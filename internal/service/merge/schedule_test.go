@@ -28,3 +28,13 @@ func TestScheduleBacksOffForEachPrecedingLease(t *testing.T) {
 		assert.True(t, schedule.isDue(startedAt.Add(test.expectedDelay), test.leaseCount), test)
 	}
 }
+
+func TestEndOfALeaseDoesNotPostponeTheHolderOfAnother(t *testing.T) {
+	startedAt := time.Now()
+	schedule := newBuildSchedule(startedAt, repostate.MergeRequestID{}, 1, 0)
+	schedule.setLeases(startedAt, 3, true, time.Minute)
+	schedule.setLeases(startedAt.Add(5*time.Second), 1, true, time.Minute)
+	assert.True(t, schedule.isDue(startedAt.Add(6*time.Second), 1))
+	schedule.setLeases(startedAt.Add(5*time.Second), 0, true, time.Minute)
+	assert.True(t, schedule.isDue(startedAt.Add(5*time.Second), 0), "the holder of the first lease")
+}
