@@ -9,7 +9,7 @@ The runs below use `--clones 300 --clone-window 3s`, which is the same load whil
 |---|---|---|---|
 | 0.4.0 | 350, 329, 322 | 481, 458, 447 | |
 | 0.5.0; the host withheld CPU time from its first run | 2,450, 397, 401 | 3,490, 661, 631 | |
-| `6fbc45b3` | about 450 | 623-754 in an earlier series | 1,287, 1,138, 639 |
+| `6fbc45b3` | not recorded | 623-754 in an earlier series | 1,287, 1,138, 639 |
 | **With the changes below** | 386, 351, 350 | **555, 487, 481** | 0, 0, 0 |
 
 So the regression precedes 0.5.0. The traces show its cause. From 250 to 500 ms, no slot is paced yet, and each instance sends 50 reads for 3 slots: 20,000 a second in all. That uses up the prefix's allowance at about 550 ms.
@@ -46,7 +46,7 @@ Two changes of the pacing were faster in this workload, and were rejected for th
 
 ## What remains
 
-The median run misses 470 ms by 17. Paced slots are 135-145 ms apart, and a push waits 70 ms for the listing and 60-75 for the slot. The machine is two thirds busy. A combiner does not know how many instances read its slots, so 100 get the interval that 200 need.
+The median run misses 470 ms by 17, and [that of the full command](time-table.md#with-fewer-syncs-at-the-onset) by 19. [A patch](large-bursts.patch) to `fcc9a821` has the rejected options. Paced slots are 135-145 ms apart, and a push waits 70 ms for the listing and 60-75 for the slot. The machine is two thirds busy. A combiner does not know how many instances read its slots, so 100 get the interval that 200 need.
 
 **On 1,000 instances,** the same burst with the quota has a p50 of 3.4 s and a p99 of 11 s in `commitload`, and 24 of its 39 reads per push are throttled. A prototype in which an overloaded combiner paces its slots 330 ms apart had 1.3 and 7.6 s.
 It was not kept: its signal is any throttled or stalled read of the process, so random throttling would double the latency of every busy repository. It needs a signal of the log's own, and followers whose timeouts allow for that interval.

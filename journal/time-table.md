@@ -279,6 +279,88 @@ The next workloads ran concurrently, each pinned to its own cores. `import` foll
 The main job misses its aim of 360 ms in every run of both commits, and MinIO its 600 ms. Ten times the burst exceeds the 470 ms of 0.4.0 on both, and is slower with `8ffe414a` on each seed.
 CPU time has a resolution of 10 ms, so the ratios of `clone` are coarse. `noisy`, `cost`, the large repository and `history` at its default size were not run.
 
+## With fewer syncs at the onset
+
+`d0fac8a0` has [the changes for large bursts](large-bursts.md), and [the combiner's own baseline](baseline-listing.md#the-combiners-own-listings). These runs add three copies of the read-back of a claim.
+They are all the runs of one series on 32 quiet cores, with tmpfs and seeds 1-3. R was 56-58, and no operation failed. The earlier figures are of another series.
+
+| Workload | Push p50 | Push p99 | Before | Aim | GETs |
+|---|---|---|---|--:|---|
+| `burst-clones` | 255, 259, 258 | **374, 373, 365** | 372-461 | 360 | 27,700 |
+| The same on MinIO | 339, 330, 322 | **666, 588, 608** | 639-742 | 600 | 38,000-38,900 |
+| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` | 370, 365, 360 | **498, 483, 489** | 623-754 | 470 | 30,100-30,600 |
+| `busy --throttle-bucket --shape small` | 361, 351, 343 | **543, 534, 519** | 519-540 | 500 | With LISTs, 27.8-28.9 per push; the aim is 22 |
+
+An earlier series with 600 clones in 3 s took 430, 372 and 392 on the embedded store, against 394, 363 and 385 before the changes. So the main job's gain is within the spread.
+The next tables pool 900 pushes. The limit is 177 and 272, so the p99 is 1.36 times the limit on the embedded store.
+
+| Embedded store | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 3 | 11 | 0 | 1,344 | 1,870 | 1,989 |
+| 401 | 1 | 2 | 5 | 10 | 1 | 1,344 | 1,872 | 1,990 |
+| Advertisement | 74 | 88 | 133 | 151 | **114** | 1,417 | 1,954 | 2,066 |
+| Validation | 3 | 81 | 92 | 117 | **81** | 1,419 | 1,957 | 2,070 |
+| Upload | 29 | 40 | 43 | 45 | 31 | 1,448 | 1,979 | 2,099 |
+| Discovery | 37 | 56 | 95 | 119 | 54 | 1,489 | 2,030 | 2,130 |
+| Upload read | 0 | 0 | 0 | 0 | 0 | 1,489 | 2,030 | 2,130 |
+| Slot wait | 27 | 58 | 85 | 98 | 32 | 1,512 | 2,044 | 2,163 |
+| Slot write | 24 | 34 | 41 | 41 | 24 | 1,535 | 2,077 | 2,184 |
+| Verdict | 40 | 61 | 91 | 115 | 50 | 1,579 | 2,136 | 2,248 |
+| Confirmation | 1 | 5 | 52 | 76 | 5 | 1,583 | 2,137 | 2,258 |
+| **Push** | 257 | 327 | 373 | 432 | 393 | 1,583 | 2,137 | 2,258 |
+
+| MinIO | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Generator | 0 | 1 | 3 | 6 | 1 | 1,356 | 1,875 | 1,989 |
+| 401 | 1 | 2 | 4 | 8 | 1 | 1,357 | 1,875 | 1,990 |
+| Advertisement | 81 | 138 | 187 | 214 | 125 | 1,436 | 1,952 | 2,069 |
+| Validation | 3 | 85 | 105 | 137 | 62 | 1,443 | 1,956 | 2,072 |
+| Upload | 30 | 41 | 56 | 73 | 29 | 1,466 | 1,984 | 2,109 |
+| Discovery | 71 | 109 | 176 | 239 | **162** | 1,545 | 2,061 | 2,163 |
+| Upload read | 0 | 2 | 84 | 92 | 60 | 1,545 | 2,061 | 2,163 |
+| Slot wait | 26 | 84 | 118 | 160 | **96** | 1,597 | 2,079 | 2,200 |
+| Slot write | 27 | 43 | 92 | 92 | 24 | 1,626 | 2,112 | 2,235 |
+| Verdict | 56 | 93 | 122 | 210 | 97 | 1,676 | 2,190 | 2,334 |
+| Confirmation | 1 | 4 | 33 | 67 | 2 | 1,676 | 2,192 | 2,337 |
+| **Push** | 330 | 502 | 628 | 697 | 659 | 1,676 | 2,192 | 2,337 |
+
+| Share of the latency, % | Embedded: fastest 90% | Slowest 1% | MinIO: fastest 90% | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Computing | 0.9 | 0.9 | 0.7 | 0.5 |
+| Sending | 1.3 | 1.0 | 1.1 | 0.5 |
+| Two PUTs inside the store, with its disk | 1.2 | 0.8 | 2.3 | 0.7 |
+| Waiting for the advertisement's sync | 28.1 | 28.4 | 25.3 | 18.6 |
+| ...the state and the bases for validation | 3.7 | 19.5 | 3.9 | 8.8 |
+| ...two PUTs in transit | 20.4 | 13.2 | 16.0 | 7.3 |
+| ...the combiner's listing | 15.3 | 13.7 | 21.8 | 24.6 |
+| ...the combiner's read of the upload | 0.0 | 0.0 | 0.7 | 9.2 |
+| ...the previous slot | 11.5 | 8.2 | 9.5 | 14.5 |
+| ...the read of the verdict | 16.0 | 12.7 | 17.6 | 14.7 |
+| ...the confirmation | 1.3 | 1.3 | 0.8 | 0.3 |
+| ...the generator, capacity, or the start of the upload | 0.3 | 0.2 | 0.3 | 0.2 |
+
+Until 90%, the machine was 58% idle with the embedded store, and 39% with MinIO. The long tail is 121 and 145 ms, of which the arrivals explain 115-120.
+
+- **Embedded store.** No push waited for a read of its upload. Eight of the slowest nine lost most on a cold instance, and their advertisements took half a round more than the median: in the model, the listing names a slot that the tail lacks.
+- **MinIO.** Seven of the slowest nine waited for others. In three shorter runs, the claim was sent at 170 ms and the next slot at 521-547, after its read-back. The first pushes cannot end before about 590 ms unless that defense is shortened.
+
+These options for the main job ran in `burstmodel`, over 14-16 seeds, whose mean p99 has a standard error of about 4 ms. [A patch](large-bursts.patch) to `fcc9a821` has them and those for large bursts, selected by `PACKLOG_XP`.
+
+| Option | Mean p99, from 357 | Price | Kept |
+|---|--:|---|---|
+| The combiner's own baseline | 350 | | Yes |
+| Three copies of each slot write at the onset | 348; 347 with that baseline; real runs 388, 382, 374 | 35 PUTs | No |
+| Two copies of a cold instance's upload | 352 | 46 PUTs | No |
+| 12 listings in flight, not 6 | 354 | 50 LISTs | No |
+| A cold follower probes every R/8 | 355 | 400 GETs | No |
+| An onset of 40 slots; no reads of the two upper hints | 357; 362 | | No |
+| The baseline and three copies, with early probes after the tail and copies of the first slots' reads | 344 | 35 PUTs, 120 GETs | No |
+
+In `commitload` with MinIO's profile, three copies of a claim's read-back lowered the mean p99 from 553 to 542 ms, and were kept. Real runs do not show that gain. Probes every R/2 after a claim gave 548.
+
+**Not improved.** `busy` is unchanged, for [the reasons found before](reads-at-the-quota.md). A cold push still sends [four reads of hints](congested-links.md#the-reads-of-absent-hints): one run of `wake --seed 1` cost $53.12 per million, against $52.16 for 0.5.0.
+The peak's reads with the profile `generic` were not measured again, and no change aimed at them.
+
 ## On 47 machines
 
 These runs of 0.5.0 preceded `--breakdown`. Their phases come from the instances' logs, and the machines' use from `/proc`. Each row is one run, with the profile `aws` unless it names another, and with `--clone-generators 7`.
