@@ -33,6 +33,10 @@ The quota is a cliff, so no bisection was made: any of the reads that 0.5.0 adde
 | The last slot is read only after a probe that finds none, also on an unpaced log | 407 | 4,700 | No |
 | **The kept rows, and a third overlapping sync starts 1 R after the second** | 418 | **3,340** | Yes |
 
+**That last rule first applied at all times.** At 200 pushes a second on 40 nodes, it raised the model's p99 from 312 to 334 ms, and a depth-1 clone's median from 202 to 236.
+Syncs 1 R apart after large slots instead were as good in the model, but real runs took 573, 575 and 602 ms: the first slots are late there, so cold instances need the rule before they have seen one.
+It now applies for 12 R after an instance was cold, and while the log has about 450 pushes a second or more. Both hold throughout this workload. The real figures are those of the unconditional rule.
+
 A paced log now also has its two syncs per slot again 8 R after the last throttled probe. No run above was throttled, so that gain was not measured.
 
 Two changes of the pacing were faster in this workload, and were rejected for the larger ones. The model is `commitload`, with 200 instances and the profile `aws`.

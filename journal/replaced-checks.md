@@ -330,7 +330,7 @@ The check of two renames no longer fails if one holder is named twice, which hid
 
 | Check | Change | Reason |
 |---|---|---|
-| `TestReadersOfAThrottledLogShareRoundsAndAPushDoesNotWait` | Replaced by `TestOverlapAndRepeatedThrottlingSpaceTheSyncsOfAnUnpacedLog` and `TestPacedLogGetsTwoFreshSyncsPerSlotAtAnyRequestRate`, which also check freshness | [A push now waits too](syncs-per-slot.md), for 2 R at most |
+| `TestReadersOfAThrottledLogShareRoundsAndAPushDoesNotWait` | Replaced by `TestRepeatedThrottlingSpacesTheSyncsOfAnUnpacedLog` and `TestPacedLogGetsTwoFreshSyncsPerSlotAtAnyRequestRate`, which also check freshness | [A push now waits too](syncs-per-slot.md), for 2 R at most |
 | `end_of_onset.txt` | The slot numbers are 8 lower | The onset has 24 slots |
 | The mutation `invariant 5 read joins a probe in flight` | The call has one argument fewer | `canDeferSync` is gone |
 | Every case of `commitload` | A push also lists its [baseline](baseline-listing.md). No limit changed. | The server does that |

@@ -291,7 +291,7 @@ They are all the runs of one series on 32 quiet cores, with tmpfs and seeds 1-3.
 | `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` | 370, 365, 360 | **498, 483, 489** | 623-754 | 470 | 30,100-30,600 |
 | `busy --throttle-bucket --shape small` | 361, 351, 343 | **543, 534, 519** | 519-540 | 500 | With LISTs, 27.8-28.9 per push; the aim is 22 |
 
-An earlier series with 600 clones in 3 s took 430, 372 and 392 on the embedded store, against 394, 363 and 385 before the changes. So the main job's gain is within the spread.
+Two other series with 600 clones in 3 s took 430, 372 and 392, and 395, 385 and 363, on the embedded store, against 394, 363 and 385 before the changes. So the main job's gain is within the spread.
 The next tables pool 900 pushes. The limit is 177 and 272, so the p99 is 1.36 times the limit on the embedded store.
 
 | Embedded store | p50 | p90 | p99 | Max | Mean of the slowest 1% | Half | 90% | All |

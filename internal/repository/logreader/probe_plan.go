@@ -32,6 +32,14 @@ const (
 	roundsPerPacedSlot                                               = 2
 )
 
+// At the onset of a large burst no slot states an interval yet. While minOverlappingRoundCount syncs are in flight, the next
+// starts overlappingRoundInterval after the newest, if the Reader was just cold or the log has minCrowdedDecisionCount. See journal/large-bursts.md.
+const (
+	minOverlappingRoundCount                       = 2
+	minCrowdedDecisionCount                        = 100
+	overlappingRoundInterval logruntime.RoundTrips = 1
+)
+
 // isOverdue reports whether slot exists, or should by the recent rate.
 func (a *Activity) isOverdue(slot uint64) bool {
 	current, _ := a.applied.watchPosition()
@@ -90,9 +98,13 @@ func (a *Activity) LimitsSyncs() bool { return a.isRateLimited() && a.IsBusy() }
 
 // getRoundInterval returns the least time between two syncs. Each needs a read that finds no slot, so with
 // one for each request a busy log would exceed the rate of its prefix. See journal/syncs-per-slot.md.
-func (a *Activity) getRoundInterval() time.Duration {
+func (a *Activity) getRoundInterval(runningRoundCount int) time.Duration {
 	current, _ := a.applied.watchPosition()
 	interval := a.runtime.ToDuration(minRoundInterval)
+	wasCold := current.State.Slot == 0 || a.runtime.GetAge(current.LoadedAt) < logruntime.MaxProbeAge
+	if runningRoundCount >= minOverlappingRoundCount && (wasCold || current.decisionCount >= minCrowdedDecisionCount) {
+		interval = a.runtime.ToDuration(overlappingRoundInterval)
+	}
 	if !a.isBusy(current) {
 		return interval
 	}

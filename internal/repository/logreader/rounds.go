@@ -14,10 +14,6 @@ import (
 const (
 	// maxConcurrentRounds and Activity.getRoundInterval bound the requests of one Reader, however many callers sync.
 	maxConcurrentRounds = 8
-	// While minOverlappingRoundCount rounds are in flight, the next starts overlappingRoundInterval after the
-	// newest. At the onset of a burst, no slot states an interval yet. See journal/large-bursts.md.
-	minOverlappingRoundCount                       = 2
-	overlappingRoundInterval logruntime.RoundTrips = 1
 	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
 	backgroundSyncInterval logruntime.RoundTrips = 0.5
 )
@@ -36,7 +32,7 @@ type roundScheduler struct {
 	// findHead is the work of one round.
 	findHead func(context.Context) error
 	// getInterval returns the least time between the starts of two rounds.
-	getInterval func() time.Duration
+	getInterval func(runningRoundCount int) time.Duration
 	// permits bounds the rounds in flight.
 	permits chan struct{}
 	// completedRoundNumber is the highest number of a round that succeeded.
@@ -67,19 +63,11 @@ func (s *roundScheduler) joinRoundAfter(roundCount uint64) *syncRound {
 		round, lastStartAt := &syncRound{done: make(chan struct{})}, s.lastStartAt
 		s.next = round
 		s.runtime.StartTask(func(ctx context.Context) {
-			ctxtime.SleepUntil(ctx, lastStartAt.Add(s.getNextRoundDelay()))
+			ctxtime.SleepUntil(ctx, lastStartAt.Add(s.getInterval(len(s.permits))))
 			s.runRound(ctx, round)
 		})
 	}
 	return s.next
-}
-
-// getNextRoundDelay returns the time from the start of the newest round to that of the next.
-func (s *roundScheduler) getNextRoundDelay() time.Duration {
-	if len(s.permits) < minOverlappingRoundCount {
-		return s.getInterval()
-	}
-	return max(s.getInterval(), s.runtime.ToDuration(overlappingRoundInterval))
 }
 
 // isSyncDue reports whether no round has started within backgroundSyncInterval.

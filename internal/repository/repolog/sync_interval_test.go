@@ -61,7 +61,23 @@ func TestPacedLogGetsTwoFreshSyncsPerSlotAtAnyRequestRate(t *testing.T) {
 	}
 }
 
-func TestOverlapAndRepeatedThrottlingSpaceTheSyncsOfAnUnpacedLog(t *testing.T) {
+func TestOverlappingSyncsAreSpacedOnlyWhileTheReaderWasJustCold(t *testing.T) {
+	countRequests := func(slotCount int) (requestCount int) {
+		synctest.Test(t, func(t *testing.T) {
+			memory := objstore.NewMemory()
+			log, recorder := openRecordedLog(t, objstore.WithProfile(memory, objstore.AWSProfile))
+			syncBesideCombiner(t, memory, log, false, slotCount, 10*time.Millisecond)
+			requestCount = len(recorder.GetStats().Requests)
+		})
+		return requestCount
+	}
+	const coldSlotCount, warmSlotCount = 3, 30
+	coldCount := countRequests(coldSlotCount)
+	assert.Less(t, coldCount, 35*coldSlotCount)
+	assert.Greater(t, countRequests(coldSlotCount+warmSlotCount)-coldCount, 45*warmSlotCount)
+}
+
+func TestRepeatedThrottlingSpacesTheSyncsOfAnUnpacedLog(t *testing.T) {
 	const slotCount = 40
 	countRequests := func(throttledCount int64) (requestCount int) {
 		synctest.Test(t, func(t *testing.T) {
@@ -78,6 +94,5 @@ func TestOverlapAndRepeatedThrottlingSpaceTheSyncsOfAnUnpacedLog(t *testing.T) {
 		})
 		return requestCount
 	}
-	assert.Less(t, countRequests(0), 30*slotCount, "a sync every round trip")
-	assert.Less(t, countRequests(2), 8*slotCount, "a sync every other round trip")
+	assert.Less(t, 4*countRequests(2), countRequests(0))
 }
