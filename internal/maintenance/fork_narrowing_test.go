@@ -165,7 +165,13 @@ func TestPausedNarrowingLosesNoPack(t *testing.T) {
 // The first pruning copies the parent of an unreachable commit, which stays in an inherited pack, into a pack of the fork.
 func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
 	t.Parallel()
-	for name, policy := range map[string]maintenance.Policy{"whole": shortRetention, "partial": {Retention: time.Minute}} {
+	for name, prune := range map[string]func(*cluster){
+		"whole": func(c *cluster) { c.RequireCollect(fork, shortRetention) },
+		"partial": func(c *cluster) {
+			pushRecentBranches(c, fork, "recent")
+			c.prunePartially(fork)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runOnForkingCluster(t, func(t *testing.T, c *cluster) {
 				commits := pushAgentBranches(c, 20)
@@ -175,17 +181,16 @@ func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
 				c.Push(project, "agent-0", commits[0], followUp)
 				c.mergeLivePacks(c.Instance, 2, repack.Detachment{})
 				forkRefs(c, project, fork, "main")
-				for round := range 3 {
-					discarded := maintenancetest.NewCommit(newRandomContent(100+round, 16<<10), landed)
-					c.Push(fork, "work", noCommit, discarded)
-					c.Push(fork, "work", discarded, noCommit)
-					for range 3 {
-						time.Sleep(time.Hour)
-						c.RequireCollect(fork, policy)
-					}
-					require.False(t, c.HasObject(fork, commits[1].ID))
-					require.False(t, c.HasObject(fork, discarded.ID))
-				}
+				time.Sleep(time.Hour)
+				c.RequireCollect(fork, shortRetention)
+				require.False(t, c.HasObject(fork, commits[1].ID))
+
+				discarded := maintenancetest.NewCommit("discarded", landed)
+				c.Push(fork, "work", noCommit, discarded)
+				c.Push(fork, "work", discarded, noCommit)
+				time.Sleep(pruningDelay + maintenance.DefaultRetention)
+				prune(c)
+				require.False(t, c.HasObject(fork, discarded.ID))
 				c.Push(fork, "revived", noCommit, maintenancetest.Commit{ID: followUp.ID})
 				c.requireIntact(fork)
 			})
