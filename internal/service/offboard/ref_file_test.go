@@ -2,11 +2,11 @@ package offboard_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -50,15 +50,13 @@ func TestErasureRemovesTheRefFileOfAnAbandonedFork(t *testing.T) {
 func TestSweepsDeleteTheRefFileOfAnAbandonedFork(t *testing.T) {
 	runWithRepository(t, func(t *testing.T, store objstore.Store, server *maintenancetest.Instance) {
 		abandonForkAfterItsRefFile(t, store, "initech/fork")
-		var failures error
 		for range 4 {
 			time.Sleep(3 * time.Hour)
 			_, err := server.CollectActive(t.Context(), maintenance.Policy{Grace: time.Hour, Retention: time.Hour}, maintenance.Observer{
-				OnReport: func(_ maintenance.Report, err error) { failures = errors.Join(failures, err) },
+				OnReport: func(_ maintenance.Report, err error) { assert.NoError(t, err) },
 			})
 			require.NoError(t, err)
 		}
-		require.NoError(t, failures)
 		require.Empty(t, maintenancetest.ListKeys(t, store, keys.GetPrefix(keys.PacksRoot, "initech/fork")))
 	})
 }
