@@ -53,6 +53,12 @@ One instance thus works for two thirds of the time, and the outputs and small pa
 
 Collection deleted the keys of a claim after the grace period, although each covers up to 40 s. With a shorter grace period two instances pruned at once, and one's work was rejected. The keys now stay for at least 40 s.
 
+## A damaged input stopped every partial pruning
+
+A user replaces a damaged blob by pushing it again, so its intact copy is in a recent pack. The segment that should have taken the blob read only the packs of the walk, which omit most recent ones.
+Each sweep failed on that until the copy had aged by a retention period. A corrupt pointer failed even earlier, in the choice of the outputs. No object was lost.
+A segment now repeats its build on all live packs after damage, and an unreadable pointer leaves all kept objects to segments. A damaged index of an input still needs `gc NAME`.
+
 ## Code that partial pruning has not replaced
 
 `gc NAME`, purges and the sweeps of small repositories still survey every pack.
@@ -72,4 +78,5 @@ Collection deleted the keys of a claim after the grace period, although each cov
 - Each batch looks up its dropped objects in all recent packs, reads the lists of the old packs that it leaves to later batches, and walks the history of the default branch.
 - A run holds the ref values of the whole retention period in memory: 300 million.
 
+`TestReadsOfABatchDoNotGrowWithTheExpiredPacks` is expected to fail: the first batch makes 22 reads of packs among 16 expired ones, and 166 among 160.
 That needs reference lists per cohort, and a join by ranges of IDs on several instances.

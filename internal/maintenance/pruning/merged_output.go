@@ -31,7 +31,9 @@ func (p *Pruner) stageMergedPacks(ctx context.Context, state *repostate.State, p
 	if err == nil {
 		subsets, err = p.readInputSubsets(ctx, state, plan.inputs, keptIDs)
 	}
-	if err != nil {
+	if odb.NeedsOtherPack(err) { // As in tryStageGroup.
+		return nil, plan.keptObjects, nil
+	} else if err != nil {
 		return nil, nil, job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
 	}
 	groups := cutSubsetGroups(slices.DeleteFunc(subsets, func(subset inputSubset) bool { return !isSource(subset.input) }), p.queues.MaxSize)

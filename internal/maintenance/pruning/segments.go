@@ -2,6 +2,7 @@ package pruning
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,7 +48,7 @@ func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, oper
 				return output, err
 			}
 		}
-		return repack.OptimizeObjects(ctx, p.Repository.OpenObjects(state), ids, options)
+		return p.optimizeObjects(ctx, state, ids, options)
 	})
 	if err != nil {
 		return repolog.Result{}, job.ClassifyReadError(ctx, p.Repository, state, state.Packs, err)
@@ -55,6 +56,20 @@ func (p *Pruner) submitObjects(ctx context.Context, state *repostate.State, oper
 	defer output.Close()
 	p.Counters.WrittenBytes.Add(output.Pack.Size)
 	return p.SubmitDurable(ctx, p.Repository, operation, output, slices.ContainsFunc(p.DueMarkers, p.IsMarkerDue))
+}
+
+// optimizeObjects builds a segment of ids from the packs of state. In a partial pruning, state omits
+// recent packs, which may hold the only intact copy of an object. So after damage it reads all live packs.
+func (p *Pruner) optimizeObjects(ctx context.Context, state *repostate.State, ids []object.ID, options repack.Options) (*repack.Result, error) {
+	output, buildErr := repack.OptimizeObjects(ctx, p.Repository.OpenObjects(state), ids, options)
+	if _, isUnreadable := odb.FindUnreadablePack(buildErr); !isUnreadable {
+		return output, buildErr
+	}
+	current, err := p.Repository.ReadExpandedState(ctx)
+	if err != nil || job.AreLive(current.Packs, state.Packs) {
+		return nil, errors.Join(buildErr, err)
+	}
+	return repack.OptimizeObjects(ctx, p.Repository.OpenObjects(current), ids, options)
 }
 
 // RewriteAsSegments replaces inputs, which may be of any size, with segments of the repository's own that hold all their objects.
