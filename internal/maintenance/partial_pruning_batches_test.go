@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
@@ -98,4 +99,26 @@ func TestLaterBatchKeepsWhatTheChangesSinceTheFirstOneNeed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadsOfABatchDoNotGrowWithTheExpiredPacks(t *testing.T) {
+	t.Parallel()
+	countFirstBatchReads := func(batchCount int) (readCount int) {
+		runOnCluster(t, func(_ *testing.T, c *cluster) {
+			prepareBatches(c, batchCount)
+			pushRecentBranches(c, project, "recent")
+
+			for _, request := range c.crashBeforeCondemn().Recorder.GetStats().Requests {
+				if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, keys.UploadsRoot) {
+					readCount++
+				}
+			}
+		})
+		return readCount
+	}
+	var violation error
+	if smallCount, largeCount := countFirstBatchReads(1), countFirstBatchReads(10); largeCount > 2*smallCount {
+		violation = fmt.Errorf("a batch makes %d reads of packs among ten times the expired packs, and otherwise %d", largeCount, smallCount)
+	}
+	knownbug.ExpectFailure(t, violation, "reads of packs among ten times the expired packs")
 }

@@ -15,17 +15,23 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/buildqueue"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/odb/attachment"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // randomBranches pushes, rewinds and deletes branches whose commits build on each other's.
 type randomBranches struct {
 	*cluster
+	name   reponame.Name
 	random *rand.Rand
 	tips   map[string]maintenancetest.Commit
 	// commits holds every commit that was pushed, and discardTimes when a ref last lost each, by its index.
 	commits      []maintenancetest.Commit
 	discardTimes map[int]time.Time
+}
+
+func newRandomBranches(c *cluster, random *rand.Rand) *randomBranches {
+	return &randomBranches{c, project, random, map[string]maintenancetest.Commit{"main": baseCommit}, []maintenancetest.Commit{baseCommit}, map[int]time.Time{}}
 }
 
 // changeBranch may build on a commit that has been pruned, which rejects the push.
@@ -46,7 +52,7 @@ func (r *randomBranches) changeBranch() {
 	case branch == "main" || old.ID.IsZero():
 		return
 	}
-	if result, err := r.TryPush(r.t.Context(), project, branch, old, next); err != nil || !result.Verdict.IsAccepted() {
+	if result, err := r.TryPush(r.t.Context(), r.name, branch, old, next); err != nil || !result.Verdict.IsAccepted() {
 		return
 	}
 	if index := slices.IndexFunc(r.commits, func(commit maintenancetest.Commit) bool { return commit.ID == old.ID }); index >= 0 {
@@ -61,10 +67,10 @@ func (r *randomBranches) changeBranch() {
 func (r *randomBranches) requireRetainedValues() {
 	for _, index := range slices.Sorted(maps.Keys(r.discardTimes)) {
 		if time.Since(r.discardTimes[index]) < maintenance.DefaultRetention-time.Minute {
-			require.True(r.t, r.HasObject(project, r.commits[index].ID), "commit %d", index)
+			require.True(r.t, r.HasObject(r.name, r.commits[index].ID), "commit %d", index)
 		}
 	}
-	r.requireIntact(project)
+	r.requireIntact(r.name)
 }
 
 func TestSweepsPruneRandomHistoriesPartially(t *testing.T) {
@@ -74,7 +80,7 @@ func TestSweepsPruneRandomHistoriesPartially(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			runOnCluster(t, func(t *testing.T, c *cluster) {
-				r := randomBranches{c, rand.New(rand.NewPCG(seed, 0)), map[string]maintenancetest.Commit{"main": baseCommit}, []maintenancetest.Commit{baseCommit}, map[int]time.Time{}}
+				r := newRandomBranches(c, rand.New(rand.NewPCG(seed, 0)))
 				segmentLimit := int64(backlogSegmentLimit << (seed % 2))
 				sweeper := maintenance.New(maintenance.Options{Store: c.Recorder, OpenRepository: c.Open, ThreadCount: 1, MemoryLimit: buildqueue.GetMemoryLimit(segmentLimit)})
 				defer sweeper.Close()

@@ -154,8 +154,8 @@ func TestPartialPruningRebuildsAnUnusableReferenceList(t *testing.T) {
 	}
 }
 
-// crashBeforeCondemn ends a pruning when it has stored its lists.
-func (c *cluster) crashBeforeCondemn() {
+// crashBeforeCondemn ends a pruning when it has stored its lists, and returns its stopped instance.
+func (c *cluster) crashBeforeCondemn() *maintenancetest.Instance {
 	crashed := c.startInstance()
 	pause := crashed.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.PurgesRoot) })
 	var err error
@@ -168,6 +168,7 @@ func (c *cluster) crashBeforeCondemn() {
 	running.cancel()
 	<-running.done
 	crashed.Stop()
+	return crashed
 }
 
 func TestListsOutlastTheRetentionPeriodButNoPurge(t *testing.T) {
