@@ -72,23 +72,36 @@ func TestEvictedCopyIsNotReadFromItsReplacedPack(t *testing.T) {
 
 func TestResponseContinuesInTheLivePacksAfterItsCachedCopiesAreLost(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b, base, tip, uploads := cacheReplacedUploads(t, packreader.MaxBufferedEntryBytes+1) // The writer does not read such an entry ahead.
-		writer := faultInjectingWriter{minSize: 1 << 20, injectFault: func() {
-			b.follower.repo.DiscardCachedPacks(uploads)
-			for _, upload := range uploads {
-				require.NoError(t, b.store.Delete(t.Context(), upload.Key))
-			}
-			b.follower.packReads.Reset()
-		}}
-		request := encodeFetch(object.SHA1, fmt.Sprintf("thin-pack\nofs-delta\nwant %s\nhave %s\n", tip.ID, base.ID))
+	for name, prepare := range map[string]func(*busyRepository){
+		"quiet repository": func(*busyRepository) {},
+		"warm index that lacks the uploads": func(b *busyRepository) {
+			b.submit(repostate.Operation{Fence: &repostate.Fence{Floor: b.readState(b.writer).Slot}})
+			b.addTreeCache()
+			b.warmIndex()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				b, base, tip, uploads := cacheReplacedUploads(t, packreader.MaxBufferedEntryBytes+1) // The writer does not read such an entry ahead.
+				prepare(b)
+				writer := faultInjectingWriter{minSize: 1 << 20, injectFault: func() {
+					b.follower.repo.DiscardCachedPacks(uploads)
+					for _, upload := range uploads {
+						require.NoError(t, b.store.Delete(t.Context(), upload.Key))
+					}
+					b.follower.packReads.Reset()
+				}}
+				request := encodeFetch(object.SHA1, fmt.Sprintf("thin-pack\nofs-delta\nwant %s\nhave %s\n", tip.ID, base.ID))
 
-		require.NoError(t, b.follower.UploadPack.ServeStateless(t.Context(), b.follower.repo, requestV2, strings.NewReader(request), &writer))
+				require.NoError(t, b.follower.UploadPack.ServeStateless(t.Context(), b.follower.repo, requestV2, strings.NewReader(request), &writer))
 
-		isUpload := repostate.NewKeySet(uploads)
-		assert.True(t, slices.ContainsFunc(b.follower.packReads.GetStats().Requests, func(read objstore.Request) bool { return isUpload[read.Key] }))
-		b.requireValidPack(decodeResponse(t, writer.output.Bytes()), tip, base)
-	})
+				isUpload := repostate.NewKeySet(uploads)
+				assert.True(t, slices.ContainsFunc(b.follower.packReads.GetStats().Requests, func(read objstore.Request) bool { return isUpload[read.Key] }))
+				b.requireValidPack(decodeResponse(t, writer.output.Bytes()), tip, base)
+			})
+		})
+	}
 }
 
 func TestCheckoutReadsNoUploadThatHoldsOnlyDeltaBases(t *testing.T) {

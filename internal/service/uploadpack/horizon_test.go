@@ -32,6 +32,13 @@ func (b *busyRepository) addMergedPack(label string, blobsPerPush int) (id objec
 	return id
 }
 
+// warmIndex adds uploads until the index of the follower is warm.
+func (b *busyRepository) warmIndex() {
+	const warmUploadCount = 512
+	b.addCopies(1, warmUploadCount)
+	require.True(b.t, b.follower.repo.Log.RecentPushes.GetUploads(b.readState(b.follower.Node)).IsWarm())
+}
+
 // measureLookup requires that the follower finds id in the view of a checkout, and returns its reads of packs.
 func (b *busyRepository) measureLookup(id object.ID) storetest.Stats {
 	state := b.readState(b.follower.Node)
@@ -47,7 +54,7 @@ func (b *busyRepository) measureLookup(id object.ID) storetest.Stats {
 func TestObjectJustOlderThanTheIndexIsFoundWithoutTheNewerMergedPacks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const filteredCount, warmUploadCount = storedpack.MaxFilteredObjects, 512
+		const filteredCount = storedpack.MaxFilteredObjects
 		b := newBusyRepository(t, manyPackCount, packReadLatency)
 		b.addTreeCache()
 		oldID := b.addMergedPack("old", filteredCount)
@@ -56,8 +63,7 @@ func TestObjectJustOlderThanTheIndexIsFoundWithoutTheNewerMergedPacks(t *testing
 			b.addMergedPack(fmt.Sprint("new-", index), filteredCount)
 		}
 		unindexedID := b.addMergedPack("unfiltered", filteredCount+1)
-		b.addCopies(1, warmUploadCount)
-		require.True(t, b.follower.repo.Log.RecentPushes.GetUploads(b.readState(b.follower.Node)).IsWarm())
+		b.warmIndex()
 		b.measureLookup(oldID) // It loads the layer and the segment.
 
 		reads := b.measureLookup(oldID)
@@ -65,5 +71,40 @@ func TestObjectJustOlderThanTheIndexIsFoundWithoutTheNewerMergedPacks(t *testing
 		assert.LessOrEqual(t, len(reads.Requests), 9)
 		assert.Equal(t, 1, reads.RoundTrips)
 		b.measureLookup(unindexedID)
+	})
+}
+
+func TestSearchFromTheHorizonReachesCoveredNewAndCondemnedPacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const unfilteredCount = storedpack.MaxFilteredObjects + 1
+		b := newBusyRepository(t, 1, packReadLatency)
+		b.addTreeCache()
+		var ids []object.ID
+		addPacks := func(label string, packCount, blobsPerPush int) {
+			for index := range packCount {
+				ids = append(ids, b.addMergedPack(fmt.Sprint(label, index), blobsPerPush))
+			}
+		}
+		addPacks("covered-", manyPackCount, 2*unfilteredCount)
+		b.updateRoutingIndex(3 * unfilteredCount)
+		addPacks("old-", 12, unfilteredCount)
+		b.submit(repostate.Operation{Fence: &repostate.Fence{Floor: b.readState(b.writer).Slot}})
+		condemnedID := b.addMergedPack("condemned", unfilteredCount)
+		state := b.readState(b.writer)
+		b.submit(repostate.Operation{ValidatedAt: state.Slot, Condemn: &repostate.Condemn{Inputs: []string{state.Packs[len(state.Packs)-1].Key}, IsPartial: true}})
+		b.warmIndex()
+		b.pushed = nil
+		addPacks("new-", 12, unfilteredCount)
+		reader := b.follower.repo.OpenHeadObjects(b.readState(b.follower.Node)).GetReader()
+		require.True(t, reader.Packs.HasWarmIndex() && reader.Packs.HasCoveredPacks())
+		require.Equal(t, reader.Packs.CountTrustedPacks()-12, reader.Packs.CountLikelyPacks(0), "the new packs follow the covered ones")
+
+		locations, err := reader.Locator.RequireAll(t.Context(), append(ids, condemnedID))
+
+		require.NoError(t, err)
+		for index, at := range locations {
+			assert.Equal(t, index == len(ids), reader.Packs.IsCondemned(at), "object %d", index)
+		}
 	})
 }
