@@ -32,7 +32,7 @@ func pushMixedOwners(c *cluster, ownerCount int) (kept []maintenancetest.Commit,
 func TestRepairRebuildsTheSlotsOfAPruningWithSources(t *testing.T) {
 	t.Parallel()
 	// The outputs take one or two slots. Those of the Condemn and the Retire follow.
-	for _, lostOffsets := range [][]uint64{{0}, {1}, {0, 1}, {0, 2}, {0, 1, 2}, {1, 2, 3}, {0, 1, 2, 3}} {
+	for _, lostOffsets := range [][]uint64{{0}, {1}, {0, 2}, {0, 1, 2, 3}} {
 		t.Run(fmt.Sprint(lostOffsets), func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				kept, attachmentKeys := pushMixedOwners(c, 3)

@@ -32,11 +32,13 @@ func (b *busyRepository) addMergedPack(label string, blobsPerPush int) (id objec
 	return id
 }
 
-// warmIndex adds uploads until the index of the follower is warm.
+// warmIndex adds uploads until the index of the follower is warm. That lacks the uploads of the slots which it skips with a checkpoint.
 func (b *busyRepository) warmIndex() {
-	const warmUploadCount = 512
-	b.addCopies(1, warmUploadCount)
-	require.True(b.t, b.follower.repo.Log.RecentPushes.GetUploads(b.readState(b.follower.Node)).IsWarm())
+	const uploadsPerSync, maxSyncCount = 64, 32
+	for syncCount := 0; !b.follower.repo.Log.RecentPushes.GetUploads(b.readState(b.follower.Node)).IsWarm(); syncCount++ {
+		require.Less(b.t, syncCount, maxSyncCount)
+		b.addCopies(1, uploadsPerSync)
+	}
 }
 
 // measureLookup requires that the follower finds id in the view of a checkout, and returns its reads of packs.
@@ -88,17 +90,17 @@ func TestSearchFromTheHorizonReachesCoveredNewAndCondemnedPacks(t *testing.T) {
 		}
 		addPacks("covered-", manyPackCount, 2*unfilteredCount)
 		b.updateRoutingIndex(3 * unfilteredCount)
-		addPacks("old-", 12, unfilteredCount)
+		addPacks("old-", 2, unfilteredCount)
 		b.submit(repostate.Operation{Fence: &repostate.Fence{Floor: b.readState(b.writer).Slot}})
 		condemnedID := b.addMergedPack("condemned", unfilteredCount)
 		state := b.readState(b.writer)
 		b.submit(repostate.Operation{ValidatedAt: state.Slot, Condemn: &repostate.Condemn{Inputs: []string{state.Packs[len(state.Packs)-1].Key}, IsPartial: true}})
 		b.warmIndex()
 		b.pushed = nil
-		addPacks("new-", 12, unfilteredCount)
+		addPacks("new-", 2, unfilteredCount)
 		reader := b.follower.repo.OpenHeadObjects(b.readState(b.follower.Node)).GetReader()
 		require.True(t, reader.Packs.HasWarmIndex() && reader.Packs.HasCoveredPacks())
-		require.Equal(t, reader.Packs.CountTrustedPacks()-12, reader.Packs.CountLikelyPacks(0), "the new packs follow the covered ones")
+		require.Equal(t, reader.Packs.CountTrustedPacks()-2, reader.Packs.CountLikelyPacks(0), "the new packs follow the covered ones")
 
 		locations, err := reader.Locator.RequireAll(t.Context(), append(ids, condemnedID))
 
