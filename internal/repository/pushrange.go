@@ -16,6 +16,9 @@ const (
 	maxRangePushCount = 64
 	// maxRangeHaveCount covers the first rounds of a negotiation, in which git sends its newest commits.
 	maxRangeHaveCount = 256
+	// minRangeMemory covers rangeContentCacheBytes, and the blocks of other packs that hold the client's trees.
+	minRangeMemory         = 4 << 20
+	rangeContentCacheBytes = 2 << 20
 )
 
 // PushRange is the recent pushes that probably lead from a client's commits to those that it wants. The index
@@ -33,6 +36,15 @@ type PushRange struct {
 // MayHold reports whether the key of id is in an upload of the range.
 func (p *PushRange) MayHold(id object.ID) bool {
 	return slices.ContainsFunc(p.pushes, func(upload *repostate.Pack) bool { return odb.MatchesFilter(upload, id) })
+}
+
+// EstimateReadMemory returns what a request should reserve to read the range through OpenPushObjects.
+func (p *PushRange) EstimateReadMemory() int64 {
+	estimate := int64(minRangeMemory)
+	for _, upload := range slices.Concat(p.pushes, p.bases, p.ancestors) {
+		estimate += readMemoryPerByte * upload.Size
+	}
+	return estimate
 }
 
 // MayBeRecentPushes reports whether FindPushRange may find wants on a later state than state. The default
@@ -106,6 +118,7 @@ func (s *rangeSearch) addPushes(key uint32) (isComplete bool) {
 // load the uploads of the range in one round, which hold the client's versions too. Unless needsBlobs, it omits their middles.
 func (r *Repository) OpenPushObjects(ctx context.Context, state *repostate.State, pushes *PushRange, needsBlobs bool) *odb.View {
 	objects := r.openPreferring(state, slices.Concat(pushes.pushes, pushes.bases, pushes.ancestors, r.listHeadPacks(state)))
+	objects.GetReader().Contents.LimitUnchargedCache(rangeContentCacheBytes)
 	objects.ReadAheadUploads(ctx, pushes.pushes, slices.Concat(pushes.bases, pushes.ancestors), needsBlobs)
 	return objects
 }

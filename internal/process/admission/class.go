@@ -21,11 +21,21 @@ const (
 	priorityCount
 )
 
+// queueRank orders the waiting leases of one repository and priority. A higher one is served first.
+type queueRank uint8
+
+const (
+	defaultRank queueRank = iota
+	expeditedRank
+	demotedRank
+	rankCount
+)
+
 // class is what a context says about its work.
 type class struct {
 	priority Priority
-	// isDemoted is set by Demote.
-	isDemoted bool
+	// rank is set by Demote and Expedite.
+	rank queueRank
 	// repository has the form NAMESPACE/NAME. It is empty for the process's own work.
 	repository string
 	// promoted is closed when work of priority High starts to wait for this work.
@@ -44,7 +54,7 @@ func getClass(ctx context.Context) class {
 // WithPriority returns a context for work of priority.
 func WithPriority(ctx context.Context, priority Priority) context.Context {
 	changed := getClass(ctx)
-	changed.priority, changed.isDemoted = priority, false
+	changed.priority, changed.rank = priority, defaultRank
 	return context.WithValue(ctx, classKey{}, changed)
 }
 
@@ -52,7 +62,15 @@ func WithPriority(ctx context.Context, priority Priority) context.Context {
 // It has priority Low, and is served before the other such work of its repository.
 func Demote(ctx context.Context) context.Context {
 	changed := getClass(ctx)
-	changed.priority, changed.isDemoted = Low, true
+	changed.priority, changed.rank = Low, demotedRank
+	return context.WithValue(ctx, classKey{}, changed)
+}
+
+// Expedite returns a context whose leases precede the other reads of its repository. The caller
+// must hold them only briefly or limit their number, because those reads could otherwise starve.
+func Expedite(ctx context.Context) context.Context {
+	changed := getClass(ctx)
+	changed.rank = expeditedRank
 	return context.WithValue(ctx, classKey{}, changed)
 }
 

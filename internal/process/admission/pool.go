@@ -78,7 +78,11 @@ type Waiter struct {
 
 // AcquireAs is Acquire of the amount 1 for waiter. It also waits while the capacity is 0.
 func (p *Pool) AcquireAs(ctx context.Context, waiter Waiter) (*Lease, error) {
-	return p.acquire(ctx, class{isDemoted: waiter.IsRetry, repository: waiter.Tenant, promoted: getPendingPromotion(ctx)}, 1)
+	owner := class{repository: waiter.Tenant, promoted: getPendingPromotion(ctx)}
+	if waiter.IsRetry {
+		owner.rank = expeditedRank
+	}
+	return p.acquire(ctx, owner, 1)
 }
 
 func (p *Pool) acquire(ctx context.Context, owner class, amount int64) (*Lease, error) {
@@ -102,7 +106,7 @@ func (p *Pool) enqueue(owner class, amount int64) (*Lease, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	lease := p.openLease(owner, amount)
-	lease.queue = lease.repository.getQueue(owner.isDemoted)
+	lease.queue = &lease.repository.queues[owner.rank]
 	if p.maxWaiting > 0 && lease.queue.Len() >= p.maxWaiting {
 		lease.repository.close()
 		return nil, NewOverloadError("the limit of %d queued requests for this repository is reached", p.maxWaiting)

@@ -25,8 +25,8 @@ type tenant struct {
 	turn uint64
 	// claimTurn is the Pool's turnCount when the namespace arrived or last got the claim.
 	claimTurn uint64
-	// A repository's leases wait in arrival order, those of demoted work first.
-	demotedQueue, defaultQueue list.List
+	// A repository's leases wait in arrival order within each queueRank.
+	queues [rankCount]list.List
 }
 
 func (t *tenant) openChild(name string, turn uint64) *tenant {
@@ -52,17 +52,10 @@ func (t *tenant) close() {
 	}
 }
 
-func (t *tenant) getQueue(isDemoted bool) *list.List {
-	if isDemoted {
-		return &t.demotedQueue
-	}
-	return &t.defaultQueue
-}
-
 // getFirstWaiter returns nil if no lease other than excluded waits.
 func (t *tenant) getFirstWaiter(excluded *Lease) *Lease {
-	for _, queue := range [...]*list.List{&t.demotedQueue, &t.defaultQueue} {
-		for element := queue.Front(); element != nil; element = element.Next() {
+	for rank := len(t.queues) - 1; rank >= 0; rank-- {
+		for element := t.queues[rank].Front(); element != nil; element = element.Next() {
 			if lease := element.Value.(*Lease); lease != excluded {
 				return lease
 			}

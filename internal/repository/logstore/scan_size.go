@@ -20,12 +20,21 @@ type ScanPlan struct {
 }
 
 // PlanScan selects at least the first of the slots firstSlot through lastSlot, which must exist. It lists them unless they are cached.
-func (h *History) PlanScan(ctx context.Context, firstSlot, lastSlot uint64) (plan ScanPlan, _ error) {
+func (h *History) PlanScan(ctx context.Context, firstSlot, lastSlot uint64) (ScanPlan, error) {
+	return h.planScan(ctx, firstSlot, lastSlot, MaxConcurrentReads)
+}
+
+// PlanRetainedScan is PlanScan for a caller that holds the content of all slots until the scan ends.
+func (h *History) PlanRetainedScan(ctx context.Context, firstSlot, lastSlot uint64) (ScanPlan, error) {
+	return h.planScan(ctx, firstSlot, lastSlot, objstore.MaxPageKeys)
+}
+
+func (h *History) planScan(ctx context.Context, firstSlot, lastSlot uint64, windowSlotCount int) (plan ScanPlan, _ error) {
 	sizes, err := h.listSlotSizes(ctx, firstSlot, min(lastSlot, firstSlot+objstore.MaxPageKeys-1))
 	windowBytes := int64(0)
 	for index, size := range sizes {
-		if windowBytes += size; index >= MaxConcurrentReads {
-			windowBytes -= sizes[index-MaxConcurrentReads]
+		if windowBytes += size; index >= windowSlotCount {
+			windowBytes -= sizes[index-windowSlotCount]
 		}
 		if index > 0 && windowBytes > maxScanWindowBytes {
 			break

@@ -15,6 +15,7 @@ import (
 // fetch is a request whose objects have been looked up, and its negotiation so far.
 type fetch struct {
 	*source
+	session   *session
 	request   *fetchRequest
 	startedAt time.Time
 	query     revwalk.Query
@@ -32,17 +33,17 @@ type fetch struct {
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
 func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
-	if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
-		return nil, err
-	}
 	// The repository of a stateful session may have been deleted, renamed or purged since the advertisement.
 	needsFreshState = needsFreshState || !s.isStateless
-	ctx = s.markSmallBulk(ctx, request)
-	opened, err := openSource(ctx, s.repo, request, s.request.AuthorizedSince, needsFreshState)
+	opened, err := s.admitFetch(ctx, request, needsFreshState || request.includesTags)
 	if err != nil {
 		return nil, err
 	}
-	fetch := &fetch{source: opened, request: request, startedAt: time.Now(), isCommon: map[object.ID]bool{}}
+	ctx = s.markSmallBulk(ctx, request)
+	if err := opened.openState(ctx, request, needsFreshState); err != nil {
+		return nil, err
+	}
+	fetch := &fetch{source: opened, session: s, request: request, startedAt: time.Now(), isCommon: map[object.ID]bool{}}
 	fetch.query.Filter, fetch.query.IsThin, fetch.query.HasHistoryLimit = request.filter, request.isThin, request.limitsHistory()
 	fetch.query.MayOmitShallow = request.mayOmitShallow()
 	if len(request.wants) >= minRememberedWantCount && !fetch.isLazy(request.wants) {
@@ -58,6 +59,9 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 		if err := opened.refreshState(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := fetch.reserveUnlessInRange(ctx); err != nil {
+		return nil, err
 	}
 	if err := fetch.resolveWants(ctx); err != nil {
 		return nil, err

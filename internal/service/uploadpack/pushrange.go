@@ -62,6 +62,9 @@ func (f *fetch) selectHaves(ctx context.Context, haves []object.ID) ([]object.ID
 		}
 	}
 	if f.pushRange == nil {
+		if err := f.reserveUnlessInRange(ctx); err != nil {
+			return nil, err
+		}
 		f.pushQuery = pushQuery{}
 		f.preferHistory(ctx)
 		return f.selectOldBases(ctx, haves)

@@ -53,6 +53,9 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChannel) error {
 	trace.StartPhase(ctx, trace.PhasePlan)
 	candidateTags, err := fetch.loadCandidateTags(ctx)
+	if err == nil && len(candidateTags) > maxRangeTagCount {
+		err = s.reserveFullMemory(ctx, fetch.source)
+	}
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type session struct {
 	input       *lineReader
 	output      io.Writer
 	reservation admission.Reservation
+	// rangeMemory, unless 0, replaces the repository's estimate while the current fetch reads only a range of pushes.
+	rangeMemory int64
 	// pending holds the packets that are not yet written. An HTTP/1 server
 	// cannot read a request once it has started the response.
 	pending []byte

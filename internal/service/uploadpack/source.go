@@ -3,7 +3,6 @@ package uploadpack
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
@@ -49,19 +48,14 @@ type source struct {
 	isExistenceChecked bool
 }
 
-// openSource starts on cached state of any age, whose packs then load during a sync.
+// openState starts on cached state of any age, whose packs then load during a sync.
 // It moves to recent state, unless the caller will refresh the source anyway.
-func openSource(ctx context.Context, repo *repository.Repository, request *fetchRequest, authorizedSince time.Time, willRefresh bool) (*source, error) {
-	s := &source{repo: repo, format: request.format, cursor: repo.Log.NewCursor(), pushQuery: newPushQuery(request, request.firstHaves)}
-	s.cursor.AuthorizedSince = authorizedSince
-	if err := s.awaitWantedPushes(ctx); err != nil {
-		return nil, err
-	}
+func (s *source) openState(ctx context.Context, request *fetchRequest, willRefresh bool) error {
 	s.prefersHead = request.mayNeedOnlyHead(s.cursor.State.GetHeadID())
 	s.setState(ctx, s.cursor.State)
 	if !willRefresh || s.state.AcceptsAnyFormat() {
-		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
-			return nil, err
+		if err := advanceToRepository(ctx, s.repo, s.cursor); err != nil {
+			return err
 		}
 	}
 	if s.cursor.State != s.state {
@@ -69,9 +63,9 @@ func openSource(ctx context.Context, repo *repository.Repository, request *fetch
 		s.setState(ctx, s.cursor.State)
 	}
 	if s.state.Format != s.format {
-		return s, s.refreshState(ctx)
+		return s.refreshState(ctx)
 	}
-	return s, nil
+	return nil
 }
 
 func (s *source) setState(ctx context.Context, state *repostate.State) {

@@ -11,6 +11,9 @@ import (
 // walkWithinBudget grows the reservation with the commits that walk reads. Waiting for more while holding
 // some could deadlock, so a walk whose memory is not free drops its commits, waits in reserve, and starts again.
 func (s *session) walkWithinBudget(ctx context.Context, fetch *fetch, reserve func(context.Context, int64) error, walk func(context.Context) error) error {
+	if err := fetch.reserveUnlessInRange(ctx); err != nil {
+		return err
+	}
 	readBytes := s.estimateReadMemory(s.input.byteCount)
 	reservedBytes, requiredBytes := readBytes, int64(0)
 	walkContext := revwalk.WithGrowthCheck(ctx, func(commitCount int) error {
@@ -25,6 +28,11 @@ func (s *session) walkWithinBudget(ctx context.Context, fetch *fetch, reserve fu
 			return err
 		}
 		fetch.discardReadData()
+		if s.rangeMemory > 0 { // The new reader has the full cache.
+			s.rangeMemory = 0
+			fullBytes := s.estimateReadMemory(s.input.byteCount)
+			readBytes, requiredBytes = fullBytes, requiredBytes+fullBytes-readBytes
+		}
 		// Reserve refuses what exceeds the limit of one request.
 		reservedBytes = max(requiredBytes, admission.ClampMemory(ctx, readBytes+revwalk.MemoryGrowthFactor*(requiredBytes-readBytes+revwalk.MemoryPerCommit*revwalk.MaxUnchargedCommitCount)))
 		if err := reserve(ctx, reservedBytes); err != nil {

@@ -76,7 +76,7 @@ func listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	page, err := c.readEventPage(c.ctx, after, state, request.limit)
+	page, err := c.readEventPage(c.ctx, state, eventQuery{after: after, lastSlot: state.Slot, limit: request.limit})
 	if err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) 
 
 // encodeNextPage returns the page without its events, which take several times the memory of message.
 func (s *eventStream) encodeNextPage(ctx context.Context, state *repostate.State) (message []byte, _ logevent.Page, _ error) {
-	page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
+	page, err := s.readEventPage(ctx, state, s.newStreamQuery(s.position, state))
 	if err != nil {
 		return nil, logevent.Page{}, err
 	}

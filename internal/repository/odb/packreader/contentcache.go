@@ -76,3 +76,12 @@ func (c *contentCache) shrink(byteCount int64) {
 	c.chargedBytes -= byteCount
 	c.entries = memcache.NewContentCache[packlist.Location](c.reservedBytes + c.chargedBytes)
 }
+
+// LimitUnchargedCache suits a request that has reserved only byteCount for inflated objects. Further ones are charged to it.
+func (r *ContentReader) LimitUnchargedCache(byteCount int64) {
+	c := &r.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reservedBytes = min(c.reservedBytes, byteCount)
+	c.entries.SetMaxBytes(c.reservedBytes + c.chargedBytes)
+}
