@@ -95,6 +95,12 @@ func WithSweepPriority(ctx context.Context) context.Context {
 	return context.WithValue(admission.WithPriority(ctx, admission.Low), sweepKey{}, true)
 }
 
+// WithoutSweepPriority reverts ctx from the class of sweeps to that of compaction. It is for a job that holds a claim:
+// only one instance runs it, and it must keep up with the pushes, which it cannot at the concurrency of a limited sweep.
+func WithoutSweepPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sweepKey{}, nil)
+}
+
 func getRequestClass(ctx context.Context) requestClass {
 	switch {
 	case admission.GetPriority(ctx) == admission.High:

@@ -22,6 +22,8 @@ type collection struct {
 	matcher   *protection.Matcher
 	// markedSlot is the slot of the last head marker that this run has stored.
 	markedSlot uint64
+	// isLeftToClaimHolder means that the run has ended before its deletions, because it has not acquired the collection claim.
+	isLeftToClaimHolder bool
 
 	pruner      *pruning.Pruner
 	settlement  *compaction.Settlement
@@ -86,7 +88,8 @@ func (c *collection) runSteps(ctx context.Context) error {
 	}
 	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
 	c.garbage.toleratesMissingPacks = c.Policy.IsPurge() || c.Policy.IsPartOfPurge() && rewriteErr == nil
-	if err := c.garbage.collectGarbage(ctx); err != nil || c.Policy.DryRun {
+	if hasRun, err := c.garbage.collectUnlessClaimed(ctx); err != nil || !hasRun || c.Policy.DryRun {
+		c.isLeftToClaimHolder = !hasRun
 		return errors.Join(rewriteErr, err)
 	}
 	if rewriteErr == nil {

@@ -103,8 +103,8 @@ func (c *Collector) CollectRepository(ctx context.Context, target Target, links 
 	run.DueMarkers, run.InitialState = slices.DeleteFunc(target.DueMarkers, c.IsPendingGuard), target.InitialState
 	run.garbage.hasShards, run.scheduler.nextSweepAt = target.HasShards, target.NextSweepAt
 	err := panicguard.Wrap(func() error { return run.runSteps(ctx) })()
-	if err != nil {
-		run.deliverAfterFailure(ctx)
+	if err != nil || run.isLeftToClaimHolder {
+		run.deliverAfterEarlyExit(ctx)
 	}
 	c.Counters.CollectionCount.Add(1)
 	if observer.OnReport != nil {

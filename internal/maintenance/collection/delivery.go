@@ -6,8 +6,8 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 )
 
-// deliverAfterFailure posts the events that the failed collection may not have reached. They need only the log.
-func (c *collection) deliverAfterFailure(ctx context.Context) {
+// deliverAfterEarlyExit posts the events that an incomplete collection may not have reached. They need only the log.
+func (c *collection) deliverAfterEarlyExit(ctx context.Context) {
 	if c.Policy.DryRun || c.Deliverer == nil || !c.Deliverer.SendsEvents(ctx, c.Repository.Name) {
 		return
 	}

@@ -16,6 +16,8 @@ type garbageRemover struct {
 	*collection
 	// hasShards is Target.HasShards.
 	hasShards bool
+	// lacksClaim makes a listing of maxUnclaimedKeyCount keys fail with errClaimRequired.
+	lacksClaim bool
 	// toleratesMissingPacks lets the run delete garbage although a live pack is missing.
 	toleratesMissingPacks bool
 	// isUploadSelected is nil if the grace period of the policy applies to every upload.

@@ -32,6 +32,8 @@ type packListing struct {
 	attachmentCounts map[string]int64
 	// unlistedRanges holds, approximately, the bases of the uploads that the pass has not listed.
 	unlistedRanges []attachment.Range
+	// keyCount is the number of keys in the listed pages.
+	keyCount int
 	// isNamed is the result of getNamedKeys.
 	isNamed map[string]bool
 }
@@ -81,6 +83,9 @@ func (l *packListing) listPages(ctx context.Context, cursor *listingCursor) erro
 	for page, err := range objstore.ListPages(ctx, l.Store, cursor.query) {
 		if err != nil {
 			return err
+		}
+		if l.keyCount += len(page.Objects); l.lacksClaim && l.keyCount >= maxUnclaimedKeyCount {
+			return errClaimRequired
 		}
 		listed, isFull := l.parsePage(page), len(page.Objects) == objstore.MaxPageKeys
 		isClean, err := l.addPage(ctx, cursor, listed, isFull)

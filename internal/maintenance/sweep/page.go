@@ -26,6 +26,8 @@ type visit struct {
 	oldestUpload, newestUpload time.Time
 	// oldestMarker is when the first of DueMarkers was written.
 	oldestMarker time.Time
+	// firstMarkKey is the first due marker or upload of the repository in the page.
+	firstMarkKey string
 	// isTruncated means that the page ends with an upload of the repository, so it may have newer ones.
 	isTruncated bool
 	// isForDelivery means that the repository may have undelivered events, and needs no collection yet.
@@ -77,7 +79,7 @@ func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 			return
 		}
 		if p.nextCursor = info.Key; ok {
-			visit := p.getVisit(name)
+			visit := p.getVisit(name, info.Key)
 			if visit.DueMarkers = append(visit.DueMarkers, info.Key); len(visit.DueMarkers) == 1 || info.ModifiedAt.Before(visit.oldestMarker) {
 				visit.oldestMarker = info.ModifiedAt
 			}
@@ -95,7 +97,7 @@ func (p *sweepPage) addUploads(listing objstore.ListPage) {
 		p.nextCursor = max(p.nextCursor, info.Key)
 		name, _ := keys.ParseRepository(info.Key)
 		if upload, ok := keys.ParseUploadKey(info.Key); ok {
-			visit := p.getVisit(name)
+			visit := p.getVisit(name, info.Key)
 			visit.addUpload(info.ModifiedAt)
 			visit.HasShards = visit.HasShards || upload.Shard > 0
 			visit.isTruncated = index == len(listing.Objects)-1 && listing.NextPageToken != ""
@@ -107,13 +109,13 @@ func (p *sweepPage) addUploads(listing objstore.ListPage) {
 	}
 }
 
-func (p *sweepPage) getVisit(name reponame.Name) *visit {
+func (p *sweepPage) getVisit(name reponame.Name, markKey string) *visit {
 	for index, visit := range slices.Backward(p.visits) {
 		if visit.Name == name {
 			return &p.visits[index]
 		}
 	}
-	p.visits = append(p.visits, visit{Target: collection.Target{Name: name}})
+	p.visits = append(p.visits, visit{Target: collection.Target{Name: name}, firstMarkKey: markKey})
 	return &p.visits[len(p.visits)-1]
 }
 

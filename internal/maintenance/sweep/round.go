@@ -87,11 +87,9 @@ func (r sweepRound) claimPage(ctx context.Context, page unclaimedPage, nextCurso
 // those whose repositories became quiet, or may have new events, after the latest sweeps that ran.
 func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time.Duration) (selected []visit, _ error) {
 	roundIndex := r.start.UnixNano() / int64(r.interval)
-	sendsAnyEvents := false
 	getCoveredTime := sync.OnceValues(func() (time.Time, error) { return r.findCoveredTime(ctx) })
 	for _, visit := range visits {
 		sendsEvents := r.Deliverer != nil && r.Deliverer.SendsEvents(ctx, visit.Name)
-		sendsAnyEvents = sendsAnyEvents || sendsEvents
 		period := visit.getPeriod(grace, r.interval, r.Clock.ReadTime())
 		isSelected := period != 0 && (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.Name))))%period == 0
 		if isQuiet := job.HasElapsed(grace, visit.newestUpload, r.Clock.ReadTime()); !isSelected && (isQuiet || sendsEvents) {
@@ -106,9 +104,9 @@ func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time
 			selected = append(selected, visit)
 		}
 	}
-	if sendsAnyEvents { // A receiver that times out gets only the first messages of a sweep, which must not always be the same.
-		rand.New(rand.NewPCG(uint64(roundIndex), 0)).Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
-	}
+	// Overlapping sweeps must not visit the same repositories at the same time. Also, a receiver
+	// that times out gets only the first messages of a sweep, which must not always be the same.
+	rand.New(rand.NewPCG(uint64(roundIndex), 0)).Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
 	return selected, nil
 }
 

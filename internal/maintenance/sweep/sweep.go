@@ -169,7 +169,7 @@ func (s *Sweeper) collectVisits(ctx context.Context, visits []visit, policy job.
 			defer s.Counters.PendingRepositoryCount.Add(-1)
 			if visit.isForDelivery {
 				s.LogFailure(ctx, "delivery failed", visit.Name, panicguard.Wrap(func() error { return s.visitForDelivery(ctx, visit) })())
-			} else {
+			} else if !s.isVisitObsolete(ctx, visit) {
 				_, _ = s.collector.CollectRepository(ctx, visit.Target, links, policy, observer) // The observer gets the result.
 			}
 			return nil
