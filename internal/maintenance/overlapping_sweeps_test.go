@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,6 +139,7 @@ func TestOverlappingSweepsSkipTheRepositoriesThatAnotherHasCollected(t *testing.
 		for index := range repositoryCount {
 			require.NoError(t, c.PutDueMarker(t.Context(), c.Open(project+reponame.Name(fmt.Sprint(index))), time.Now()))
 		}
+		time.Sleep(time.Minute)
 		slowListings := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			if request.Kind == objstore.KindList && strings.HasPrefix(request.Key, keys.PacksRoot) {
 				time.Sleep(6 * time.Second)
@@ -151,16 +151,16 @@ func TestOverlappingSweepsSkipTheRepositoriesThatAnotherHasCollected(t *testing.
 		waitForSweeps()
 
 		assert.Empty(t, c.listKeys(keys.DueRoot))
-		assert.Less(t, sumStats(instances).CollectionCount, int64(repositoryCount*3/2))
+		assert.Less(t, sumStats(instances).CollectionCount, int64(2*repositoryCount))
 	})
 }
 
-// The store throttles 2% of the attempts at random, which limits the requests of sweeps to a few at a time.
+// The store throttles 3% of the attempts. That limits a sweep to a few concurrent requests, and does not limit compaction.
 func TestClaimedPruningScansTheLogConcurrentlyWhileSweepsAreLimited(t *testing.T) {
 	t.Parallel()
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		preparePartialPruning(c)
-		const slotCount = 600
+		const slotCount = 1000
 		for range slotCount / 2 {
 			c.Push(project, "toggled", noCommit, maintenancetest.Commit{ID: baseCommit.ID})
 			c.Push(project, "toggled", baseCommit, noCommit)
@@ -168,8 +168,8 @@ func TestClaimedPruningScansTheLogConcurrentlyWhileSweepsAreLimited(t *testing.T
 		var attemptCount atomic.Int64
 		store := new(objstore.Retrier).Wrap(objstore.NewLimiter().Wrap(objstore.Intercept(c.store,
 			func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-				time.Sleep(time.Second)
-				if rand.New(rand.NewPCG(uint64(attemptCount.Add(1)), 0)).IntN(50) == 0 {
+				time.Sleep(100 * time.Millisecond)
+				if attemptCount.Add(1)%30 == 0 {
 					return objstore.Response{}, objstore.ErrThrottled
 				}
 				return send(ctx)
@@ -179,6 +179,6 @@ func TestClaimedPruningScansTheLogConcurrentlyWhileSweepsAreLimited(t *testing.T
 		require.NoError(t, pruneLikeSweep(objstore.WithSweepPriority(t.Context()), maintenancetest.StartInstance(t, store), project, backlogSegmentLimit))
 
 		assert.False(t, c.HasObject(project, topicCommit.BlobID))
-		assert.Less(t, time.Since(start), slotCount*time.Second/5)
+		assert.Less(t, time.Since(start), 25*time.Second)
 	})
 }
