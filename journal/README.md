@@ -126,6 +126,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [collection-and-pruning](collection-and-pruning.md) | Fence and condemn in the log before deleting | Safe with zero grace |
 | [partial-pruning](partial-pruning.md) | Replace recent packs by their reference lists, and rewrite only packs that are mostly garbage | The same requests at ten times the log |
 | [pruning-throughput](pruning-throughput.md) | A partial pruning keeps pointers, and pack merges store its reference lists | Stored bytes level off at 800 pushes a second |
+| [collection-on-many-instances](collection-on-many-instances.md) | One instance claims a long collection, and claimed jobs yield to throttling like compaction | 12 overlapping sweeps delete each key once |
 | [pruning-scan](pruning-scan.md) | Read the log before choosing the packs | 1 attempt and 9,000 slot reads, against a failure after 73,000 |
 | [sweeps](sweeps.md) | Instances claim pages of one listing | $5 a month for 200 instances |
 | [due-markers](due-markers.md) | Overlapping collections keep a mark of pending work | Safe in all 63,515 states of a model |
