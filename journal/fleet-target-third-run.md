@@ -30,3 +30,7 @@ The final check for lost pushes did not start, because the generators waited for
 | Merge builders ended with their callers | 20 batches and 632 leases in 6 minutes. HAProxy aborted about 3% of the requests after failed health checks. | No caller was aborted |
 | Many instances collected the busiest repository at once | 409 GB deleted of 140 written; 53 fences; no `retire` | 12 instances, and a collection shorter than the grace period |
 | Each fetch reserved 48 MiB, and each page of a late event stream 32 MiB | On the busiest instances, fetches queued for 6 s at p99, and streams for 200 of 361 s | A sync takes a third as long there |
+
+## The second run
+
+Its questions: do the remedies of those three obstacles hold on the same layout, with both routings? And how far does [the peak](peak-on-separate-machines.md) get now?
