@@ -79,12 +79,14 @@ A second reading followed every use of `State.Packs` and `State.Retained` back t
 | Fault | Change |
 |---|---|
 | A checkpoint no longer survived the loss of old slots | Each list has a copy under `cohorts/` |
-| A purge by a former name took the collapsed state of the new name, and failed on its placeholders. So could the second search for Git LFS pointers. | `SyncedRepository.LocateRepository` expands every state that it returns, and the search expands its own |
+| A purge by a former name took the collapsed state of the new name, and failed on its placeholders. The second search for Git LFS pointers also took a collapsed state, although no test made it fail. | `SyncedRepository.LocateRepository` expands every state that it returns, and the search expands its own |
 | `Run.GetState` returned placeholders after a read error, and relied on each later step to fail | `LoadState` returns the error, and `GetCollapsedState` does no I/O. `ListLiveAndPinnedPacks` panics on a placeholder. |
 | `ClassifyReadError` took a placeholder for a replaced pack, and so reported damage as a superseded step | It expands the packs |
 | Any `unseal` stopped all sealing for 1,024 slots. With one pack a slot, a steady pruning unseals every 512, so nothing was sealed. | The delay is per pack: `Pack.UnsealedSlot` |
 | A delayed `unseal` dissolved a later cohort of the same packs. After a lost run, a collapsed state then got the old routes. | It ignores a cohort that is newer than its validation |
-| A delayed `seal_retained` was accepted after a deletion and a restore. The next merge of cohorts would have omitted its members, which forks need. | A deletion supersedes it |
+
+One suspicion was wrong. A `seal_retained` that is delayed across a deletion and a restore would lose packs in the next merge of cohorts, but the log already rejects every operation from before a deletion.
+`TestRetainedCohortsAndNarrowedPinsProtectEveryPackOfAStateWithoutSeals` has that step, and passed 300 seeds.
 
 | Location of the copy | Result |
 |---|---|

@@ -53,8 +53,8 @@ func (s *State) ListSealableRetained(firstRemovedAt, lastRemovedAt uint64) (pack
 func (l *SealRetained) isWellFormed() bool { return l == nil || areMembersWellFormed(l.Packs) }
 
 func (l *SealRetained) evaluateOperation(state *State, operation *Operation) Verdict {
-	if max(state.RetainedSealSlot, state.LastReset.Slot, state.DeletedSlot) > operation.ValidatedAt { // Each changes the result of ListSealableRetained.
-		return reject(Superseded, "the repository was repaired or deleted, or its retained packs were sealed, after slot %d", operation.ValidatedAt)
+	if state.RetainedSealSlot > operation.ValidatedAt || state.LastReset.Slot > operation.ValidatedAt {
+		return reject(Superseded, "the retained packs were sealed or repaired after slot %d", operation.ValidatedAt)
 	}
 	return state.checkActive()
 }
