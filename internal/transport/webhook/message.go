@@ -50,6 +50,8 @@ func loadMessage(name reponame.Name, record *repostate.SlotRecord, readRefFile r
 }
 
 func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
+	// This check precedes ListFeedEvents, because another request may load the file of a shared record in between.
+	lacksRefs := slices.ContainsFunc(record.ListRefFiles(), func(file *repostate.RefFile) bool { return !file.IsLoaded() })
 	events := logevent.ListFeedEvents(record)
 	if len(events) == 0 {
 		return nil
@@ -60,7 +62,6 @@ func newMessage(name reponame.Name, record *repostate.SlotRecord) *message {
 		updateCount += len(event.Updates)
 	}
 	var body []byte
-	lacksRefs := slices.ContainsFunc(record.ListRefFiles(), func(file *repostate.RefFile) bool { return !file.IsLoaded() })
 	if updateCount*minUpdateSize <= maxBodySize && !lacksRefs {
 		body, _ = json.Marshal(content) // Every field has an encoding.
 	}

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ func TestMessageOfAForkHasAllItsRefsOrIsTruncated(t *testing.T) {
 		"fits":      {refCount: 5000, expectedReadCount: 1},
 		"lost":      {refCount: 5000, expectedReadCount: 1, isLost: true, isTruncated: true},
 		"too large": {refCount: 20_000, isTruncated: true},
+
+		"too large after the read": {refCount: 9000, expectedReadCount: 1, isTruncated: true},
 	} {
 		record, content := newForkRecord(scenario.refCount)
 		if scenario.isLost {
@@ -60,4 +63,22 @@ func TestFailedReadOfARefFileYieldsNoMessage(t *testing.T) {
 	readErr := errors.New("the store is unavailable")
 	_, err := loadMessage("acme/fork", record, func(string) ([]byte, error) { return nil, readErr })
 	require.ErrorIs(t, err, readErr)
+}
+
+// Requests share a cached record, so another one may load its ref file at any time.
+func TestConcurrentLoadOfARefFileYieldsNoMessageWithSomeRefs(t *testing.T) {
+	for range 10_000 {
+		record, content := newForkRecord(2)
+		started, loaded := make(chan struct{}), make(chan error)
+		go func() {
+			loaded <- record.LoadRefFiles(func(string) ([]byte, error) {
+				close(started)
+				return content, nil
+			})
+		}()
+		<-started
+		body := newMessage("acme/fork", record).body
+		require.NoError(t, <-loaded)
+		require.True(t, bytes.Contains(body, []byte(`"truncated":true`)) || bytes.Contains(body, []byte("refs/heads/00001")), "%s", body)
+	}
 }
