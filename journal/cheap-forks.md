@@ -106,8 +106,13 @@ It also takes three operations per fork to move it, and purges and backups of a 
 | One lost key lost the refs of a fork, and the event feed then omitted them silently | The ref file is their only copy | `repair` repeats the fork on the source's state at the pin, and stores the result if its hash is that in the key. The feed fails until then. |
 | The webhook of a fork with 1,024 to about 7,000 refs had no events | Delivery did not read the file | It does, if the refs may fit |
 
-The model has no references between objects, and the seeded tests rarely reach the ratio of 16, so only `TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo` covers the first fault.
-`recover` takes the ref file of a fork that crashed before its creation for a sign of a missing log, as it does the upload of an unfinished first push.
+The model has no references between objects, and the earlier seeded tests rarely reach the ratio of 16. `TestRandomPruningsOfForksKeepLivePacksClosed` has commits of 100 files for that.
+With the first fix reverted, 5 of its first 16 seeds fail. With the fix, 1,700 seeds of 25 steps passed.
+
+A third reading found a race in the last fix: if another request loaded the file while a webhook's message was built, that had only the default branch, and was not marked as truncated.
+
+`recover` takes the ref file of a fork that crashed before its creation for a sign of a missing log, as it does the upload of an unfinished first push, and stops the collection of the source.
+That stays: a complete fork whose log the copy lacks leaves the same keys, and would lose its packs. Sweeps delete the file of a crashed fork after about two hours.
 
 ## Checks
 

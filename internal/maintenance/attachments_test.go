@@ -41,7 +41,12 @@ func newRandomContent(seed, size int) string {
 // mergeLivePacks replaces the newest packCount live packs of project with the output of a pack merge.
 func (c *cluster) mergeLivePacks(instance *maintenancetest.Instance, packCount int, detachment repack.Detachment) *repostate.Pack {
 	state := instance.Sync(project)
-	inputs, repo := state.Packs[len(state.Packs)-packCount:], instance.Open(project)
+	return c.mergePacks(instance, project, state, state.Packs[len(state.Packs)-packCount:], detachment)
+}
+
+// mergePacks replaces inputs, which are live in state, with one merged pack.
+func (c *cluster) mergePacks(instance *maintenancetest.Instance, name reponame.Name, state *repostate.State, inputs []*repostate.Pack, detachment repack.Detachment) *repostate.Pack {
+	repo := instance.Open(name)
 	instance.Recorder.Reset()
 	output, err := repack.MergePacks(c.t.Context(), repo.OpenObjects(state), inputs, repack.Options{KeepsPointers: true, Detachment: detachment})
 	require.NoError(c.t, err)
