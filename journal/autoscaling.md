@@ -13,6 +13,8 @@ The tested HAProxy configuration had six static lines per instance, so it could 
 | `server-template` on A records | Not built. The instances of a test share an address, and differ in their ports. |
 | `server-template` on SRV records, over TCP | Built |
 
+Without `PACKLOG_SRV_NAME`, the file keeps its static lines, since a fixed list of machines should not need a DNS server.
+
 A template cannot `track` the servers of another backend, so the two backends that abort requests now repeat the checks. One run each with mock instances, without traffic, on a shared machine:
 
 | Configuration | Checks per instance and second | HAProxy's CPU, 3 instances | 200 instances |
@@ -46,3 +48,6 @@ Spans are built from a request's recorded phases after it has ended. So the requ
 
 `otlptracehttp` imports the collector's gRPC service. That makes `text/template` reachable, which turns off the linker's [pruning of methods](server-runtime.md#the-executable). The own client only posts
 what the library has sampled, batched and converted; it lacks the retries, compression and client certificates of the other.
+
+The build tag `grpcnotrace` removes that cost: 37.4-37.5 MiB after 40 s, against 36.9-37.2 with the own client and 42.9-43.0 without the tag (two runs each, on a later commit).
+But `go.mod` cannot set a tag, so a plain `go build` or `go install` would exceed the 40 MiB of an idle instance, with or without a collector. The own client stays.

@@ -82,7 +82,8 @@ func startHAProxyWithNameServer(t *testing.T, addresses []string, replacements .
 	nameServer, err := dnsserver.Start(addresses...)
 	require.NoError(t, err)
 	t.Cleanup(nameServer.Close)
-	replacements = append(replacements, "${PACKLOG_BIND}", "PROXY_ADDRESS", "${PACKLOG_NAMESERVER}", nameServer.GetAddress(), "${PACKLOG_SRV_NAME}", dnsserver.ServiceName)
+	replacements = append(replacements, "${PACKLOG_BIND}", "PROXY_ADDRESS", "${PACKLOG_NAMESERVER}", nameServer.GetAddress(), "${PACKLOG_SRV_NAME}", dnsserver.ServiceName,
+		"defined(PACKLOG_SRV_NAME)", "1")
 	url, command = startProxy(t, []string{"haproxy", "-f", "haproxy.cfg"}, strings.NewReplacer(replacements...).Replace(deploy.HAProxyConfig))
 	queryCount := nameServer.ServiceQueryCount.Load() // It is ready with the first instance of an answer.
 	waitUntil(t, "HAProxy has every instance", func() bool { return nameServer.ServiceQueryCount.Load() > queryCount })
