@@ -20,6 +20,14 @@ The put-if-absent of the list's revision commits a change, so a crash before it 
 the later of two settings, as it does for revocations. The first version lost 7 of 8 concurrent changes on a store that ignores the condition, in a test whose profile hid that defect. Such a store can also confirm two successors of one
 version, so its readers and writers merge every stored version of a shard.
 
+A review found three ways in which sharing the list did harm:
+
+| Fault | Rule now |
+|---|---|
+| The index was a new field, which `token revoke` of 0.5.0 dropped. That lifted every setting, and the next change of a shard deleted its former content. | The index is a target that never expires, which 0.5.0 copies. A new format version would have made 0.5.0 advise deleting the revision. |
+| One damaged shard kept all new revocations out of backups and restores. | An export omits only that shard, and reports it. |
+| A revocation waited behind every queued change of settings on its instance: 15 s behind 50. | It waits for at most one. |
+
 ## Enforcing them
 
 Checks in each transport would have missed a path: there are 14 callers of `StartWrite`. The one check is in `commit.Write.Commit`, for every write that has a credential to check. It is not a rule of the log,
@@ -49,9 +57,13 @@ measures within 3 s unless another has. So the total is valid at any age, and an
 | No quota, with or without settings | 0 | 0 |
 | A quota | 8 and one read of the log, all but one in the background | 0 |
 
+A fork, transfer or restore was charged its whole size, so a second fork of one template was refused although it adds nothing. Such a write now reads the table, and is charged the files that it lacks.
+
 A shared counter would be exact, but the store has no compare-and-swap, and a log per namespace would serialize the pushes of all its repositories.
 
 ## Webhooks
 
 Each tenant has its own receipts, connections and memory. A sweep only finds out whether events are undelivered, leaves a due marker, and hands the repository to that tenant's own queue. Waiting in the sweep, as for the fleet's receiver,
 would let 16 repositories with a silent receiver stop all other work for 15 s. The secret is random and stored with the settings: one derived from the fleet's would need that flag, and could not be rotated alone.
+
+A backup has the settings but no receipts, so a restore sent each tenant its whole history again. An import now moves the start of the subscription to its own time.

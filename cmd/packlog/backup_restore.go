@@ -57,7 +57,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context, output *console) error {
 		options.SpoolDirectory = c.SpoolDirectory
 		result, err = restore.RestoreBucket(ctx, backup, target, restore.BucketOptions{
 			Options: options, SnapshotNumber: uint64(c.Snapshot),
-			Revocations: restore.Revocations{Export: revocation.ExportList, Import: revocation.ImportList, Covers: revocation.CoversList},
+			Revocations: restore.Revocations{Export: revocation.ExportList, Import: revocation.NewListImporter(&c.bucketClock), Covers: revocation.CoversList},
 			OpenSource:  c.openSource,
 		})
 		return err

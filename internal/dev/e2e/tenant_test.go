@@ -102,6 +102,8 @@ func TestTenantReadsButCannotChangeItsSettings(t *testing.T) {
 	assert.Equal(t, jsonObject{"name": "acme", "read_only": false, "max_bytes": 0.0, "webhook_url": ""}, client.get("/namespaces/acme"))
 	settings := client.call(http.StatusOK, "PUT /namespaces/acme", jsonObject{"webhook_url": receiver.URL, "max_bytes": 1 << 30})
 	assert.Equal(t, settings, client.call(http.StatusOK, "PUT /namespaces/acme", settings))
+	assert.Equal(t, http.StatusBadRequest, client.sendRequest("PUT /namespaces/acme", "").status)
+	assert.Contains(t, client.call(http.StatusBadRequest, "PUT /namespaces/acme", jsonObject{"max_bytes": "1GB"})["message"], "expected an integer")
 
 	administrator := client.withToken(cluster.CreateToken(t, "--repository", "acme/*", "--scope", "admin"))
 	assert.Equal(t, settings, administrator.get("/namespaces/acme"))

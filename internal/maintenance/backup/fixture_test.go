@@ -112,7 +112,7 @@ func (f *fixture) createDamagedSnapshot() capture.Result {
 func (f *fixture) newRestoreOptions(snapshotNumber uint64) restore.BucketOptions {
 	return restore.BucketOptions{
 		SnapshotNumber: snapshotNumber,
-		Revocations:    restore.Revocations{Export: revocation.ExportList, Import: revocation.ImportList, Covers: revocation.CoversList},
+		Revocations:    restore.Revocations{Export: revocation.ExportList, Import: revocation.NewListImporter(new(objstore.Clock)), Covers: revocation.CoversList},
 		OpenSource: func(context.Context, archive.Source) (objstore.Store, error) {
 			return objstore.WithoutWrites(f.source), nil
 		},

@@ -80,9 +80,10 @@ func (p *Purger) eraseSlots(ctx context.Context, repo lineage.SyncedRepository) 
 	} else if !isStored {
 		return fmt.Errorf("the erasure was %w in slot %d; run it again", job.ErrSuperseded, last.Slot)
 	}
-	// The receipt keeps sweeps from posting a webhook for each replaced slot.
+	// The receipts keep sweeps from posting a webhook for each replaced slot.
 	// The purge marker leads one to the checkpoints that the network has delayed.
-	err := errors.Join(p.PutPurgeMarker(ctx, name), p.Store.Put(ctx, keys.GetReceiptKey(name, 1, repo.State.Slot), objstore.NewBody(nil)),
+	err := errors.Join(p.PutPurgeMarker(ctx, name), p.Store.Put(ctx, keys.FleetReceipts.GetKey(name, 1, repo.State.Slot), objstore.NewBody(nil)),
+		p.Store.Put(ctx, keys.NamespaceReceipts.GetKey(name, 1, repo.State.Slot), objstore.NewBody(nil)),
 		job.PutHeadMarker(ctx, p.Store, name, last.GetPosition()), p.PutDueMarker(ctx, repo.Repository, p.Clock.ReadTime()),
 		repo.Log.SettleAfterReset(ctx, last))
 	if err != nil {

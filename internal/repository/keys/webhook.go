@@ -35,11 +35,6 @@ func (s ReceiptStream) GetKey(repository reponame.Name, firstSlot, lastSlot uint
 	return fmt.Sprintf("%s%010x-%010x", s.GetPrefix(repository), firstSlot, lastSlot)
 }
 
-// GetReceiptKey is FleetReceipts.GetKey.
-func GetReceiptKey(repository reponame.Name, firstSlot, lastSlot uint64) string {
-	return FleetReceipts.GetKey(repository, firstSlot, lastSlot)
-}
-
 // ParseReceiptKey returns the slots of a receipt in either stream.
 func ParseReceiptKey(key string) (firstSlot, lastSlot uint64, ok bool) {
 	repository, name, _ := splitKey(key)

@@ -50,7 +50,7 @@ func TestBackupHasTheQueueOfABucketAndNotThatOfOneRepository(t *testing.T) {
 		_, err := capture.Create(t.Context(), s.store, backup, capture.Options{Source: archive.Source{URL: "s3://source"}, ExportRevocations: revocation.ExportList})
 		require.NoError(t, err)
 		_, err = restore.RestoreBucket(t.Context(), backup, target, restore.BucketOptions{
-			Revocations: restore.Revocations{Export: revocation.ExportList, Import: revocation.ImportList, Covers: revocation.CoversList},
+			Revocations: restore.Revocations{Export: revocation.ExportList, Import: revocation.NewListImporter(new(objstore.Clock)), Covers: revocation.CoversList},
 			OpenSource:  func(context.Context, archive.Source) (objstore.Store, error) { return s.store, nil },
 		})
 		require.NoError(t, err)

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,7 @@ type Directory struct {
 	store  objstore.Store
 	source IndexSource
 	clock  *objstore.Clock
-	shards [math.MaxUint8 + 1]atomic.Pointer[cachedShard]
+	shards [shardCount]atomic.Pointer[cachedShard]
 	reads  singleflight.Group
 }
 

@@ -52,7 +52,7 @@ func findLastForkPin(state *repostate.State) repostate.Pin {
 }
 
 // listLiveFiles reads only the cohorts and attachment lists of the packs that may be shared.
-func listLiveFiles(ctx context.Context, store objstore.Store, repo *repository.Repository, state *repostate.State) (files liveFiles, _ error) {
+func listLiveFiles(ctx context.Context, store objstore.Store, repo *repository.Repository, state *repostate.State) (files liveFiles, err error) {
 	lastPin := findLastForkPin(state)
 	var sharedPacks []*repostate.Pack
 	for _, pack := range state.Packs {
@@ -64,26 +64,36 @@ func listLiveFiles(ctx context.Context, store objstore.Store, repo *repository.R
 			files.exclusiveBytes += attachment.GetStoredSize(pack)
 		}
 	}
-	sharedPacks, err := repo.ExpandPacks(ctx, sharedPacks)
+	files.sharedPacks, err = listPackFiles(ctx, store, repo, sharedPacks)
+	files.addLFSObjects(state, lastPin)
+	return files, err
+}
+
+// listPackFiles returns packs, which repo has, with their attachments.
+func listPackFiles(ctx context.Context, store objstore.Store, repo *repository.Repository, packs []*repostate.Pack) (files fileSet, _ error) {
+	packs, err := repo.ExpandPacks(ctx, packs)
 	if err != nil {
-		return files, err
+		return nil, err
 	}
-	attachments, lostLists, err := protection.ListAttachments(ctx, store, sharedPacks)
+	attachments, lostLists, err := protection.ListAttachments(ctx, store, packs)
 	if err != nil {
-		return files, err
+		return nil, err
 	}
 	for _, attached := range attachments {
-		files.sharedPacks = append(files.sharedPacks, sharedFile{KeyHash: xxhash.Sum64String(keys.GetIdentity(attached.Key)), Size: attached.Size})
+		files = append(files, sharedFile{KeyHash: xxhash.Sum64String(keys.GetIdentity(attached.Key)), Size: attached.Size})
 	}
-	for _, pack := range sharedPacks {
+	for _, pack := range packs {
 		file := sharedFile{KeyHash: xxhash.Sum64String(keys.GetIdentity(pack.Key)), Size: pack.Size}
 		if lostLists[pack.Key] != nil {
 			file.Size = attachment.GetStoredSize(pack)
 		}
-		files.sharedPacks = append(files.sharedPacks, file)
+		files = append(files, file)
 	}
-	files.addLFSObjects(state, lastPin)
 	return files, nil
+}
+
+func newLFSFile(lfsObject repostate.LFSObject) sharedFile {
+	return sharedFile{KeyHash: xxhash.Sum64String(lfsObject.GetStoreKey()), Size: lfsObject.Size}
 }
 
 func (f *liveFiles) addLFSObjects(state *repostate.State, lastPin repostate.Pin) {
@@ -93,7 +103,7 @@ func (f *liveFiles) addLFSObjects(state *repostate.State, lastPin repostate.Pin)
 	}
 	for lfsObject := range state.LFSObjects.All() {
 		if isSharedPrefix[lfsObject.GetDirectory()] {
-			f.sharedLFSObjects = append(f.sharedLFSObjects, sharedFile{KeyHash: xxhash.Sum64String(lfsObject.GetStoreKey()), Size: lfsObject.Size})
+			f.sharedLFSObjects = append(f.sharedLFSObjects, newLFSFile(lfsObject))
 		} else {
 			f.exclusiveBytes += lfsObject.Size
 		}

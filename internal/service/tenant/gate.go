@@ -78,7 +78,7 @@ func (g *Gate) AdmitOperation(ctx context.Context, name reponame.Name, state *re
 	if err != nil || !verdict.IsAccepted() || operation.Freeze == nil || operation.Freeze.Target.GetNamespace() == namespace {
 		return verdict, releaseSource, err
 	}
-	moved := usageChange{isWrite: true, needsQuota: true, byteCount: sumSizes(state.Packs, slices.Collect(state.LFSObjects.All()))}
+	moved := newCopy(name, state.Packs, slices.Collect(state.LFSObjects.All()))
 	verdict, releaseTarget, err := g.admitChange(ctx, operation.Freeze.Target.GetNamespace(), moved)
 	return verdict, func(mayHaveApplied bool) { releaseSource(mayHaveApplied); releaseTarget(mayHaveApplied) }, err
 }
@@ -107,6 +107,8 @@ type usageChange struct {
 	isWrite, needsQuota bool
 	// byteCount is an upper bound of what it adds.
 	byteCount int64
+	// copied is nil if the files are new.
+	copied *copiedFiles
 }
 
 // classifyOperation exempts the operations that only record an outcome or coordinate writers, and the pin of a fork, which reads its source.
@@ -115,7 +117,7 @@ func classifyOperation(name reponame.Name, state *repostate.State, operation *re
 	case operation.Push != nil:
 		return classifyPush(operation)
 	case operation.Create != nil:
-		return usageChange{isWrite: true, needsQuota: true, byteCount: sumCreatedBytes(name, state, operation.Create)}
+		return classifyCreation(name, state, operation.Create)
 	case operation.AddLFSObjects != nil:
 		return usageChange{isWrite: true, needsQuota: true, byteCount: sumSizes(nil, operation.AddLFSObjects.Objects)}
 	default:
@@ -136,14 +138,14 @@ func classifyPush(operation *repostate.Operation) usageChange {
 	return change
 }
 
-func sumCreatedBytes(name reponame.Name, state *repostate.State, create *repostate.Create) int64 {
+func classifyCreation(name reponame.Name, state *repostate.State, create *repostate.Create) usageChange {
 	switch {
 	case create.RestoredPinID != 0:
-		return sumSizes(state.GetDeletedPacks(create.RestoredPinID), create.LFSObjects)
+		return newCopy(name, state.GetDeletedPacks(create.RestoredPinID), create.LFSObjects)
 	case create.Source != nil && create.Source.Name.GetNamespace() != name.GetNamespace():
-		return sumSizes(create.Packs, create.LFSObjects)
+		return newCopy(create.Source.Name, create.Packs, create.LFSObjects)
 	default:
-		return 0
+		return usageChange{isWrite: true, needsQuota: true}
 	}
 }
 

@@ -177,13 +177,14 @@ func (g *Gate) reserveBytes(ctx context.Context, namespace string, settings Sett
 		g.waitForTotal(ctx, namespace, settings, 0)
 	}
 	for isMeasured := false; ctx.Err() == nil; isMeasured = true {
+		addedBytes := g.meter.countAddedBytes(ctx, namespace, change)
 		g.mutex.Lock()
 		current := g.getAccountLocked(namespace)
 		usedBytes := current.estimateBytes()
-		if !change.needsQuota || usedBytes < settings.MaxBytes && change.byteCount <= settings.MaxBytes-usedBytes {
-			current.runningBytes, current.runningCount = current.runningBytes+change.byteCount, current.runningCount+1
+		if !change.needsQuota || usedBytes < settings.MaxBytes && addedBytes <= settings.MaxBytes-usedBytes {
+			current.runningBytes, current.runningCount = current.runningBytes+addedBytes, current.runningCount+1
 			g.mutex.Unlock()
-			return repostate.Verdict{}, func(mayHaveApplied bool) { g.endWrite(namespace, settings, change.byteCount, mayHaveApplied) }, nil
+			return repostate.Verdict{}, func(mayHaveApplied bool) { g.endWrite(namespace, settings, addedBytes, mayHaveApplied) }, nil
 		}
 		minStartedAt := g.readStoreTime().Add(-current.total.scaleDelay(maxRefusalAge)).UnixNano()
 		if writeCount := len(current.endedWrites); writeCount > 0 {
@@ -193,7 +194,7 @@ func (g *Gate) reserveBytes(ctx context.Context, namespace string, settings Sett
 		g.mutex.Unlock()
 		if isMeasured {
 			return newRefusal("namespace %s would exceed its quota: it uses %d of %d bytes (max_bytes), and the write adds %d; delete a repository, or raise the quota",
-				namespace, usedBytes, settings.MaxBytes, change.byteCount), releaseNothing, nil
+				namespace, usedBytes, settings.MaxBytes, addedBytes), releaseNothing, nil
 		}
 		g.waitForTotal(ctx, namespace, settings, minStartedAt)
 	}

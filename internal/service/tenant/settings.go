@@ -9,6 +9,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -30,6 +31,14 @@ type Webhook struct {
 	Secrets string `json:"secrets"`
 	// Since is the time from which events must be delivered.
 	Since time.Time `json:"since"`
+}
+
+// ClockTolerance is how far the timestamp of a slot can be behind the store's clock, which shows whole seconds.
+const ClockTolerance = objstore.MaxClockSkew + 5*time.Second
+
+// GetSubscriptionStart returns a whole second that precedes the timestamp of every later slot.
+func GetSubscriptionStart(clock *objstore.Clock) time.Time {
+	return cmp.Or(clock.GetMinStoreTime(time.Now()), time.Now()).Add(-ClockTolerance).UTC().Truncate(time.Second)
 }
 
 // Description is a namespace, as the JSON API and the command line show it.

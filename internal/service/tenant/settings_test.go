@@ -17,6 +17,8 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
+var importList = revocation.NewListImporter(new(objstore.Clock))
+
 func listNamespacesOfOneShard(count int) (namespaces []string) {
 	for index := 0; len(namespaces) < count; index++ {
 		if namespace := fmt.Sprint("tenant", index); tenant.GetShard(namespace) == 0 {
@@ -115,9 +117,9 @@ func TestImportKeepsTheLaterSettingsInEitherOrder(t *testing.T) {
 		}
 		for first := range exports {
 			target := &fixture{t: t, store: objstore.NewMemory()}
-			require.NoError(t, revocation.ImportList(t.Context(), target.store, exports[first]))
+			require.NoError(t, importList(t.Context(), target.store, exports[first]))
 			assert.Equal(t, first == 0, target.startServer().loadSettings("acme").ReadOnly)
-			require.NoError(t, revocation.ImportList(t.Context(), target.store, exports[1-first]))
+			require.NoError(t, importList(t.Context(), target.store, exports[1-first]))
 			exported, err := revocation.ExportList(t.Context(), target.store)
 			require.NoError(t, err)
 			assert.Equal(t, exports[1], exported)

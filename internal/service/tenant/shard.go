@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 const (
 	shardMagic, shardVersion = "PLNS", 1
+	shardCount               = 256
 	maxConcurrentShards      = 16
 )
 
@@ -173,20 +175,23 @@ func updateShards(ctx context.Context, store objstore.Store, updateIndex IndexUp
 	return nil
 }
 
-// ExportSettings returns the settings of every namespace in index.
+// ExportSettings returns the settings of every namespace in index. With an error, it returns those of the readable shards.
 func ExportSettings(ctx context.Context, store objstore.Store, index Index) (SettingsByNamespace, error) {
-	shards, err := parallel.Map(ctx, parallel.NewPool(maxConcurrentShards), slices.Collect(maps.Keys(index)), func(ctx context.Context, shard uint8) (SettingsByNamespace, error) {
-		return readShard(ctx, store, shard, index[shard])
+	var readErrors [shardCount]error
+	shards, err := parallel.Map(ctx, parallel.NewPool(maxConcurrentShards), slices.Collect(maps.Keys(index)), func(ctx context.Context, shard uint8) (content SettingsByNamespace, _ error) {
+		content, readErrors[shard] = readShard(ctx, store, shard, index[shard])
+		return content, nil
 	})
 	exported := SettingsByNamespace{}
 	for _, content := range shards {
 		maps.Copy(exported, content)
 	}
-	return exported, err
+	return exported, cmp.Or(err, errors.Join(readErrors[:]...))
 }
 
-// ImportSettings stores those of imported that are later than the stored settings of their namespace.
-func ImportSettings(ctx context.Context, store objstore.Store, updateIndex IndexUpdater, imported SettingsByNamespace) error {
+// ImportSettings stores those of imported that are later than the stored settings of their namespace. A backup has
+// no receipts, so a webhook gets the events from its first import on, and not the earlier ones again.
+func ImportSettings(ctx context.Context, store objstore.Store, clock *objstore.Clock, updateIndex IndexUpdater, imported SettingsByNamespace) error {
 	importedByShard := map[uint8]SettingsByNamespace{}
 	for namespace, settings := range imported {
 		if importedByShard[getShard(namespace)] == nil {
@@ -198,6 +203,13 @@ func ImportSettings(ctx context.Context, store objstore.Store, updateIndex Index
 		return nil
 	}
 	return updateShards(ctx, store, updateIndex, slices.Collect(maps.Keys(importedByShard)), func(shard uint8, content SettingsByNamespace) (bool, error) {
-		return content.addLaterSettings(importedByShard[shard]), nil
+		added := SettingsByNamespace{}
+		for namespace, settings := range importedByShard[shard] {
+			if start := cmp.Or(content[namespace].Webhook.Since, GetSubscriptionStart(clock)); settings.Webhook.URL != "" && start.After(settings.Webhook.Since) {
+				settings.Webhook.Since = start
+			}
+			added[namespace] = settings
+		}
+		return content.addLaterSettings(added), nil
 	})
 }

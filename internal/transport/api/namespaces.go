@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -42,9 +43,19 @@ func getNamespace(c *call) error {
 	}
 	settings, err := c.Namespaces.Directory.ReadSettings(c.ctx, namespace)
 	if !c.grant.Allows(getEveryRepositoryOf(namespace), auth.ScopeAdmin) {
-		settings.Webhook.Secrets = ""
+		settings.Webhook = tenant.Webhook{URL: removeUserInformation(settings.Webhook.URL)}
 	}
 	return c.writeResult(http.StatusOK, settings.Describe(namespace), err)
+}
+
+// removeUserInformation returns address without the user name and the password, either of which may be a credential.
+func removeUserInformation(address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.User == nil {
+		return address
+	}
+	parsed.User = nil
+	return parsed.String()
 }
 
 func putNamespace(c *call) error {
@@ -58,6 +69,9 @@ func putNamespace(c *call) error {
 	var body tenant.Description // So the result of a GET is a valid body.
 	if err := c.decodeBody(&body); err != nil {
 		return err
+	}
+	if c.body.Size() == 0 { // A script whose GET has failed must not remove the quota and the webhook.
+		return newBadRequest("the body is empty: expected the settings as a JSON object, or {} for the defaults")
 	}
 	if body.MaxBytes < 0 {
 		return newBadRequest("invalid max_bytes %d: expected a positive number, or 0 for no quota", body.MaxBytes)

@@ -811,7 +811,7 @@ paths:
     get:
       operationId: getNamespace
       summary: Show the settings of a namespace
-      description: Requires scope read on NAMESPACE/*. Only scope admin gets webhook_secret. A namespace that was never set has the defaults.
+      description: Requires scope read on NAMESPACE/*. Only scope admin gets webhook_secret, and a user or password in webhook_url. A namespace that was never set has the defaults.
       responses:
         "200": { $ref: "#/components/responses/Namespace" }
         "304": { $ref: "#/components/responses/NotModified" }

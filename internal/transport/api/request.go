@@ -119,6 +119,8 @@ func describeJSONType(goType reflect.Type) string {
 		return "an array"
 	case kind == reflect.Bool:
 		return "true or false"
+	case kind == reflect.Int64:
+		return "an integer"
 	case kind == reflect.Uint64:
 		return "a non-negative integer"
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 // storedReceipt is one key. storedAt is read from the store's clock.
@@ -54,7 +55,7 @@ func findLastCoveredSlot(ctx context.Context, store objstore.Store, repo *reposi
 		case !info.ModifiedAt.After(receipt.storedAt), repo.Log.NewCursor().State.LastReset.ErasesSlot(slot):
 			return slot, nil
 		default: // A copy of the bucket or a repair stores an old slot again.
-			if record, err := repo.Log.History.ReadRecord(ctx, slot); err == nil && record.Time.ToTime().Before(receipt.storedAt.Add(-clockTolerance)) {
+			if record, err := repo.Log.History.ReadRecord(ctx, slot); err == nil && record.Time.ToTime().Before(receipt.storedAt.Add(-tenant.ClockTolerance)) {
 				return slot, nil
 			}
 		}

@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +10,12 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 // The subscription tells every collector, also one without an Endpoint, which slots need a delivery.
 
 const subscriptionMagic, subscriptionVersion = "PLWH", 1
-
-// clockTolerance is how far the timestamp of a slot can be behind the store's clock, which shows whole seconds.
-const clockTolerance = objstore.MaxClockSkew + 5*time.Second
 
 // Subscribe makes every later event of the bucket need a delivery, unless s has no Endpoint. It keeps an earlier subscription.
 func (s *Service) Subscribe(ctx context.Context) error {
@@ -28,7 +25,7 @@ func (s *Service) Subscribe(ctx context.Context) error {
 	if _, err := s.loadFleetSubscription(ctx); !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	start := getSubscriptionStart(s.options.Clock)
+	start := tenant.GetSubscriptionStart(s.options.Clock)
 	skew := s.options.Clock.GetSkew()
 	err := s.store.Create(ctx, keys.WebhookSubscriptionKey, encodeTimes(start))
 	if errors.Is(err, objstore.ErrExists) {
@@ -37,11 +34,6 @@ func (s *Service) Subscribe(ctx context.Context) error {
 		return err
 	}
 	return objstore.PutShared(ctx, s.store, keys.WebhookClockKey, objstore.NewBody(encodeTimes(start, start.Add(skew))))
-}
-
-// getSubscriptionStart returns a time that precedes the timestamp of every later slot.
-func getSubscriptionStart(clock *objstore.Clock) time.Time {
-	return cmp.Or(clock.GetMinStoreTime(time.Now()), time.Now()).Add(-clockTolerance)
 }
 
 // Unsubscribe abandons the events that are not yet delivered.

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/httpclient"
@@ -53,7 +52,7 @@ func UpdateSubscription(current tenant.Webhook, address, secrets string, clock *
 	} else if len(secrets) > maxSecretsLength {
 		return current, fmt.Errorf("the webhook secrets exceed the limit of %d bytes", maxSecretsLength)
 	}
-	updated := tenant.Webhook{URL: address, Secrets: cmp.Or(secrets, current.Secrets, NewSecret()), Since: cmp.Or(current.Since, getSubscriptionStart(clock).UTC().Truncate(time.Second))}
+	updated := tenant.Webhook{URL: address, Secrets: cmp.Or(secrets, current.Secrets, NewSecret()), Since: cmp.Or(current.Since, tenant.GetSubscriptionStart(clock))}
 	_, err = NewSigner(updated.Secrets)
 	return updated, err
 }

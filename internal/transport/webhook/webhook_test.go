@@ -275,7 +275,7 @@ func TestReceiptOfASlotThatAReplicaLostCoversNoNewSlot(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startServer()
 		f.pushBranches(f.startCommand(), 1)
-		require.NoError(t, f.store.Put(t.Context(), keys.GetReceiptKey(project, 1, 5), objstore.NewBody(nil)))
+		require.NoError(t, f.store.Put(t.Context(), keys.FleetReceipts.GetKey(project, 1, 5), objstore.NewBody(nil)))
 		maintenancetest.RequireRecover(t, f.store, recovery.Options{DiscardsMissingLogs: true})
 		f.pushBranches(f.startCommand(), 1)
 		f.runSweeps(f.startServer(), 1)
@@ -292,7 +292,7 @@ func TestRepairOfAnIdleRepositoryIsDelivered(t *testing.T) {
 				f.requireIdle(server)
 				head := server.Sync(project).Slot
 				if hasReceiptOfLostSlot {
-					require.NoError(t, f.store.Put(t.Context(), keys.GetReceiptKey(project, head+1, head+1), objstore.NewBody(nil)))
+					require.NoError(t, f.store.Put(t.Context(), keys.FleetReceipts.GetKey(project, head+1, head+1), objstore.NewBody(nil)))
 				}
 				require.NoError(t, f.store.Put(t.Context(), keys.GetSlotKey(project, 2), objstore.NewBody([]byte("damaged"))))
 				logs := repolog.NewClient(f.store, repolog.Options{})

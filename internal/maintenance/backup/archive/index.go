@@ -35,7 +35,7 @@ type Index struct {
 	EmptyKeys []string `cbor:"3,keyasint,omitempty"`
 	// HasHeadMarkers means that every collector of the source stores head markers from this snapshot on.
 	HasHeadMarkers bool `cbor:"4,keyasint,omitempty"`
-	// RevocationsProblem, unless empty, is the damage of the source because of which Revocations is that of an earlier snapshot.
+	// RevocationsProblem, unless empty, is the damage of the source because of which Revocations is that of an earlier snapshot, or lacks settings.
 	RevocationsProblem string `cbor:"5,keyasint,omitempty"`
 }
 

@@ -29,13 +29,16 @@ func (a *attempt) captureSharedKeys(ctx context.Context) error {
 	return a.captureRevocations(ctx)
 }
 
-// captureRevocations keeps the last captured list if that of the source is damaged.
+// captureRevocations keeps the last captured list if that of the source is damaged. Damaged settings of namespaces are only omitted.
 func (a *attempt) captureRevocations(ctx context.Context) error {
 	a.index.RevocationsProblem = ""
 	revocations, err := a.options.ExportRevocations(ctx, a.source)
 	if _, isReadError := errors.AsType[readError](err); err != nil && ctx.Err() == nil && (!isReadError || transfer.IsLost(err)) {
-		a.index.RevocationsProblem = "the snapshot lacks the newest revocations: " + err.Error()
-		return nil
+		if len(revocations) == 0 {
+			a.index.RevocationsProblem = "the snapshot lacks the newest revocations: " + err.Error()
+			return nil
+		}
+		a.index.RevocationsProblem = "the snapshot lacks the settings of some namespaces: " + err.Error()
 	} else if err != nil || len(revocations) == 0 {
 		return err
 	}

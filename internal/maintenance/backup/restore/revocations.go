@@ -18,7 +18,7 @@ const sourceReadTimeout = 15 * time.Second
 
 // Revocations handles exported lists of revoked credentials, whose format belongs to a higher layer.
 type Revocations struct {
-	// Export returns the list of a store, and Import merges a list into that.
+	// Export returns the list of a store, with an error if it is incomplete, and Import merges a list into that.
 	Export func(context.Context, objstore.Store) ([]byte, error)
 	Import func(ctx context.Context, store objstore.Store, list []byte) error
 	// Covers reports whether list has every entry of earlier that is still in force.
@@ -128,7 +128,7 @@ func (w *worker) readSourceList(ctx context.Context, source planSource, captured
 	}
 	list, err := w.options.Revocations.Export(ctx, store)
 	if err != nil {
-		return nil, err
+		return list, err
 	}
 	if restoreID, err := CheckFinished(ctx, store); restoreID != source.RestoreID {
 		return list, errors.Join(errors.New("it no longer holds the store of which the snapshot was taken"), err)

@@ -27,6 +27,8 @@ type Cache struct {
 	refreshes singleflight.Group
 	// writer keeps the calls of AddEntry from racing for each revision.
 	writer *semaphore.Weighted
+	// settingsWriter is acquired before writer, so that a revocation waits for at most one change of settings.
+	settingsWriter *semaphore.Weighted
 }
 
 // snapshot is a list that has every entry that was stored before readAt.
@@ -42,7 +44,7 @@ func (s *snapshot) getAge(now time.Time) time.Duration {
 
 // NewCache returns an empty Cache. It sends no request.
 func NewCache(store objstore.Store) *Cache {
-	cache := &Cache{store: store, writer: semaphore.NewWeighted(1)}
+	cache := &Cache{store: store, writer: semaphore.NewWeighted(1), settingsWriter: semaphore.NewWeighted(1)}
 	cache.current.Store(&snapshot{})
 	return cache
 }

@@ -72,8 +72,8 @@ type List struct {
 	// Receipts holds the entry of each recent request with an idempotency key. Release 0.4.0 drops the field.
 	Receipts map[uint64]receipt `json:"receipts,omitempty"`
 
-	// SettingsIndex is set in a stored revision, and Settings, which is the content that it names, in an exported list.
-	SettingsIndex tenant.Index               `json:"settings_index,omitempty"`
+	// SettingsIndex is set in a stored revision, whose targets encode it. Settings, the content that it names, is set in an exported list.
+	SettingsIndex tenant.Index               `json:"-"`
 	Settings      tenant.SettingsByNamespace `json:"settings,omitempty"`
 
 	// lostEntries is from revisions that the store no longer has.
@@ -130,6 +130,9 @@ func (l List) mergeCopies() entrySet {
 
 // encodeList returns JSON in gzip, which supplies the magic number and the checksum.
 func encodeList(list List) ([]byte, error) {
+	if err := list.addSettingsTarget(); err != nil {
+		return nil, err
+	}
 	var value any = list
 	if list.Version == 2 {
 		entries := make(map[string]Entry)
@@ -175,5 +178,6 @@ func decodeList(data []byte) (List, error) {
 		return List{}, fmt.Errorf("found version %d, expected 2 or %d", stored.Version, formatVersion)
 	}
 	stored.trailer = bytes.Clone(data[len(data)-trailerSize:])
-	return stored.List, nil
+	err = stored.extractSettingsTargets()
+	return stored.List, err
 }

@@ -2,12 +2,46 @@ package revocation
 
 import (
 	"context"
+	"encoding/json"
+	"maps"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/service/tenant"
 )
 
 // The list also carries the index of the namespaces' settings, so that an instance learns of a change without a request of its own.
+
+// settingsTargetPrefix precedes the index, in JSON, in a target that matches no credential. An earlier
+// release that stores a revision drops unknown fields, but keeps every target whose entry does not expire.
+const settingsTargetPrefix = "settings "
+
+// addSettingsTarget replaces l.Entries with a copy that encodes l.SettingsIndex.
+func (l *List) addSettingsTarget() error {
+	if len(l.SettingsIndex) == 0 {
+		return nil
+	}
+	encoded, err := json.Marshal(l.SettingsIndex)
+	entries := entrySet{Target(settingsTargetPrefix + string(encoded)): {{}}}
+	maps.Copy(entries, l.Entries)
+	l.Entries = entries
+	return err
+}
+
+// extractSettingsTargets is the inverse of addSettingsTarget. A list in which an earlier release has merged copies has several such targets.
+func (l *List) extractSettingsTargets() error {
+	for target := range l.Entries {
+		if encoded, isIndex := strings.CutPrefix(string(target), settingsTargetPrefix); isIndex {
+			var index tenant.Index
+			if err := json.Unmarshal([]byte(encoded), &index); err != nil {
+				return err
+			}
+			l.SettingsIndex = l.SettingsIndex.MergeWith(index)
+			delete(l.Entries, target)
+		}
+	}
+	return nil
+}
 
 // getSettingsIndex returns the index of l and of its copies.
 func (l List) getSettingsIndex() tenant.Index {
@@ -47,11 +81,19 @@ func (c *Cache) ReadIndex(ctx context.Context) (tenant.Index, error) {
 
 // UpdateIndex implements tenant.IndexSource.
 func (c *Cache) UpdateIndex(ctx context.Context, update func(tenant.Index) (tenant.Index, error)) error {
+	err := c.storeIndex(ctx, update)
+	_ = c.awaitLaterRefresh(ctx) // If it fails, a change still applies within MaxAge.
+	return err
+}
+
+func (c *Cache) storeIndex(ctx context.Context, update func(tenant.Index) (tenant.Index, error)) error {
+	if err := c.settingsWriter.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.settingsWriter.Release(1)
 	if err := c.writer.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	err := updateSettingsIndex(ctx, c.store, update)
-	c.writer.Release(1)
-	_ = c.awaitLaterRefresh(ctx) // If it fails, a change still applies within MaxAge.
-	return err
+	defer c.writer.Release(1)
+	return updateSettingsIndex(ctx, c.store, update)
 }
