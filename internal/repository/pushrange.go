@@ -118,7 +118,7 @@ func (s *rangeSearch) addPushes(key uint32) (isComplete bool) {
 // load the uploads of the range in one round, which hold the client's versions too. Unless needsBlobs, it omits their middles.
 func (r *Repository) OpenPushObjects(ctx context.Context, state *repostate.State, pushes *PushRange, needsBlobs bool) *odb.View {
 	objects := r.openPreferring(state, slices.Concat(pushes.pushes, pushes.bases, pushes.ancestors, r.listHeadPacks(state)))
-	objects.GetReader().Contents.LimitUnchargedCache(rangeContentCacheBytes)
+	objects.LimitUnchargedCache(rangeContentCacheBytes)
 	objects.ReadAheadUploads(ctx, pushes.pushes, slices.Concat(pushes.bases, pushes.ancestors), needsBlobs)
 	return objects
 }

@@ -30,6 +30,8 @@ type View struct {
 	cache   *Cache
 	refresh RefreshFunc
 	current atomic.Pointer[packreader.Reader]
+	// maxUnchargedCacheBytes, unless 0, is the argument of LimitUnchargedCache.
+	maxUnchargedCacheBytes int64
 }
 
 // OpenView does no I/O. If refresh is nil, a deleted pack is an error.
@@ -65,6 +67,12 @@ func (s *View) NewSource(packs *packlist.List) Source {
 
 // GetReader returns the reader of the current packs. Use it inside Retry, which replaces it.
 func (s *View) GetReader() *packreader.Reader { return s.current.Load() }
+
+// LimitUnchargedCache is ContentReader.LimitUnchargedCache for the current reader and those that replace it. Call it before the first read.
+func (s *View) LimitUnchargedCache(byteCount int64) {
+	s.maxUnchargedCacheBytes = byteCount
+	s.GetReader().Contents.LimitUnchargedCache(byteCount)
+}
 
 // GetResources returns the resources of the view's Cache.
 func (s *View) GetResources() Resources { return s.cache.resources }
@@ -103,10 +111,15 @@ func (s *View) ReplaceReader(ctx context.Context, used *packreader.Reader, cause
 		return nil
 	}
 	packs, err := s.findOtherPacks(ctx, used.Packs, cause)
-	if err == nil {
-		s.current.CompareAndSwap(used, s.cache.newReader(packs))
+	if err != nil {
+		return err
 	}
-	return err
+	replacement := s.cache.newReader(packs)
+	if s.maxUnchargedCacheBytes > 0 {
+		replacement.Contents.LimitUnchargedCache(s.maxUnchargedCacheBytes)
+	}
+	s.current.CompareAndSwap(used, replacement)
+	return nil
 }
 
 // findOtherPacks returns the list on which to repeat an operation that failed on used, or else an error that may be cause.
