@@ -17,8 +17,9 @@ instances with the most requests.
 | It reserves the full estimate when it leaves the range, has many tags, or starts its walk again. | Other fetches reserve what they did before |
 | The sync for a want that the state lacks precedes the reservation. So does that of `include-tag` or of a stateful session, if memory is contended. | No memory is held during those syncs. On an idle instance the latter still overlap the first reads. |
 
-After its wait for memory, a fetch continues on the newest applied state. Its earlier sync counts only for `MaxBoundedAge`, the time for
+After its first wait for memory, a fetch continues on the newest applied state. Its earlier sync counts only for `MaxBoundedAge`, the time for
 which a purge waits. Syncing again after every wait would hold memory during the sync exactly when memory is scarce.
+Later waits, for the full estimate, a longer walk or the write, keep the state, so a fetch that overlaps a purge or a deletion may still succeed.
 
 The 4 MiB are an estimate: the blocks that such a fetch pins in other packs have only the limit of every reader, and most are in the cache.
 Checkouts still reserve 48 MiB while they plan. A fetch that finds a want or have absent later still syncs with its memory.
