@@ -109,7 +109,9 @@ It also takes three operations per fork to move it, and purges and backups of a 
 The model has no references between objects, and the earlier seeded tests rarely reach the ratio of 16. `TestRandomPruningsOfForksKeepLivePacksClosed` has commits of 100 files for that.
 With the first fix reverted, 5 of its first 16 seeds fail. With the fix, 1,700 seeds of 25 steps passed.
 
-A third reading found a race in the last fix: if another request loaded the file while a webhook's message was built, that had only the default branch, and was not marked as truncated.
+A third reading found a gap in the first fix. If the store lost the pack with those copies, an exhaustive pruning dropped it and left an inherited commit without its parent,
+or failed in every run. A pruning that drops an unreadable pack now walks the inherited packs, and drops them all if an object is missing.
+It also found a race in the last fix: if another request loaded the file while a webhook's message was built, that had only the default branch, and was not marked as truncated.
 
 `recover` takes the ref file of a fork that crashed before its creation for a sign of a missing log, as it does the upload of an unfinished first push, and stops the collection of the source.
 That stays: a complete fork whose log the copy lacks leaves the same keys, and would lose its packs. Sweeps delete the file of a crashed fork after about two hours.

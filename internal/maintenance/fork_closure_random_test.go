@@ -23,8 +23,10 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
@@ -63,6 +65,7 @@ func TestRandomPruningsOfForksKeepLivePacksClosed(t *testing.T) {
 					n.requireClosedAndFetchable()
 				}
 				n.requireExpectedContent()
+				n.pruneLostPack(n.drawFork())
 			})
 		})
 	}
@@ -250,6 +253,24 @@ func (n *closureNetwork) collectWithConcurrentChanges(name reponame.Name, policy
 	}
 	pause.Resume()
 	<-collection.done
+}
+
+// pruneLostPack deletes a live pack from the store. The collection must either fail, or drop that pack and leave the others closed.
+func (n *closureNetwork) pruneLostPack(name reponame.Name) {
+	packs := n.SyncExpanded(name).Packs
+	lostKey := packs[n.random.IntN(len(packs))].Key
+	n.Stop()
+	require.NoError(n.t, n.store.Delete(n.t.Context(), lostKey))
+	n.Instance = maintenancetest.StartForkingInstance(n.t, n.store)
+	time.Sleep(time.Hour)
+	_, err := n.TryCollect(n.t.Context(), name, shortRetention)
+	if !repostate.NewKeySet(n.SyncExpanded(name).Packs)[lostKey] {
+		report, err := n.Verify(name)
+		require.NoError(n.t, err)
+		require.Empty(n.t, slices.DeleteFunc(report.Problems, func(problem verify.Problem) bool { return problem.Subject == lostKey }), "a pin may still cover %s", lostKey)
+	} else {
+		require.Error(n.t, err)
+	}
 }
 
 // listReachableObjects returns the commit IDs and contentLabels that the expected branches of name reach.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/purge"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
@@ -162,7 +163,22 @@ func TestPausedNarrowingLosesNoPack(t *testing.T) {
 	}
 }
 
-// The first pruning copies the parent of an unreachable commit, which stays in an inherited pack, into a pack of the fork.
+// copyParentOfInheritedCommit makes a pruning copy the parent of followUp into a pack of the fork.
+// followUp is unreachable, and stays in an inherited pack with landed, the tip of the default branch.
+func copyParentOfInheritedCommit(c *cluster) (landed, followUp maintenancetest.Commit) {
+	commits := pushAgentBranches(c, 20)
+	c.mergeLivePacks(c.Instance, len(commits), repack.Detachment{})
+	landed, followUp = maintenancetest.NewCommit("landed", baseCommit), maintenancetest.NewCommit("follow-up", commits[0])
+	c.Push(project, "main", baseCommit, landed)
+	c.Push(project, "agent-0", commits[0], followUp)
+	c.mergeLivePacks(c.Instance, 2, repack.Detachment{})
+	forkRefs(c, project, fork, "main")
+	time.Sleep(time.Hour)
+	c.RequireCollect(fork, shortRetention)
+	require.False(c.t, c.HasObject(fork, commits[1].ID))
+	return landed, followUp
+}
+
 func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
 	t.Parallel()
 	for name, prune := range map[string]func(*cluster){
@@ -174,17 +190,7 @@ func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnForkingCluster(t, func(t *testing.T, c *cluster) {
-				commits := pushAgentBranches(c, 20)
-				c.mergeLivePacks(c.Instance, len(commits), repack.Detachment{})
-				landed, followUp := maintenancetest.NewCommit("landed", baseCommit), maintenancetest.NewCommit("follow-up", commits[0])
-				c.Push(project, "main", baseCommit, landed)
-				c.Push(project, "agent-0", commits[0], followUp)
-				c.mergeLivePacks(c.Instance, 2, repack.Detachment{})
-				forkRefs(c, project, fork, "main")
-				time.Sleep(time.Hour)
-				c.RequireCollect(fork, shortRetention)
-				require.False(t, c.HasObject(fork, commits[1].ID))
-
+				landed, followUp := copyParentOfInheritedCommit(c)
 				discarded := maintenancetest.NewCommit("discarded", landed)
 				c.Push(fork, "work", noCommit, discarded)
 				c.Push(fork, "work", discarded, noCommit)
@@ -193,6 +199,33 @@ func TestLaterPruningsKeepWhatRemainingInheritedPacksReferTo(t *testing.T) {
 				require.False(t, c.HasObject(fork, discarded.ID))
 				c.Push(fork, "revived", noCommit, maintenancetest.Commit{ID: followUp.ID})
 				c.requireIntact(fork)
+			})
+		})
+	}
+}
+
+// No ref needs the lost pack, so a pruning drops it, and must drop the inherited objects that refer to it too.
+func TestPruningOfALostPackOfCopiesLeavesNoInheritedCommitWithoutItsParent(t *testing.T) {
+	t.Parallel()
+	for _, hasOwnGarbage := range []bool{false, true} {
+		t.Run(fmt.Sprint("own garbage ", hasOwnGarbage), func(t *testing.T) {
+			runOnForkingCluster(t, func(t *testing.T, c *cluster) {
+				landed, followUp := copyParentOfInheritedCommit(c)
+				copies := job.ListMergeablePacks(c.Sync(fork))
+				require.Len(t, copies, 1)
+				if discarded := maintenancetest.NewCommit("discarded", landed); hasOwnGarbage {
+					c.Push(fork, "work", noCommit, discarded)
+					c.Push(fork, "work", discarded, noCommit)
+				}
+				c.Stop()
+				require.NoError(t, c.store.Delete(t.Context(), copies[0].Key))
+				c.Instance = maintenancetest.StartForkingInstance(t, c.store)
+				time.Sleep(time.Hour)
+
+				c.RequireCollect(fork, shortRetention)
+
+				c.requireIntact(fork)
+				assert.False(t, c.HasObject(fork, followUp.ID))
 			})
 		})
 	}

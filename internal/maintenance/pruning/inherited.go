@@ -3,11 +3,13 @@ package pruning
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/maintenance/inventory"
 	"github.com/veltrane/packlog/internal/maintenance/job"
 	"github.com/veltrane/packlog/internal/maintenance/lineage"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -30,6 +32,18 @@ func (p *Pruner) chooseInheritedInputs(ctx context.Context, state *repostate.Sta
 		}
 	}
 	return inputs, survey.AddClosures(ctx, remaining)
+}
+
+// areInheritedPacksIncomplete reports whether one of unreadablePacks is inherited, or held the only copy of an object that inherited refers to.
+func areInheritedPacksIncomplete(ctx context.Context, state *repostate.State, survey inventory.Survey, inherited, unreadablePacks []*repostate.Pack) (bool, error) {
+	if isInherited := slices.ContainsFunc(unreadablePacks, state.IsInherited); isInherited || len(unreadablePacks) == 0 {
+		return isInherited, nil
+	}
+	err := inventory.Survey{Objects: survey.Objects, Reachable: survey.Reachable.Clone()}.AddClosures(ctx, inherited)
+	if errors.Is(err, odb.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 // selectDroppedInheritedPacks returns all, none, or those of inherited that hold few objects that the refs or the other packs need.

@@ -70,7 +70,7 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 			return err
 		}
 		reachable := survey.Reachable.Clone() // The choice adds what the remaining inherited packs refer to.
-		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
+		if plan.inputs, err = p.choosePruneInputs(ctx, state, survey, unreadablePacks); err != nil {
 			return err
 		}
 		if err := plan.divideObjects(ctx, state, survey, p); err != nil {
@@ -82,10 +82,11 @@ func (p *Pruner) planPrune(ctx context.Context, state *repostate.State) (prunePl
 	return plan, err
 }
 
-func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, mustDropInherited bool) ([]*repostate.Pack, error) {
+func (p *Pruner) choosePruneInputs(ctx context.Context, state *repostate.State, survey inventory.Survey, unreadablePacks []*repostate.Pack) ([]*repostate.Pack, error) {
 	inherited, own := job.SplitPacks(state.Packs, state.IsInherited)
-	inputs, err := inherited, error(nil)
-	if !mustDropInherited {
+	inputs := inherited
+	mustDropInherited, err := areInheritedPacksIncomplete(ctx, state, survey, inherited, unreadablePacks)
+	if err == nil && !mustDropInherited {
 		inputs, err = p.chooseInheritedInputs(ctx, state, survey, inherited, own)
 	}
 	if err != nil {
