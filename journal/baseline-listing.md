@@ -68,3 +68,6 @@ The burst on MinIO gains nothing: its p99 was 1,240, 1,270 and 1,260 ms before, 
 
 An instance that was warmed by an advertisement, or whose page of 24 uploads is truncated, has no baseline. If it became the combiner, it hashed every upload for its first three slots: in one run of the model, 12 pushes took over 345 ms.
 Now the first complete page that it lists as a contender or combiner becomes the baseline, under the same conditions, and with no new request. Over 16 seeds of the main job in `burstmodel`, the mean p99 fell from 358 to 350 ms.
+
+**A fault that a review found.** An upload from an earlier listing may still wait in the queue. If a restart had lost it, the next listing lacked it, and as the baseline declared it new: the combiner committed a push without a pack.
+A baseline now covers only the uploads from listings that were sent after it (`TestBaselineAdmitsNoUploadOfAnEarlierListing`). An upload that was adopted before the restart is still not checked again; its author does that, if it is alive.

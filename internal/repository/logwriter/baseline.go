@@ -18,6 +18,7 @@ import (
 // baselineListing is one page of the uploads in shard 0, from firstExpiry on.
 type baselineListing struct {
 	firstExpiry uint64
+	sentAt      time.Time
 	// mayHaveRestarted covers the time since the listing was sent.
 	mayHaveRestarted func() bool
 	// listedIDs is nil unless the listing has succeeded, and is complete.
@@ -46,7 +47,7 @@ func (w *Writer) ExpectUpload() {
 
 // newBaseline precedes its listing.
 func (w *Writer) newBaseline(firstExpiry uint64) *baselineListing {
-	return &baselineListing{firstExpiry: firstExpiry, mayHaveRestarted: w.guard.WatchRestart()}
+	return &baselineListing{firstExpiry: firstExpiry, sentAt: time.Now(), mayHaveRestarted: w.guard.WatchRestart()}
 }
 
 // watchListing precedes a listing of expiries in shard 0 that the commit policy has chosen. The returned function
@@ -120,9 +121,10 @@ func (w *Writer) listFirstUploads(ctx context.Context, expiries commitpolicy.Exp
 
 // followsBaseline reports whether all content of operation was stored after the baselineListing, and the store has run since.
 // That excludes content under other keys, and an upload above maxVerifiedUploadSize, whose parts may precede the listing.
+// It also excludes an upload from an earlier listing: the baseline may lack that one because a restart has lost it.
 func (w *Writer) followsBaseline(listed listedUpload, operation *repostate.Operation) bool {
 	baseline := w.baseline.Load()
-	if !baseline.isUsable() || !listed.hasPack || operation.AddLFSObjects != nil || listed.size > maxVerifiedUploadSize {
+	if !baseline.isUsable() || !listed.hasPack || operation.AddLFSObjects != nil || listed.size > maxVerifiedUploadSize || listed.listedAt.Before(baseline.sentAt) {
 		return false
 	}
 	return listed.shard == 0 && listed.window.Expiry >= baseline.firstExpiry && !(*baseline.listedIDs.Load())[listed.window.ID]

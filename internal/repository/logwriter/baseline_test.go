@@ -2,6 +2,7 @@ package logwriter
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -42,6 +43,9 @@ func TestOnlyACompleteListingOfAllLaterExpiriesBecomesTheBaseline(t *testing.T) 
 		for _, page := range test.pages {
 			handlePage(page)
 		}
-		assert.Equal(t, test.isBaseline, writer.followsBaseline(newListedUpload("", keys.Upload{HasPack: true}), &repostate.Operation{}), name)
+		upload := newListedUpload("", keys.Upload{HasPack: true})
+		assert.False(t, writer.followsBaseline(upload, &repostate.Operation{}), "%s: an upload from an earlier listing", name)
+		upload.listedAt = time.Now()
+		assert.Equal(t, test.isBaseline, writer.followsBaseline(upload, &repostate.Operation{}), name)
 	}
 }

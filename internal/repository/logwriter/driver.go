@@ -152,13 +152,13 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 }
 
 func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
-	handlePage := d.watchListing(action.Ranges[0])
+	handlePage, listedAt := d.watchListing(action.Ranges[0]), time.Now()
 	page, err := d.listFirstUploads(ctx, action.Ranges[0], action.MaxCount) // Tuning.RankingTimeout covers a slow one.
 	if err != nil {
 		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.name, err)
 	}
 	handlePage(page)
-	candidates := d.selectCandidates(page.Objects)
+	candidates := d.selectCandidates(page.Objects, listedAt)
 	ranking := commitpolicy.Ranking{Rank: len(candidates), IsTruncated: page.NextPageToken != ""}
 	if index := slices.IndexFunc(candidates, d.isOwnUpload); index >= 0 {
 		ranking.Rank, ranking.IsOwnListed = index, true
@@ -173,7 +173,7 @@ func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, on
 		ctx = objstore.DisableHedging(ctx)
 	}
 	var group errgroup.Group
-	handlePage := d.watchListing(action.Ranges[0])
+	handlePage, listedAt := d.watchListing(action.Ranges[0]), time.Now()
 	for index, query := range newUploadsQueries(d.name, action.Ranges, action.IncludesShards) {
 		group.Go(func() error {
 			for page, err := range objstore.ListPages(ctx, d.store, query) {
@@ -183,7 +183,7 @@ func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, on
 				if index == 0 {
 					handlePage(page)
 				}
-				d.enqueueUploads(d.selectCandidates(page.Objects), onFound)
+				d.enqueueUploads(d.selectCandidates(page.Objects, listedAt), onFound)
 				if d.hasForeignBatchFrom(action.Slot) { // Further pages would only delay the listings of its writer.
 					break
 				}

@@ -30,6 +30,8 @@ type listedUpload struct {
 	window   repostate.UploadWindow
 	storedAt time.Time
 	size     int64
+	// listedAt precedes the request of that listing. Only selectCandidates sets it.
+	listedAt time.Time
 	// maxManifestSize, unless 0, limits a read of the manifest.
 	maxManifestSize int
 }
@@ -66,11 +68,16 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 }
 
 // selectCandidates returns the uploads among objects that are not decided, expired, abandoned or older than the process.
-func (w *Writer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
+// listedAt precedes the listing of objects.
+func (w *Writer) selectCandidates(objects []objstore.ObjectInfo, listedAt time.Time) []listedUpload {
 	now, startSecond := w.client.options.ReadWallClock(), w.client.getStartSecond()
-	return slices.DeleteFunc(parseUndecidedUploads(objects, w.getState()), func(candidate listedUpload) bool {
+	candidates := slices.DeleteFunc(parseUndecidedUploads(objects, w.getState()), func(candidate listedUpload) bool {
 		return now.Sub(candidate.storedAt) > maxUploadAge || candidate.storedAt.Before(startSecond)
 	})
+	for index := range candidates {
+		candidates[index].listedAt = listedAt
+	}
+	return candidates
 }
 
 // listUndecidedUploads returns the uploads of all shards that a slot after state may decide.
