@@ -356,7 +356,7 @@ These options for the main job ran in `burstmodel`, over 14-16 seeds, whose mean
 | An onset of 40 slots; no reads of the two upper hints | 357; 362 | | No |
 | The baseline and three copies, with early probes after the tail and copies of the first slots' reads | 344 | 35 PUTs, 120 GETs | No |
 
-In `commitload` with MinIO's profile, three copies of a claim's read-back lowered the mean p99 from 553 to 542 ms, and were kept. Real runs do not show that gain. Probes every R/2 after a claim gave 548.
+In `commitload` with MinIO's profile, three copies of a claim's read-back lowered the mean p99 from 553 to 542 ms. Real runs do not show that gain, so they were removed again (commit `b12f8c6c` has them). Probes every R/2 after a claim gave 548.
 
 **Not improved.** `busy` is unchanged, for [the reasons found before](reads-at-the-quota.md). A cold push still sends [four reads of hints](congested-links.md#the-reads-of-absent-hints): one run of `wake --seed 1` cost $53.12 per million, against $52.16 for 0.5.0.
 The peak's reads with the profile `generic` were not measured again, and no change aimed at them.

@@ -178,9 +178,8 @@ func (t *evidenceTracker) sendRead(evidence *slotEvidence, read *evidenceRead) {
 	})
 }
 
-// duplicateRead sends two more requests for the read of evidence that is in flight, if there is one.
-func (t *evidenceTracker) duplicateRead(evidence *slotEvidence) {
-	const copyCount = 2
+// duplicateRead sends copyCount more requests for the read of evidence that is in flight, if there is one.
+func (t *evidenceTracker) duplicateRead(evidence *slotEvidence, copyCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if evidence == nil || evidence.pendingRead == nil {

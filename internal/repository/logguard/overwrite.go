@@ -196,9 +196,6 @@ func (c *WriteChecks) AwaitFinalPredecessor(ctx context.Context, slot uint64) er
 		return err
 	}
 	reads := c.evidence.startReads([]*slotEvidence{last}, func(*slotEvidence) Epoch { return epoch })
-	if last.stamp.IsTakeover && c.periods.isLastProposal(last.appliedSlot) { // The first pushes of a burst all wait for this read.
-		c.evidence.duplicateRead(last)
-	}
 	if len(reads) > 0 && !c.periods.expectsUncontestedWrite(slot+1) {
 		c.absence.requestProof(ctx, slot+1)
 	}

@@ -66,7 +66,8 @@ func (c *WriteChecks) LimitDetachedSlots(ctx context.Context) error {
 
 // DuplicateAttachmentCheck accompanies a duplicated write. A single read would usually outlast that, and delay the next slot.
 func (c *WriteChecks) DuplicateAttachmentCheck() {
-	c.evidence.duplicateRead(c.evidence.getWindow()[MaxDetachedSlotCount-1])
+	const copyCount = 2
+	c.evidence.duplicateRead(c.evidence.getWindow()[MaxDetachedSlotCount-1], copyCount)
 }
 
 // GuardCreate calls create, which creates the slot of proposal, and after its success apply, with the epoch of the write. It returns objstore.ErrExists
