@@ -480,3 +480,32 @@ func TestFetchStoresNoObjectOfARejectedRef(t *testing.T) {
 	}
 	require.EqualValues(t, 4, requestCount.Load(), "two downloads with one negotiation each, whatever the number of rejected refs")
 }
+
+func TestFetchStoresNoLFSObjectOfAProtectedRefThatHasDiverged(t *testing.T) {
+	t.Parallel()
+	source := startUpstream(t)
+	client := startSyncClient(t, source.url)
+	source.commitAndPush("file", "base")
+	client.runTransfer("fetch", source.newBody())
+	local := CloneRepository(t, client.remote)
+	local.CommitFile("file", "rewritten")
+	local.RunGit("push", "origin", "main")
+	client.call(http.StatusOK, "PATCH /"+client.name, jsonObject{"protect": []string{"main"}})
+	commitLFSPointer(source.work, "key.bin", "secret")
+	source.work.RunGit("push", "origin", "main")
+	oid, _ := formatLFSPointer("secret")
+	responseByPath := map[string]string{
+		"/app.git/info/lfs/objects/batch": fmt.Sprintf(`{"objects": [{"oid": %q, "actions": {"download": {"href": "%s/download"}}}]}`, oid, source.url),
+		"/app.git/download":               "secret",
+	}
+	source.setIntercept(func(response http.ResponseWriter, request *http.Request) bool {
+		text, found := responseByPath[request.URL.Path]
+		if found {
+			_, _ = fmt.Fprint(response, text)
+		}
+		return found
+	})
+
+	require.Equal(t, outcomes{"main": "protected"}, client.runTransfer("fetch", source.newBody("+main")))
+	require.Equal(t, http.StatusNotFound, sendLFSRequest(t, http.MethodGet, client.server.URL, client.token, client.name, "secret").status)
+}

@@ -165,13 +165,14 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.checkDeniedPaths(ctx); err != nil {
 		return err
 	}
-	if err := (lfsObjectCheck{t.pendingPush}).checkLFSObjects(ctx); err != nil {
-		return err
-	}
 	if len(t.basis.state.Protected) > 0 || earlyErr != nil {
 		if err := t.evaluateOnBasis(); err != nil { // The ancestry and the peeled values of the updates are known now.
 			return err
 		}
+	}
+	// This check is the last one, so that PushWithLFSObjects fetches no object for a rejected push.
+	if err := (lfsObjectCheck{t.pendingPush}).checkLFSObjects(ctx); err != nil {
+		return err
 	}
 	return t.uploads.prepareUpload(ctx, condemned)
 }
