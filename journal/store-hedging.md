@@ -103,6 +103,15 @@ On separate machines, 5-6% of the store requests were hedges while the links wer
 A higher cost alone ends the hedging in a brown-out, where a fifth of the hedges are slow too. The reward lets the winners pay for those. With a reward of 200, a store on which a third of the requests are slow
 would get 50% more of them, which a test forbids. The change was not measured on separate machines.
 
+**The cost on a store with a wide distribution.** `TestStalledReadsAreHedgedBesideLosingHedges` has log-normal latencies with a median of 30 ms, and 0.5% of the attempts stall for 2 s. Those still get their hedges.
+But the losing hedges now prolong the delay, so the tail is slower where fewer than two of three win. The cells are the p99 and the p99.9 in ms, and the hedges per read.
+
+| Sigma | 10; 10 | 100; 150 |
+|---|---|---|
+| 0.3 | 64; 92; 0.031 | 64; 109; 0.017 |
+| 0.6 | 107; 146; 0.076 | 123; 181; 0.027 |
+| 1 | 156; 223; 0.166 | 219; 322; 0.088 |
+
 ## Random throttling of probes
 
 A reader stops hedging paced slots, and prefers the tail, for a minute after a series of throttled probes. That series was one probe, and then two within eight.

@@ -86,7 +86,11 @@ func TestEachRepetitionOfAJobReachesAnotherInstance(t *testing.T) {
 					requireNoRecord(t, store)
 				}
 				require.Equal(t, test.expectedRunCount, test.job.runCount)
-				require.NoError(t, test.job.callWithTimeout(t, startRunner(t, store)), "a failure is delivered once")
+				runner := startRunner(t, store)
+				require.NoError(t, test.job.callWithTimeout(t, runner), "a failure is delivered once")
+				require.Nil(t, runner.records.readRecord(t.Context(), testRecordKey))
+				synctest.Wait()
+				require.Zero(t, runner.jobCount)
 			})
 		})
 	}
