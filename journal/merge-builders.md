@@ -45,6 +45,7 @@ Every waiter took that for a failure. A call now ignores the lease of a decided 
 | Fault | Cause | Fix |
 |---|---|---|
 | An acknowledged merge whose pack is missing | After a restart of the store, the author of an accepted push reads its pack back and stores it again. The watch took that push for a competitor's, and canceled those requests after 0.5 s. | The log's writer reports the acceptance, after which nothing cancels the attempt. Comparing tips would not do: two builders of one batch compute the same commits. |
+| The same, for a waiting call or a repetition with its key | Only the builder checked the pack, and it may have stopped. | After an interruption, every call that answers from another's slot reads the pack, unless its base follows that interruption. It hashes one below 256 KiB, and reads the last byte of a larger one. A loss gives "outcome unknown". |
 | 20 calls a second that change nothing starve a merge into another branch | One real merge made them skip their trial. Each then found an earlier one pending, and each of their batches superseded every other attempt. | Every call makes its trial for 1,024 slots after such a batch. That leaves about two of them in that time. |
 | An attempt of 80 s took 177 s | Its lease expires after 55 s, and four later leases then counted as preceding. | An attempt that has seen its own lease is not preempted. |
 | Six calls on slow instances wrote two leases and two releases | The lease's delay counted from before the reads of the requests. | A slow instance waits 1.5 s longer for both leases, and writes none. |

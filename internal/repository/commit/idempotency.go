@@ -171,7 +171,7 @@ func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot 
 		isCurrent, err = w.keepsEffect(ctx, state, decision.Operation, slot)
 	}
 	if err == nil && isCurrent {
-		err = w.log.Verdicts.ConfirmRecord(ctx, record)
+		err = w.log.Verdicts.ConfirmRecord(ctx, record, decision.Operation.Pack)
 	}
 	if err != nil {
 		return repolog.Result{}, markOutcomeUnknown(err)

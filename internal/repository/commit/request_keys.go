@@ -40,7 +40,11 @@ func (w *Write) FindKeyedVerdict(ctx context.Context, state *repostate.State) (*
 		return nil, nil //nolint:nilnil // The request is a new one.
 	}
 	if err == nil {
-		err = w.log.Verdicts.ConfirmRecord(ctx, record)
+		var pack *repostate.Pack
+		if operation := record.FindKeyedOperation(w.request.ID); operation != nil {
+			pack = operation.Pack
+		}
+		err = w.log.Verdicts.ConfirmRecord(ctx, record, pack)
 	}
 	if err != nil {
 		return nil, markOutcomeUnknown(err)

@@ -6,23 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/logwriter"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// packReadBackSize is the length of each GET with which an author verifies its pack.
-const packReadBackSize = 4 << 20
+const (
+	// packReadBackSize is the length of each GET with which an author verifies its pack.
+	packReadBackSize = 4 << 20
+	// maxHashedPackSize bounds the GET of a caller that has no copy of the pack. Hundreds of calls may share one pack.
+	maxHashedPackSize = 256 << 10
+)
 
 // isPackLostOrDamaged reports whether pack is live, and an interruption has left it absent or different from source.
-// If source is nil, it checks only for absence. See journal/bugs/author-acknowledges-damaged-upload.md.
+// source may be nil. See journal/bugs/author-acknowledges-damaged-upload.md.
 func (l *guardedLog) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pack, source *logwriter.PackSource) (bool, error) {
 	switch count := l.interruptions.count.Load(); {
 	case count == 0, source != nil && count == source.InterruptionCount, !isPackLive(l.state.Load(), pack):
 		return false, nil
 	case source == nil:
-		return l.isPackLost(ctx, pack)
+		return l.differsFromKey(ctx, pack)
 	}
 	hasher := sha256.New()
 	for offset := int64(0); offset < source.Body.Size(); offset += packReadBackSize {
@@ -36,6 +41,24 @@ func (l *guardedLog) isPackLostOrDamaged(ctx context.Context, pack *repostate.Pa
 		hasher.Write(content)
 	}
 	return [sha256.Size]byte(hasher.Sum(nil)) != source.Hash, nil
+}
+
+// differsFromKey reports whether the object of pack is absent, or differs from the hash in its key. Of a large one, it reads only the last byte of the pack.
+func (l *guardedLog) differsFromKey(ctx context.Context, pack *repostate.Pack) (bool, error) {
+	isLarge, byteRange := pack.Size >= maxHashedPackSize, objstore.Range{Length: 2 * maxHashedPackSize} // A manifest may follow the pack.
+	if isLarge {
+		byteRange = objstore.Range{Offset: pack.Size - 1, Length: 1}
+	}
+	content, err := l.store.Bucket.Get(ctx, pack.Key, byteRange)
+	switch {
+	case errors.Is(err, objstore.ErrNotFound):
+		return true, nil
+	case err != nil:
+		return false, err
+	case isLarge || int64(len(content)) == byteRange.Length:
+		return len(content) == 0, nil
+	}
+	return !strings.Contains(pack.Key, fmt.Sprintf("%x", sha256.Sum256(content))), nil
 }
 
 // confirmPack stores pack again from source if an interruption has lost or damaged it.

@@ -38,6 +38,10 @@ type possibleRestart struct {
 	firstAbsentSlot uint64
 }
 
+func (r possibleRestart) precedesSlot(slot uint64) bool {
+	return r.firstAbsentSlot > 0 && slot >= r.firstAbsentSlot
+}
+
 // addSlot ignores a nil evidence.
 func (s *suspectSet) addSlot(evidence *slotEvidence, epoch Epoch) {
 	if evidence == nil {
@@ -115,12 +119,20 @@ func (t *evidenceTracker) confirmSuspects(ctx context.Context) error {
 	return t.log.getError()
 }
 
+// followsLastRestart reports whether slot was written after the last possible restart.
+func (t *evidenceTracker) followsLastRestart(slot uint64) bool {
+	t.suspectAfterInterruption()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.suspects.lastRestart.precedesSlot(slot)
+}
+
 // mayPrecedeRestart allows for the whole seconds of listings. anchor may be nil. With Profile.MayLoseWrites, no timestamp replaces a later anchor.
 func (t *evidenceTracker) mayPrecedeRestart(storedAt time.Time, anchor *repostate.Position) bool {
 	t.mutex.Lock()
 	restart := t.suspects.lastRestart
 	t.mutex.Unlock()
-	hasLaterAnchor := anchor != nil && restart.firstAbsentSlot > 0 && anchor.Slot >= restart.firstAbsentSlot
+	hasLaterAnchor := anchor != nil && restart.precedesSlot(anchor.Slot)
 	isTimestampTrusted := !t.log.getProfile().MayLoseWrites && t.log.runtime.ReadWallClock().Sub(storedAt).Abs() <= maxTrustedUploadAge
 	return !restart.recordedAt.IsZero() && (restart.storeTime.Sub(storedAt) >= time.Second || !isTimestampTrusted && !hasLaterAnchor)
 }

@@ -54,11 +54,16 @@ func (c *VerdictChecks) MayPrecedeRestart(storedAt time.Time, anchor *repostate.
 }
 
 // ConfirmRecord returns nil only if a verdict in record, which the caller has just read, may be sent to a client.
-func (c *VerdictChecks) ConfirmRecord(ctx context.Context, record *repostate.SlotRecord) error {
+// pack is that of the verdict's operation, or nil. Its author may have stopped before it could confirm that.
+func (c *VerdictChecks) ConfirmRecord(ctx context.Context, record *repostate.SlotRecord, pack *repostate.Pack) error {
 	if err := c.evidence.startWindowCheck().awaitAll(ctx); err != nil {
 		return err
 	}
-	return c.evidence.readBack(ctx, &slotEvidence{appliedSlot: appliedSlot{slot: record.Slot, stamp: record.Stamp}, appliedAt: time.Now()})
+	err := c.evidence.readBack(ctx, &slotEvidence{appliedSlot: appliedSlot{slot: record.Slot, stamp: record.Stamp}, appliedAt: time.Now()})
+	if err != nil || pack == nil || c.evidence.followsLastRestart(pack.Base) {
+		return err
+	}
+	return c.log.confirmPack(ctx, pack, nil, c.owner.ReadFreshState)
 }
 
 // StartVerdictCheck implements logwriter.Guard.

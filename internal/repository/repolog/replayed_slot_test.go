@@ -42,7 +42,7 @@ func TestKeyedCopyIsNotAcknowledgedInADetachedSlot(t *testing.T) {
 		createBranches(t, openLog(t, memory, Options{Strategy: logwriter.Group}), 101, 101)
 		record := storeKeyedPush(t, memory, state)
 		syncLog(t, warm)
-		err := warm.Verdicts.ConfirmRecord(t.Context(), record)
+		err := warm.Verdicts.ConfirmRecord(t.Context(), record, nil)
 		require.ErrorContains(t, err, "has lost slot 3")
 	})
 }
@@ -60,7 +60,7 @@ func TestKeyedCopyReadsItsSlotBack(t *testing.T) {
 					assert.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, competing.Slot), objstore.NewBody(competing.Encode())))
 				})
 			}
-			assert.Equal(t, isOverwritten, log.Verdicts.ConfirmRecord(t.Context(), record) != nil)
+			assert.Equal(t, isOverwritten, log.Verdicts.ConfirmRecord(t.Context(), record, nil) != nil)
 		})
 	}
 }

@@ -36,6 +36,8 @@ type slotOutcome struct {
 	recentUpdates []repostate.RecentUpdate
 	// unconfirmed has the number and the stamp of the slot if the call has only read it, and is otherwise nil.
 	unconfirmed *repostate.SlotRecord
+	// unconfirmedPack is the pack of the push in unconfirmed, or nil.
+	unconfirmedPack *repostate.Pack
 	// isUnlogged means that the outcome needs no push, and that no slot holds it. slot is then basisSlot.
 	isUnlogged bool
 }
@@ -105,8 +107,10 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.SlotRecord
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			unconfirmed := &repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp}
-			h.addOutcomes(slotOutcome{slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(), unconfirmed: unconfirmed}, merges)
+			h.addOutcomes(slotOutcome{
+				slot: record.Slot, basisSlot: decision.Operation.GetObservedSlot(),
+				unconfirmed: &repostate.SlotRecord{Slot: record.Slot, Stamp: record.Stamp}, unconfirmedPack: decision.Operation.Pack,
+			}, merges)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {

@@ -73,7 +73,7 @@ func (c *queuedCall) run(ctx context.Context) (slotOutcome, error) {
 	err := c.enqueueAndWait(ctx)
 	if outcome, isDecided := c.history.findOutcome(c.own.MergeRequestHeader); isDecided {
 		if outcome.unconfirmed != nil {
-			if err := c.target.repo.Log.Verdicts.ConfirmRecord(ctx, outcome.unconfirmed); err != nil {
+			if err := c.target.repo.Log.Verdicts.ConfirmRecord(ctx, outcome.unconfirmed, outcome.unconfirmedPack); err != nil {
 				return slotOutcome{}, markOutcomeUnknown(err)
 			}
 		}

@@ -118,7 +118,7 @@ func (d *sourceDeletion) adoptAnswer(ctx context.Context, slot uint64) error {
 	for index, isDeleted := range operation.MergeAnswer.IsSourceDeleted {
 		d.results[index].IsSourceDeleted = isDeleted
 	}
-	return cmp.Or(log.Verdicts.ConfirmRecord(ctx, record), d.fenceEarlierDeletions(ctx, nil))
+	return cmp.Or(log.Verdicts.ConfirmRecord(ctx, record, nil), d.fenceEarlierDeletions(ctx, nil))
 }
 
 // planDeletions returns the deletions that are valid on the target's state, and sets IsSourceDeleted as it is after them.
