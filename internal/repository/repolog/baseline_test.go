@@ -241,18 +241,18 @@ func TestFirstListingOfACombinerReplacesAMissingBaseline(t *testing.T) {
 
 // The first listing shows the orphan, and its reply is delayed. The store then restarts and loses the orphan, so the baseline lacks it.
 func TestBaselineAdmitsNoUploadOfAnEarlierListing(t *testing.T) {
-	for delay := range time.Duration(16) {
+	for roundTripCount := range 16 {
 		synctest.Test(t, func(t *testing.T) {
 			f := newBaselineFixture(t, 2, objstore.GenericProfile)
 			f.storeSmallOrphan()
 			f.alterNextListing.Store(new(func(response objstore.Response) (objstore.Response, error) {
 				assert.NoError(t, f.memory.Delete(t.Context(), f.orphanKey))
 				f.alterNextListing.Store(new(func(objstore.Response) (objstore.Response, error) { return objstore.Response{}, objstore.ErrTransient }))
-				time.Sleep(delay * testLatency)
+				time.Sleep(time.Duration(roundTripCount) * testLatency)
 				return response, nil
 			}))
 			isDecided, _ := f.combineUploads()
-			assert.False(t, isDecided, "the reply is delayed by %d round trips", delay)
+			assert.False(t, isDecided, "the reply is delayed by %d round trips", roundTripCount)
 		})
 	}
 }
