@@ -149,7 +149,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 func (n *Node) connectNamespaces(options *Options, logger *slog.Logger) {
 	openRepository := func(name reponame.Name) *repository.Repository { return n.Repositories.Open(name) }
 	n.Revocations = auth.NewRevocations(n.Store, n.Clock)
-	n.Namespaces = tenant.NewDirectory(n.Store, n.Revocations.GetCache(), n.Clock)
+	n.Namespaces = tenant.NewDirectory(n.Store, n.Revocations.GetCache(), n.Clock, logger)
 	n.Meter = tenant.Meter{Store: n.Store, OpenRepository: openRepository}
 	if options.EnforcesSettings {
 		n.gate = tenant.NewGate(n.Namespaces, n.Meter, options.Maintenance.Budget, logger)

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // IndexSource distributes the Index. It is the revocation list, which every instance that serves requests keeps recent anyway.
@@ -30,6 +32,7 @@ type Directory struct {
 	store  objstore.Store
 	source IndexSource
 	clock  *objstore.Clock
+	logger *slog.Logger
 	shards [shardCount]atomic.Pointer[cachedShard]
 	reads  singleflight.Group
 }
@@ -40,8 +43,8 @@ type cachedShard struct {
 }
 
 // NewDirectory sends no request.
-func NewDirectory(store objstore.Store, source IndexSource, clock *objstore.Clock) *Directory {
-	return &Directory{store: store, source: source, clock: clock}
+func NewDirectory(store objstore.Store, source IndexSource, clock *objstore.Clock, logger *slog.Logger) *Directory {
+	return &Directory{store: store, source: source, clock: clock, logger: logger}
 }
 
 // GetCachedSettings sends no request. Its result is as old as the last read of the Index, and isCached is false if the shard has changed since it was read.
@@ -99,7 +102,7 @@ func (d *Directory) loadFromIndex(ctx context.Context, index Index, namespace st
 
 // UpdateSettings stores the settings of namespace as modify leaves them, and returns them. It may call modify several times.
 func (d *Directory) UpdateSettings(ctx context.Context, namespace string, modify func(*Settings) error) (updated Settings, _ error) {
-	err := updateShards(ctx, d.store, d.source.UpdateIndex, []uint8{getShard(namespace)}, func(_ uint8, content SettingsByNamespace) (bool, error) {
+	hasReplacedLostShard, err := updateShards(ctx, d.store, d.source.UpdateIndex, []uint8{getShard(namespace)}, func(_ uint8, content SettingsByNamespace) (bool, error) {
 		previous := content[namespace]
 		updated = previous
 		err := modify(&updated)
@@ -112,5 +115,8 @@ func (d *Directory) UpdateSettings(ctx context.Context, namespace string, modify
 		content[namespace] = updated
 		return true, nil
 	})
+	if hasReplacedLostShard {
+		d.logger.Warn("a lost shard of settings was replaced, so its other namespaces have the defaults", "prefix", keys.GetSettingsPrefix(getShard(namespace)))
+	}
 	return updated, err
 }

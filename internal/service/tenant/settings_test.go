@@ -36,8 +36,13 @@ func newOverwritingStore(store objstore.Store) objstore.Store {
 
 func (overwritingStore) GetProfile() objstore.Profile { return objstore.VersityProfile }
 
+var storeWrappers = map[string]func(objstore.Store) objstore.Store{
+	"conditional": func(store objstore.Store) objstore.Store { return store },
+	"overwriting": newOverwritingStore,
+}
+
 func TestConcurrentUpdatesOfOneShardAreAllKept(t *testing.T) {
-	for name, wrap := range map[string]func(objstore.Store) objstore.Store{"conditional": func(store objstore.Store) objstore.Store { return store }, "overwriting": newOverwritingStore} {
+	for name, wrap := range storeWrappers {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.store = wrap(f.store)
@@ -101,6 +106,29 @@ func TestDamagedShardRefusesWritesAndNamesItsKey(t *testing.T) {
 		instance.setSettings("acme", tenant.Settings{ReadOnly: true})
 		assert.False(t, instance.pushBytes("acme/app", 1).IsAccepted())
 	})
+}
+
+func TestLostShardRefusesWritesUntilAnUpdate(t *testing.T) {
+	for name, wrap := range storeWrappers {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.store = wrap(f.store)
+				f.startServer().setSettings("acme", tenant.Settings{ReadOnly: true})
+				require.NoError(t, f.store.Delete(t.Context(), maintenancetest.ListKeys(t, f.store, keys.SettingsRoot)...))
+				lostPrefix := keys.GetSettingsPrefix(tenant.GetShard("acme"))
+
+				instance := f.startServer()
+				_, err := instance.TryPush(t.Context(), "acme/app", "main", maintenancetest.Commit{}, f.newCommit(1))
+				require.ErrorContains(t, err, lostPrefix)
+				_, err = revocation.ExportList(t.Context(), f.store)
+				require.ErrorContains(t, err, lostPrefix)
+				assert.Zero(t, instance.loadSettings("globex"))
+
+				instance.setSettings("acme", tenant.Settings{})
+				assert.Zero(t, f.startServer().loadSettings("acme"))
+			})
+		})
+	}
 }
 
 func TestImportKeepsTheLaterSettingsInEitherOrder(t *testing.T) {

@@ -22,10 +22,20 @@ const (
 	maxConcurrentShards      = 16
 )
 
+// errShardLost reports a shard that the Index names, and of which no version is stored.
+var errShardLost = errors.New("the settings of some namespaces are lost")
+
+func newShardLostError(shard uint8) error {
+	return fmt.Errorf("%w: no key is stored under %s; copy that prefix from a replica, or run 'packlog namespace set', which resets the other namespaces of that shard to the defaults",
+		errShardLost, keys.GetSettingsPrefix(shard))
+}
+
 // readShard returns the content of version, which may be zero. A writer deletes the versions that it has
-// replaced, so an absent one stands for the newest that is stored.
+// replaced, so an absent one stands for the newest that is stored. It fails with errShardLost if none is.
 func readShard(ctx context.Context, store objstore.Store, shard uint8, version ShardVersion) (SettingsByNamespace, error) {
-	if store.GetProfile().MayOverwrite && version.Generation > 0 {
+	if version.Generation == 0 {
+		return SettingsByNamespace{}, nil
+	} else if store.GetProfile().MayOverwrite {
 		return mergeVersions(ctx, store, shard)
 	}
 	for isAbsent := map[ShardVersion]bool{}; version.Generation > 0; {
@@ -39,12 +49,12 @@ func readShard(ctx context.Context, store objstore.Store, shard uint8, version S
 		}
 		version = getNewestVersion(slices.DeleteFunc(versions, func(listed ShardVersion) bool { return isAbsent[listed] }))
 	}
-	return SettingsByNamespace{}, nil
+	return nil, newShardLostError(shard)
 }
 
 // mergeVersions is readShard for a store on which two writers can each commit a successor of one version.
 func mergeVersions(ctx context.Context, store objstore.Store, shard uint8) (SettingsByNamespace, error) {
-	merged, isRead := SettingsByNamespace{}, map[ShardVersion]bool{}
+	merged, isRead, isStored := SettingsByNamespace{}, map[ShardVersion]bool{}, false
 	for isComplete := false; !isComplete; {
 		versions, err := listVersions(ctx, store, shard)
 		if err != nil {
@@ -58,8 +68,12 @@ func mergeVersions(ctx context.Context, store objstore.Store, shard uint8) (Sett
 			} else if err != nil {
 				return nil, err
 			}
+			isStored = isStored || err == nil
 			merged.addLaterSettings(content)
 		}
+	}
+	if !isStored {
+		return nil, newShardLostError(shard)
 	}
 	return merged, nil
 }
@@ -106,9 +120,11 @@ type shardUpdate struct {
 	version ShardVersion
 	// replacedKeys was listed after the Index was read. If that is still the newest when the update commits, no other writer can commit one of them.
 	replacedKeys []string
+	// replacesLostShard means that the Index named a version of shard, and none was stored.
+	replacesLostShard bool
 }
 
-// prepareShard stores the content of shard in index as modify leaves it. It returns nil if modify reports no change.
+// prepareShard stores the content of shard in index as modify leaves it. It returns nil if modify reports no change, unless the shard is lost.
 func prepareShard(ctx context.Context, store objstore.Store, index Index, shard uint8, modify func(SettingsByNamespace) (isChanged bool, _ error)) (*shardUpdate, error) {
 	versions, err := listVersions(ctx, store, shard)
 	if err != nil {
@@ -120,15 +136,18 @@ func prepareShard(ctx context.Context, store objstore.Store, index Index, shard 
 	} else {
 		content, err = readShard(ctx, store, shard, index[shard])
 	}
-	if err != nil {
+	isLost := errors.Is(err, errShardLost) && index[shard].Generation > 0
+	if errors.Is(err, errShardLost) {
+		content = SettingsByNamespace{}
+	} else if err != nil {
 		return nil, err
 	}
 	// On such a store, the change may have been read from an earlier attempt that no Index names.
-	if isChanged, err := modify(content); err != nil || !isChanged && (!store.GetProfile().MayOverwrite || getNewestVersion(versions) == index[shard]) {
+	if isChanged, err := modify(content); err != nil || !isChanged && !isLost && (!store.GetProfile().MayOverwrite || getNewestVersion(versions) == index[shard]) {
 		return nil, err
 	}
 	generation := max(index[shard].Generation, getNewestVersion(versions).Generation) + 1
-	update := &shardUpdate{shard: shard, version: ShardVersion{generation, rand.Uint32()}}
+	update := &shardUpdate{shard: shard, version: ShardVersion{generation, rand.Uint32()}, replacesLostShard: isLost}
 	for _, replaced := range versions {
 		update.replacedKeys = append(update.replacedKeys, replaced.getKey(shard))
 	}
@@ -143,7 +162,7 @@ func prepareShard(ctx context.Context, store objstore.Store, index Index, shard 
 type IndexUpdater func(ctx context.Context, update func(Index) (Index, error)) error
 
 // updateShards commits the changes of modify to shards. A crash before the update of the Index changes nothing.
-func updateShards(ctx context.Context, store objstore.Store, updateIndex IndexUpdater, shards []uint8, modify func(uint8, SettingsByNamespace) (bool, error)) error {
+func updateShards(ctx context.Context, store objstore.Store, updateIndex IndexUpdater, shards []uint8, modify func(uint8, SettingsByNamespace) (bool, error)) (hasReplacedLostShard bool, _ error) {
 	var replacedKeys []string
 	err := updateIndex(ctx, func(index Index) (Index, error) {
 		updates, err := parallel.Map(ctx, parallel.NewPool(maxConcurrentShards), shards, func(ctx context.Context, shard uint8) (*shardUpdate, error) {
@@ -153,10 +172,11 @@ func updateShards(ctx context.Context, store objstore.Store, updateIndex IndexUp
 			return nil, err
 		}
 		changed := Index{}
-		replacedKeys = nil
+		replacedKeys, hasReplacedLostShard = nil, false
 		for _, update := range updates {
 			if update != nil {
 				changed[update.shard], replacedKeys = update.version, append(replacedKeys, update.replacedKeys...)
+				hasReplacedLostShard = hasReplacedLostShard || update.replacesLostShard
 			}
 		}
 		if len(changed) == 0 {
@@ -165,14 +185,14 @@ func updateShards(ctx context.Context, store objstore.Store, updateIndex IndexUp
 		return index.MergeWith(changed), nil
 	})
 	if errors.Is(err, errUnchanged) {
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	for batch := range slices.Chunk(replacedKeys, objstore.MaxPageKeys) {
 		_ = store.Delete(ctx, batch...) // The next update of a shard deletes what remains.
 	}
-	return nil
+	return hasReplacedLostShard, nil
 }
 
 // ExportSettings returns the settings of every namespace in index. With an error, it returns those of the readable shards.
@@ -202,7 +222,7 @@ func ImportSettings(ctx context.Context, store objstore.Store, clock *objstore.C
 	if len(imported) == 0 {
 		return nil
 	}
-	return updateShards(ctx, store, updateIndex, slices.Collect(maps.Keys(importedByShard)), func(shard uint8, content SettingsByNamespace) (bool, error) {
+	_, err := updateShards(ctx, store, updateIndex, slices.Collect(maps.Keys(importedByShard)), func(shard uint8, content SettingsByNamespace) (bool, error) {
 		added := SettingsByNamespace{}
 		for namespace, settings := range importedByShard[shard] {
 			if start := cmp.Or(content[namespace].Webhook.Since, GetSubscriptionStart(clock)); settings.Webhook.URL != "" && start.After(settings.Webhook.Since) {
@@ -212,4 +232,5 @@ func ImportSettings(ctx context.Context, store objstore.Store, clock *objstore.C
 		}
 		return content.addLaterSettings(added), nil
 	})
+	return err
 }

@@ -174,7 +174,7 @@ func readNewestRevision(ctx context.Context, store objstore.Store, known List) (
 			err = fmt.Errorf("found revision %d, expected %d", known.Revision, revision)
 		}
 		if err != nil {
-			return List{}, fmt.Errorf("revocation list %s is damaged: %w; delete that key, and repeat the last successful 'packlog token revoke' and every later one", keys.GetRevocationKey(revision), err)
+			return List{}, fmt.Errorf("revocation list %s is damaged: %w; delete that key, and repeat the last successful 'packlog token revoke' and every later one, and the last changes of namespaces' settings", keys.GetRevocationKey(revision), err)
 		}
 	}
 }
