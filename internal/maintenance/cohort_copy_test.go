@@ -112,3 +112,22 @@ func TestVerifyReportsADamagedCopyAndCollectionReplacesADeletedOne(t *testing.T)
 		c.requireIntact(project)
 	})
 }
+
+// Neither collection nor an erasure deletes a copy whose slot is after the end of the log.
+func TestRecoverDeletesTheCopiesOfDroppedSeals(t *testing.T) {
+	t.Parallel()
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushSealedBranches(c)
+		cohorts, head := c.Sync(project).ListCohorts(), c.Sync(project).Slot
+		require.Len(t, cohorts, 2)
+		c.Stop()
+		for slot := cohorts[1].Slot; slot <= head; slot++ {
+			require.NoError(t, c.store.Delete(t.Context(), keys.GetSlotKey(project, slot)))
+		}
+
+		c.recoverBucket()
+
+		assert.Equal(t, []string{cohortlist.GetCopyKey(cohorts[0])}, c.listKeys(keys.CohortsRoot))
+		c.requireSealedBranches(project, -1)
+	})
+}

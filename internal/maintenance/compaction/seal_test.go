@@ -110,7 +110,6 @@ func TestCheckpointOfFourteenDaysAtTheTargetIsBelowOneMegabyte(t *testing.T) {
 	assert.LessOrEqual(t, len(log.state.RoutingRuns), 40)
 }
 
-// BenchmarkSlotAfterDaysAtTheTarget measures what an instance computes for a slot with one push, and for the first request on it.
 func TestConstantUnsealsDelayOnlyTheSealOfTheirOwnPacks(t *testing.T) {
 	t.Parallel()
 	const packCount = 8
@@ -132,6 +131,7 @@ func TestConstantUnsealsDelayOnlyTheSealOfTheirOwnPacks(t *testing.T) {
 	assert.True(t, log.state.Packs[0].IsCohort())
 }
 
+// BenchmarkSlotAfterDaysAtTheTarget measures what an instance computes for a slot with one push, and for the first request on it.
 func BenchmarkSlotAfterDaysAtTheTarget(b *testing.B) {
 	policies := map[string]job.CohortPolicy{"sealed": job.NewEnvironment(job.Options{}).Cohorts, "unsealed": {PackCount: 1 << 30}}
 	for _, name := range []string{"unsealed", "sealed"} {

@@ -18,7 +18,7 @@ import (
 
 // repositoryRoots holds the top-level prefixes whose keys belong to one history of a log.
 var repositoryRoots = []string{
-	keys.LogRoot, keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot, keys.HintsRoot, keys.WebhooksRoot,
+	keys.LogRoot, keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot, keys.HintsRoot, keys.WebhooksRoot, keys.CohortsRoot,
 }
 
 // inventory lists the keys of the copy, one name at a time.
@@ -41,7 +41,7 @@ type listing struct {
 	slots []uint64
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
-	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
+	// derivedKeys holds what was computed from some state: checkpoints, hints, member lists, webhook receipts and the keys under derived/.
 	derivedKeys []string
 	// reset is the last one that the copy has, or nil. Only logReader.listLog sets it.
 	reset        *repostate.Reset
@@ -111,7 +111,7 @@ func (l *listing) findLastNamedSlot() uint64 {
 	return slot
 }
 
-// parseDerivedSlot returns the last slot that a checkpoint, ref table or webhook receipt covers, and 0 for any other key.
+// parseDerivedSlot returns the last slot that a checkpoint, ref table, member list or webhook receipt covers, and 0 for any other key.
 func parseDerivedSlot(key string) uint64 {
 	if _, lastSlot, isReceipt := keys.ParseReceiptKey(key); isReceipt {
 		return lastSlot
@@ -119,6 +119,8 @@ func parseDerivedSlot(key string) uint64 {
 	if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
 		return checkpoint.Slot
 	} else if slot, ok := keys.ParseRefTableKey(key); ok {
+		return slot
+	} else if slot, ok := keys.ParseCohortKey(key); ok {
 		return slot
 	}
 	return 0

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // planRetainedSeal returns a SealRetained that may replace the newest retained cohorts, or a Fence if there is no new pack to seal.
@@ -65,4 +66,17 @@ func TestRetainedCohortsAndNarrowedPinsProtectEveryPackOfAStateWithoutSeals(t *t
 		})
 	}
 	assert.Greater(t, sealedStepCount, 200)
+}
+
+// After the restore, ListSealableRetained omits the members of that cohort, so the next merge of cohorts would drop them.
+func TestSealRetainedThatPrecedesADeletionIsRejected(t *testing.T) {
+	m := newCohortMachine(t, 0)
+	m.addPacks(1)
+	m.submit(Operation{AddPin: &AddPin{Holder: "team/fork"}})
+	m.submit(Operation{Replace: NewReplace(m.state.Packs), Pack: m.newPack()})
+	delayed := Operation{ValidatedAt: m.state.Slot, SealRetained: &SealRetained{FirstRemovedAt: 1, Packs: m.state.ListSealableRetained(1, m.state.Sequence)}}
+	require.True(t, m.state.EvaluateOperation(&delayed).IsAccepted())
+	m.deleteAndRestore()
+
+	assert.Equal(t, NotFound, m.state.EvaluateOperation(&delayed).Code)
 }
