@@ -205,6 +205,9 @@ func (c *copier) copySlots(ctx context.Context) error {
 		slotCount := int(max(c.head.listedSlot, c.replay.Slot)-c.replay.Slot) + probeCount
 		for data, err := range transfer.ReadInOrder(ctx, slotCount, slotReadAhead, readSlot) {
 			switch isAbsent := errors.Is(err, objstore.ErrNotFound); {
+			case isAbsent && c.replay.Slot >= firstSlot && c.replay.State.Refs.IsLost():
+				// This read may precede that of the ref file, and so the slot that has released that file. The next round repeats it.
+				err = nil
 			case isAbsent && c.replay.Slot >= c.head.knownSlot:
 				return c.replay.CheckState()
 			case isAbsent:
