@@ -13,10 +13,12 @@ import (
 )
 
 // RebuildRefFiles stores each lost or damaged ref file of name again, from the log of the fork's source, and returns the keys.
-// It omits a file if either log is damaged, or that of the source is erased. With isDryRun it stores nothing.
+// It omits a file if either log is damaged, that of name is unreadable, or that of the source is erased. With isDryRun it stores nothing.
 func RebuildRefFiles(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, isDryRun bool) (rebuiltKeys []string, _ error) {
 	creations, err := listCreationsWithLostRefFile(ctx, store, logs.Open(name))
-	if err != nil {
+	if errors.Is(err, objstore.ErrUnavailable) {
+		return nil, nil // NewPlan reads the same log, and distinguishes an unreadable slot from an unavailable store.
+	} else if err != nil {
 		return nil, ignoreDamagedLog(err)
 	}
 	for _, create := range creations {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -44,6 +45,19 @@ func TestRepairRebuildsAnUnreadableSlotOnlyAsAnAmbiguousPlan(t *testing.T) {
 			require.NoError(t, plan.Execute(t.Context()))
 			maintenancetest.RequireIntact(t, intact, project)
 			assert.Equal(t, f.commits[3].ID, maintenancetest.StartInstance(t, intact).Sync(project).GetHeadID())
+		})
+	}
+}
+
+// The repair command calls RebuildRefFiles before NewPlan, so an error would prevent the repair of the slot.
+func TestRebuildRefFilesDoesNotFailForAnUnreadableSlot(t *testing.T) {
+	for _, slot := range []uint64{1, 2, 3} {
+		runOnFixture(t, fmt.Sprint(slot), func(t *testing.T, f *fixture) {
+			f.pushCommits(3)
+			f.failReads(objstore.ErrServerFailure, func(key string) bool { return key == keys.GetSlotKey(project, slot) })
+			rebuiltKeys, err := repair.RebuildRefFiles(t.Context(), f.store, maintenancetest.StartInstance(t, f.store).Node.Logs, project, false)
+			require.NoError(t, err)
+			assert.Empty(t, rebuiltKeys)
 		})
 	}
 }
