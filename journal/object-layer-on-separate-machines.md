@@ -173,3 +173,32 @@ Every machine derives its steps from the same absolute times. [Development](../i
 3. Start the generators with `--start-at` 25 s ahead for a burst, 130 s at scale 0.4, and 190 s at scale 1. Only generator 0 gets `--monitor-url`, `--breakdown` and `--trace-after`.
 4. The set-up of `mixed` runs without latency and sweeps. 9 s before the start, set the proxies' latency, read the repository's pack through each front end, and restart the instances with empty caches.
 5. Allow three minutes for the final check of `mixed`. Two were too few.
+
+## The percentiles of scale 0.4
+
+The busiest repository has **a million objects and 50,000 files**; the target's 10 million were not run. Branches are deleted, and the instances have `--grace 30s --sweep-interval 10s --retention 2m`.
+Scale 0.4 is 1,100 pushes and creations a second, on 80 instances. It had 41 machines with random routing, and 31 with affinity. P is the mean push to the busiest repository, 207 KB.
+
+| Scale 0.4, for 10 minutes: p50; p99 in ms | Affinity | Target | Random | Target |
+|---|---:|---:|---:|---:|
+| Push, busiest repository | 784; 4,330 | 500 | 1,150; 11,900 | 700 |
+| Push, ranks 1-10 | 385; 1,770 | 500 | 618; 8,380 | 700 |
+| Push, ranks 11-1,000 | 306; 1,370 | 500 | 633; 6,320 | 700 |
+| Push, other ranks | 353; 1,700 | 500 | 542; 6,730 | 700 |
+| Push, new repository | 369; 1,240 | 500 | 324; 4,160 | 700 |
+| From push to fetch | 1,370; 6,550 | 1,500 | 1,920; 20,500 | 1,500 |
+| Sparse checkout | 1,220; 7,070 | | 1,630; 30,000 | |
+| Merge call | 6,200; 30,000 | | 17,100; 30,000 | |
+| R per 30 s | 69-171 | | 78-578 | |
+| Read; written, for all repositories | 5.1 P; 2.3 P | | 7.2 P; 2.4 P | |
+| Failed operations; the timeout is 30 s | 19 merge calls | | 2,138 | |
+
+- **Latency follows R.** With affinity, the busiest repository's p99 was 983-1,480 ms in the windows with an R below 75, and 7,200 in the worst.
+- **The random run did not hold.** One store shard lost half of its CPU time, so it does not show what a sound store would carry.
+- **Stored bytes grew with the pushes,** to 52 and 56 GiB in the busiest repository. One instance prunes a repository: with affinity the packs first shrank after 8 minutes, and in the other run never.
+- **Merge calls are the first operation to time out.** About half of their time is spent waiting for the log.
+- Pack merges kept up with affinity: live packs returned to 450-900 after each slow period. Instances held 0.8 and 1.2 GiB at the end.
+- No generator listed a wrong answer, but each lists only its first five failures. **The final check for lost pushes passed on three of the 11 generators,** and was stopped on the others.
+
+**Scale 1,** with random routing on 61 machines, was stopped after three minutes. The instances read 2.5-3.0 GB/s, which saturated the links, and R was 107-128 ms.
+In the first two minutes, the busiest repository's p50 per 30 s was 1.6-3.0 s, and its p99 4-17 s. Whether a faster store would carry it is unknown.

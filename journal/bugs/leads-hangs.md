@@ -14,7 +14,7 @@
 | SSH, webhooks and event streams across an outage of the store | Nothing found in 45 s of resets, nor of silence. A push and a listing over SSH failed with "unavailable" after 11-30 s, and a stream ended after 11-21 s. All worked at once afterwards. An independent model test found every webhook delivered after outages. |
 | After a reload, HAProxy counts every instance as up until its first check | True by its manual, and not run. A failed instance is then treated as if it had just failed. Unchanged. |
 | A draining host that drops the packets for its closed port looks paused to the watchdog | True by reading, and not run. Its transfers then end after 15 s, as the manual says of an instance that does not answer. Unchanged. |
-| Two pushes timed out when [a third of the machines failed](../../docs/scale.md#losing-a-third-of-the-machines) | Not reproduced since [the watchdog](haproxy-fetch-waits-for-paused-instance.md); see below |
+| Two pushes timed out when [a third of the machines failed](../../docs/scale.md#failures-and-many-repositories) | Not reproduced since [the watchdog](haproxy-fetch-waits-for-paused-instance.md); see below |
 
 ## A third of the instances fail
 

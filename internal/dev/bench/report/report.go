@@ -4,6 +4,7 @@ package report
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -45,9 +46,11 @@ type Run struct {
 	MachineLoad float64  `json:"machine_load"`
 	Memory      *Memory  `json:"memory,omitempty"`
 	Metrics     []Metric `json:"metrics,omitempty"`
-	// FailureCount counts errors and wrong answers; Failures holds the first few.
+	// FailureCount counts errors and wrong answers; Failures holds the first few of each kind.
 	FailureCount int      `json:"failure_count"`
 	Failures     []string `json:"failures,omitempty"`
+
+	failureCountsByKind map[string]int
 }
 
 // Operation summarizes the latencies of one kind of operation, in milliseconds.
@@ -103,15 +106,23 @@ type Metric struct {
 	Max float64 `json:"max,omitempty"`
 }
 
-const maxFailureMessages = 5
+// maxMessagesPerKind keeps a frequent kind of failure, such as a timeout, from hiding a wrong answer.
+const maxMessagesPerKind, maxFailureMessages = 5, 200
+
+// failureDetailPattern matches the numbers and IDs in which failures of one kind differ.
+var failureDetailPattern = regexp.MustCompile(`[0-9a-f]*[0-9][0-9a-f]*`)
 
 // AddFailure records err, unless it is nil, as an error or wrong answer.
 func (r *Run) AddFailure(err error) {
 	if err == nil {
 		return
 	}
-	r.FailureCount++
-	if len(r.Failures) < maxFailureMessages {
+	if r.FailureCount++; r.failureCountsByKind == nil {
+		r.failureCountsByKind = map[string]int{}
+	}
+	kind := failureDetailPattern.ReplaceAllString(err.Error(), "")
+	if r.failureCountsByKind[kind] < maxMessagesPerKind && len(r.Failures) < maxFailureMessages {
+		r.failureCountsByKind[kind]++
 		r.Failures = append(r.Failures, err.Error())
 	}
 }
