@@ -1,6 +1,6 @@
 # Benchmark runs on one machine
 
-[docs/performance.md](../docs/performance.md) has the setup, and rests on [the runs of 0.4.0](#the-runs-of-040). In the earlier sections, "new" is commit `a276eed`, and "old" is
+[docs/performance.md](../docs/performance.md) has the setup. Its older figures are from [the runs of 0.4.0](#the-runs-of-040), and [the time table](time-table.md#before-the-release-of-format-4) has the newer runs. In the earlier sections, "new" is commit `a276eed`, and "old" is
 `6d53ec1`, the release 0.1.0. Each ran its own `packlog-bench`. Latencies are in milliseconds. No operation failed unless a row says so.
 
 ## The final runs of 0.2.0
@@ -302,6 +302,56 @@ Before its first run, each machine but the first wrote 56 GB to tmpfs and delete
 `--age`, `land`, `import` and `sweeps` ran on A; `history` and the large repository on B; the single loads of `noisy` on A and B; the other variants of the burst on E.
 The overload, `clone` and the last runs of `cost`, `wake`, `single` and `noisy --loads all` ran on F, up to three at once. On B, all loads of `noisy` had peaked at 2,000 MiB.
 `sustained --instances 24 --agents 5000 --rates 2500` saturated the machine on B, at about 1,150 pushes a second, and was interrupted.
+
+### Other figures of 0.4.0
+
+| `burst-clones`, release 0.4.0 | Runs | Push p99, ms | Server CPU, s | GETs | GB read |
+|---|---:|---|---:|---:|---:|
+| Default | 15 | 352-459, median 387 | 38-55 | 25,000 | 4.9 |
+| `--peer`: the peer | 1 | 1,930 | 542 | | |
+| [`--affinity`](affinity.md) | 4 | 323-339 | 26-29 | 8,100 | 0.15 |
+| `--store-tls --store-bandwidth 90 --store-late-visibility` | 3 | 442-447 | 46-50 | 26,700 | 5.0 |
+| `--stock-git` | 1 | 402 | 42 | 29,500 | 5.0 |
+| `--store-tail 0.05`: 5% of the store's requests take 0.5-3 s | 1 | 625 | 41 | 28,100 | 5.2 |
+| `--age 1000`: commits since the repack | 1 | 400 | 55 | 29,300 | 7.2 |
+| `--age 10000` | 1 | 511 | 114 | 35,200 | 15.9 |
+| `--age 1000 --main-rate 4`: the default branch moves | 1 | 383 | 77 | 47,600 | 8.3 |
+
+The peer's clone p99 was 9.0 s at depth 1, and 12.6 s without blobs.
+
+| Workload | p50, ms | p99, ms | Other |
+|---|---:|---:|---|
+| `steady --rate N` for 1 to 30 a second, with 0.4.0 | 308-362 | 490-568 | 31-36 requests per push; $39-57 |
+| `steady --affinity` | 216-226 | 291-314 | 13-14 requests; $24 |
+| `sustained --rates 600 --duration 20s` | 377-379 | 483-488 | 12-13 ms of server CPU per push; $10 |
+| `sustained --rates 1000 --duration 20s` | 410 † | 628 † | 12 ms; $9 |
+| The same with `--affinity` | 398; 497 † | 541; 2,190 † | 7-8 ms; $8 |
+| `new-branches --ref-limited-tokens`: beside 50,000 branches | 295 | 505 | |
+
+| Workload | Result |
+|---|---|
+| `fleet --repositories 10000`: 250 of each operation a second | p99 of 479-498 ms for a push, 529-539 ms for a depth-1 clone and 241-242 ms for a creation; 36-45 s † |
+| `sweeps --throttle-bucket --duration 40s` | Push p99 445 ms while 35,000 repositories are due, and 441 ms otherwise |
+| `noisy --duration 10s`: [one tenant beside another's heavy loads](instance-budget.md#results), with the store on disk | Push p99 at most 1.04 times that without them. All loads at once peak at 950 MiB, with a limit of 2 GiB. |
+| `cost`: idle instances | No store request; 34-37 MiB resident after the start, and 42-46 MiB after serving 1,000 repositories |
+| `cost`: settled bytes after 1,000 pushes | 1.24 times the result of `git gc` |
+| `busy --throttle-bucket --affinity --rates 600 --duration 8s` | p99 369 ms †; 7 reads per push |
+| `history`: a cold listing of 300 branches after 50,000 pushes; of 50,000 branches | p50 148 ms in 2 sequential requests; 291 ms in 3 |
+
+`busy --shape small --throttle-bucket --rates 100,750,100,100,100,100,100 --duration 5s --windows 1` offers over three times what the bucket's quota admits, for 5 s. In three runs,
+181-225 pushes a second complete while a backlog exists, except for 153-171 in the 5 s after the overload. [The backlog](store-overload.md#the-backlog) waits up to 36 s.
+
+| Pushes that start | Before | Within 5 s after | 5-15 s after | 15-25 s after |
+|---|---:|---:|---:|---:|
+| p99, s | 0.5 | 12-15 | 0.7-0.95 | 0.5-0.7 |
+
+One run each of [`mixed`](../cmd/packlog-bench/README.md#the-mixed-workload), on 12 cores of a shared machine whose host took up to half of them. No operation failed. [The journal](mixed-workload.md) has the settings and the windows.
+
+| Workload | Result |
+|---|---|
+| `--scale 0.03 --duration 1h --windows 30` | Push p99 of the busiest repository: 827 ms in the first window, 734 in the last, and 4,000 in the host's busiest. Live packs rose from 35 to 108 with the data, and resident memory from 408 to 590 MiB. |
+| `--scale 0.04 --instances 9 --affinity --failures kill,pause,cut-off,restart,backup,purge` | Push p99 of at most 1,370 ms in every 5 s. Fetches and large pushes that were in flight on a paused or cut-off instance waited for its 10 s. |
+| `--scale 0.05 --merge-rate 80`: 4 merges a second | p50 1.7-2.3 s; 14% of the calls conflict |
 
 ### Large repositories
 

@@ -277,7 +277,7 @@ The next workloads ran concurrently, each pinned to its own cores. `import` foll
 | | | Peak MiB | 366, 367, 363 | **372, 365, 375** |
 
 The main job misses its aim of 360 ms in every run of both commits, and MinIO its 600 ms. Ten times the burst exceeds the 470 ms of 0.4.0 on both, and is slower with `8ffe414a` on each seed.
-CPU time has a resolution of 10 ms, so the ratios of `clone` are coarse. `noisy`, `cost`, the large repository and `history` at its default size were not run.
+CPU time has a resolution of 10 ms, so the ratios of `clone` are coarse: [1,200 incremental fetches](reads-per-instance.md) show a rise of 4%, to about 0.26. `noisy`, `cost`, the large repository and `history` at its default size were not run.
 
 ## With fewer syncs at the onset
 
@@ -360,6 +360,71 @@ In `commitload` with MinIO's profile, three copies of a claim's read-back lowere
 
 **Not improved.** `busy` is unchanged, for [the reasons found before](reads-at-the-quota.md). A cold push still sends [four reads of hints](congested-links.md#the-reads-of-absent-hints): one run of `wake --seed 1` cost $53.12 per million, against $52.16 for 0.5.0.
 The peak's reads with the profile `generic` were not measured again, and no change aimed at them.
+
+## Before the release of format 4
+
+"New" adds cohorts, ref files, remotes, namespace settings and the changes for large bursts to `6fbc45b3`. Each commit ran its own `packlog-bench`, alternately on 32 quiet cores, with tmpfs and seeds 1-3.
+These are all the runs, and no operation failed. R was 56-59 unless stated. **Bold** marks a missed aim, or a median above every run of `6fbc45b3`; no cause was examined.
+The bursts ran on `859317bf`, which still sent a claim's read-back three times, `sustained` on `f4666a85`, and the others on `bcb4df2f`.
+
+| Workload | Figure | `6fbc45b3` | New | Aim |
+|---|---|---|---|--:|
+| `burst-clones` | Push p50 | 265, 258, 264 | 258, 255, 257 | |
+| | Push p99 | 384, 411, 377 | **415, 382, 358** | 360 |
+| | Depth-1 clone p99 | 390, 401, 405 | 395, 416, 391 | |
+| | Server CPU, s | 46.8, 42.6, 45.3 | 45.5, 43.2, 41.4 | |
+| | GETs, thousands | 29.9, 29.4, 28.9 | 28.5, 28.1, 28.4 | |
+| The same on MinIO | Push p50 | 341, 341, 334 | 342, 334, 330 | |
+| | Push p99 | 594, 632, 581 | **666, 622, 575** | 600 |
+| | Server CPU, s | 49.8, 48.3, 46.7 | 48.6, 46.6, 46.2 | |
+| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` | Push p50 | 618, 486, 407 | 356, 381, 376 | |
+| | Push p99 | 1,090, 782, 587 | **484, 510, 586** | 470 |
+| | R | 86, 61, 61 | 57, 58, 57 | |
+| | Depth-1 clone p99 | 1,160, 773, 690 | 463, 473, 456 | |
+| | Server CPU, s | 69.4, 62.9, 64.4 | 69.3, 63.6, 67.1 | |
+| `land`; R 66 in the second old run | p99 | 2,060, 2,190, 2,080 | 1,910, 2,000, 1,990 | 2,500 |
+| `watchers --throttle --duration 5s`, R 56-60 | Push p99 among streams | 655, 727, 610 | 609, 547, 534 | |
+| | Event lag p50 | 210, 205, 195 | **197, 219, 234** | |
+| | Event lag p99 | 605, 518, 746 | 533, 514, 519 | |
+| | Push p99 among listings | 556, 550, 516 | 497, 510, 641 | |
+| | Listing p99 | 501, 518, 483 | 484, 507, 503 | |
+
+For the next workloads both commits ran at the same time, each workload pinned to its own cores. `wake` followed `single`.
+
+| Workload | Cores | Figure | `6fbc45b3` | New | Aim |
+|---|--:|---|---|---|--:|
+| `single` | 3 | p50 | 190, 196, 195 | 189, 194, 197 | 3.5 R |
+| | | p99 | 232, 243, 231 | 243, 231, 237 | |
+| `steady` | 10 | p50 | 367, 360, 370 | 360, 362, 361 | |
+| | | p99 | 515, 519, 527 | 512, 531, 513 | 570 |
+| `wake --samples 10` | 3 | Round trips of a clone; of a push | 3; 4 | 3; 4 | |
+| | | Depth-1 clone p50 | 204, 207, 205 | **206, 218, 212** | 5 R |
+| | | Full clone p50 | 202, 199, 205 | **215, 229, 202** | 5 R |
+| | | Push p50 | 250, 246, 261 | 260, 265, 257 | 5 R |
+| `cost --cooldown 20s` | 3 | Idle requests | 0 | 0 | 0 |
+| | | MiB after the start | 34.0, 34.1, 33.9 | **35.5, 35.6, 35.5** | 40 |
+| | | MiB after serving 1,000 repositories | 76.6, 74.7, 74.2 | **77.0, 77.1, 75.5** | |
+| | | Settled bytes / `git gc` | 1.23 | 1.23 | 1.25 |
+
+The 42-46 MiB that 0.4.0 had after serving were not measured again with the default cooldown.
+
+`sustained --seed 1 --instances 40 --agents 1500 --rates 200 --duration 90s --realistic-sizes --fetch-pushes` ran once in each column. The first two ran at the same time on 16 cores each, while the host withheld
+723 s of CPU time and the machine was 100% busy, so their latencies and CPU times measure the machine too. The third ran later, on 18 cores.
+
+| | `6fbc45b3` | New | New, on MinIO | Aim |
+|---|--:|--:|--:|--:|
+| R | 62 | 61 | 57 | |
+| GB read | 10.5 | 9.6 | 9.6 | 15 |
+| GB written | 6.2 | 5.7 | 6.1 | 7.5 |
+| Written, P | **1.79** | 1.64 | **1.77** | 1.7 |
+| ...by pack merges of class 3 | 0.14 | 0.00 | 0.00 | |
+| Most live packs | 136 | 164 | 140 | |
+| Server CPU per push, ms | **26.1** | **25.4** | 21.1 | 25 |
+| Push p50; p99 | 365; 690 | 367; 584 | 360; 536 | |
+| Fetch p99 | 437 | 408 | 284 | |
+
+The bytes saved are those of class 3, whose merges wrote almost nothing within the 90 s. A longer run may write them later.
+`noisy` has no result: its preparation took 111 s of a timeout of 138 s. `history`, `clone`, `import` and the large repository were not run.
 
 ## On 47 machines
 
