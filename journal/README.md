@@ -221,6 +221,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [random-throttling](random-throttling.md) | Random 503 replies doubled the duration of syncs | After isolated throttled probes, a series must be longer |
 | [object-layer-on-separate-machines](object-layer-on-separate-machines.md) | The time tables of format version 4 on separate machines, and its bytes by cause | Scale 0.4 runs with affinity; pruning, merge calls and bytes stand in the way of more |
 | [fleet-bottlenecks](fleet-bottlenecks.md) | Why merge calls time out, and why pruning lags at 400 pushes a second | Many calls build one batch; one instance parses and copies for 250 s per pruning |
+| [merge-collapse-on-separate-machines](merge-collapse-on-separate-machines.md) | Why merge calls still time out at scale 1 | A cold builder reads for 0.27 s per source, and 4 sources arrive each second |
 | [fleet-target-third-run](fleet-target-third-run.md) | Two runs of the fleet target with affinity, with a time table | The pushes keep their rate; latency and merge calls do not hold |
 | [peak-on-separate-machines](peak-on-separate-machines.md) | The peak, and 1,000 instances | From 3,500 to 6,900 pushes a second; p99 of 948 ms on 1,000 instances |
 | [fetch-and-stream-capacity](fetch-and-stream-capacity.md) | A fetch of recent pushes reserves less; streams send whole slots and precede queued reads | 4 MiB instead of 48 per fetch; streams catch up behind a queue of 6 s |

@@ -44,8 +44,8 @@ Shared directories alone did not reproduce it: 100 sources of 8 files took as lo
 | Candidate | Evidence |
 |---|---|
 | The routing index | Its first run was committed at 95.5 s, and small batches read twice as long from 100 s. That is only a coincidence in time. |
-| Sources that forked before `RecentUpdates` | Unlikely. The record holds about 4 minutes, and builders made 780-950 GETs in 0.7-1.2 s in the first 20 s, so the full search is not serial. |
-| The benchmark's choice of sources | Unlikely. It merges the newest finished branch, which forked from the newest tip that it knew. Its retries add about a third to the calls. |
+| Sources that forked before `RecentUpdates` | Unlikely. The record holds about 4 minutes, and builders made 780-950 GETs in 0.7-1.2 s in the first 20 s, probably in full searches. |
+| The benchmark's choice of sources | Unlikely. It merges the newest finished branch, which forked from the newest tip that it knew. Retries and the calls that follow a conflict raise the rate to 5.7 calls a second. |
 
 A trace of one slow attempt would decide both questions.
 
