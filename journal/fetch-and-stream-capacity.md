@@ -43,3 +43,8 @@ Checkouts still reserve 48 MiB while they plan. A fetch that finds a want or hav
 
 `Demote` would also precede the reads, but thousands of streams in its queue would make large pushes exceed the limit of waiting requests.
 A cache of encoded pages would also serve streams that are not concurrent; it was not tried. The fleet has not been measured again.
+
+## `noisy`
+
+One run of `noisy --duration 10s` at `be1f5253`, on a quiet machine: no operation failed beside any of the seven loads. The p99 of API reads was 135-157 ms against 129 alone, and the peak was 1,168 MiB of 2 GiB, in the clone storm.
+The run was stopped during its last part, with all loads at once.
