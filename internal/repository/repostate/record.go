@@ -2,6 +2,7 @@ package repostate
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -144,6 +145,9 @@ type Proposal struct {
 // those that were decided twice or too late, or whose verdict does not follow from s.
 func (s *State) CountContradictions(record *SlotRecord) int {
 	if record.EarlierVersion == 1 || record.GetReset() != nil || s.IsIncomplete || s.Refs.IsLost() { // The current rules did not decide these on s.
+		return 0
+	}
+	if slices.ContainsFunc(record.ListRefFiles(), (*RefFile).IsLost) { // The later operations of record were decided on its refs.
 		return 0
 	}
 	count := s.countChangedVerdicts(record)

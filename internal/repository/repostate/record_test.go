@@ -24,3 +24,18 @@ func TestRulesSeeARewindOfTheDefaultBranchInTheirOwnSlot(t *testing.T) {
 	}
 	require.Zero(t, previous.CountContradictions(record))
 }
+
+func TestCollectedRefFileContradictsNoVerdictInItsOwnSlot(t *testing.T) {
+	creation := Operation{Create: &Create{Refs: []Ref{{Name: branchPrefix + "topic", ID: newID(1)}}}}
+	content := creation.Create.DetachRefs("acme/fork", 0)
+	require.NoError(t, creation.Create.RefFile.Load(func(string) ([]byte, error) { return content, nil }))
+	push, previous := newPush(newUpdate("topic/a", 0, 2)), &State{}
+	record := previous.Decide([]Proposal{{UploadWindow: newWindow(previous, 0), Operation: &creation}, {UploadWindow: newWindow(previous, 1), Operation: &push}}, Stamp{})
+	require.Equal(t, NameConflict, record.Decisions[1].Verdict.Code)
+
+	stored, err := DecodeRecord(record.Encode(), record.Slot)
+	require.NoError(t, err)
+	require.NoError(t, stored.LoadRefFiles(func(string) ([]byte, error) { return nil, nil }))
+
+	require.Zero(t, previous.CountContradictions(stored))
+}
